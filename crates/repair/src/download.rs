@@ -282,7 +282,8 @@ impl Download {
     /// `transfer_count` transfers share the connections.
     pub fn plan_requests(&mut self, host: &mut impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
         let now = host.get_time();
-        if self.install_queue.is_full(host) && self.install_queue.has_early_chunk() {
+        let queue = &self.install_queue;
+        if queue.is_full(host) && (queue.has_early_chunk() || !queue.has_spool_failed()) {
             self.restart_stall_timers(now);
             return self.plan_keepalives(now, requests);
         }

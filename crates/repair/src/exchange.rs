@@ -140,6 +140,7 @@ impl DeltaExchange {
 
     pub fn run_turn(&mut self, host: &mut impl Host) {
         self.source.run_turn(host);
+        self.receiver.advance_overflows(host);
         let is_scanning = self.has_urgent_scan(host.get_time());
         let requests = self.receiver.plan_requests(host, is_scanning).into_iter();
         let messages =
@@ -151,6 +152,8 @@ impl DeltaExchange {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(host);
         }
+        // An installation that has taken the last chunks in memory causes no turn until a read ends.
+        self.receiver.advance_overflows(host);
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

@@ -8,10 +8,14 @@ use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Count
 
 use crate::host::Host;
 use crate::message::ChunkGroup;
+use crate::overflow::{EXTENT_BYTES, Overflow};
 use crate::share::{CHUNKS_PER_TURN, GROUP_BYTES, get_buffer_length};
 
 /// A section, and the keyspace of a chunk's first record.
-type QueueKey = (SnapshotSection, Option<u32>);
+pub(crate) type QueueKey = (SnapshotSection, Option<u32>);
+
+/// Spooled chunks are read this far ahead of their installation.
+const READ_AHEAD_BYTES: usize = 4 * EXTENT_BYTES;
 
 /// The chunks that are not installed yet. No key enters it before the acknowledgements of its share.
 #[derive(Default)]
@@ -19,16 +23,23 @@ pub(crate) struct InstallQueue {
     queues: BTreeMap<QueueKey, VecDeque<Bytes>>,
     /// What the queued chunks may contain, and session tokens do not cover yet.
     uncovered: Frontier,
-    byte_count: usize,
+    /// The size of the chunks in `queues`, indexed by section.
+    section_bytes: [usize; Counters as usize + 1],
+    /// Exists once the queue has been full.
+    overflow: Option<Overflow>,
 }
 
 impl InstallQueue {
     pub fn push_group(&mut self, group: ChunkGroup) {
         self.uncovered.join(&group.bounds.visible);
         for (keyspace_index, chunk) in group.chunks {
-            self.byte_count += chunk.len();
-            self.queues.entry((group.section, keyspace_index)).or_default().push_back(chunk);
+            self.push_chunk((group.section, keyspace_index), chunk);
         }
+    }
+
+    fn push_chunk(&mut self, key: QueueKey, chunk: Bytes) {
+        self.section_bytes[key.0 as usize] += chunk.len();
+        self.queues.entry(key).or_default().push_back(chunk);
     }
 
     pub fn get_uncovered_positions(&self) -> &Frontier {
@@ -36,15 +47,60 @@ impl InstallQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+        self.queues.is_empty() && self.find_spooled_section().is_none()
     }
 
     pub fn is_full(&self, host: &impl Host) -> bool {
-        self.byte_count >= get_buffer_length(host) * GROUP_BYTES
+        self.get_byte_count() >= get_buffer_length(host) * GROUP_BYTES
     }
 
+    /// Returns the size of the chunks in memory.
     pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.count_bytes_through(Counters) + self.overflow.as_ref().map_or(0, Overflow::get_writing_bytes)
+    }
+
+    fn count_bytes_through(&self, section: SnapshotSection) -> usize {
+        self.section_bytes[..=section as usize].iter().sum()
+    }
+
+    /// Whether the chunks that cannot be installed must stay in memory, because the disk is full or fails.
+    pub fn has_spool_failed(&self) -> bool {
+        self.overflow.as_ref().is_some_and(Overflow::has_write_failed)
+    }
+
+    fn find_spooled_section(&self) -> Option<SnapshotSection> {
+        self.overflow.as_ref()?.find_lowest_section()
+    }
+
+    /// Whether the next chunks to install are not in memory.
+    pub fn is_waiting_for_disk(&self) -> bool {
+        self.find_spooled_section().is_some_and(|section| self.count_bytes_through(section) == 0)
+    }
+
+    /// Moves chunks between memory and disk. `last_section` is the highest one that may be installed now.
+    pub fn advance_overflow(&mut self, host: &impl Host, last_section: Option<SnapshotSection>) {
+        let is_full = self.is_full(host);
+        let Some(mut overflow) = self.overflow.take().or_else(|| is_full.then(Overflow::default)) else { return };
+        for (key, chunks) in overflow.poll_chunks(host.get_store(), host.get_time()) {
+            chunks.into_iter().for_each(|chunk| self.push_chunk(key, chunk));
+        }
+        while overflow.can_write()
+            && self.count_bytes_through(Counters) > get_buffer_length(host) * GROUP_BYTES / 2
+            && let Some((&key, chunks)) = self.queues.last_key_value().filter(|(key, _)| Some(key.0) > last_section)
+        {
+            let offsets = chunks.iter().scan(0, |end, chunk| Some(std::mem::replace(end, *end + chunk.len())));
+            let chunk_count = offsets.take_while(|&offset| offset < EXTENT_BYTES).count();
+            overflow.begin_write(host.get_store(), key, self.take_chunks(key, chunk_count));
+        }
+        while let Some(section) = overflow.find_lowest_section().filter(|&section| Some(section) <= last_section)
+            && self.count_bytes_through(section) + overflow.get_reading_bytes() < READ_AHEAD_BYTES
+            && overflow.begin_read(host.get_store(), section)
+        {}
+        self.overflow = Some(overflow);
+    }
+
+    pub fn release_overflow(&mut self, host: &impl Host) {
+        self.overflow.take().into_iter().for_each(|overflow| overflow.release_file(host.get_store()));
     }
 
     fn count_chunks(&self, section: SnapshotSection) -> usize {
@@ -54,15 +110,18 @@ impl InstallQueue {
     /// Whether a chunk should be installed before the download is complete. Counters must wait for that, and will occupy
     /// one thread. As many bulk chunks are left for the other thread, which is busy with the network until then.
     pub fn has_early_chunk(&self) -> bool {
-        self.queues.first_key_value().is_some_and(|(&(section, _), _)| {
-            section < BulkLattices || self.count_chunks(BulkLattices) > self.count_chunks(Counters)
-        })
+        let spooled = self.find_spooled_section();
+        match self.queues.keys().next().map(|key| key.0).into_iter().chain(spooled).min() {
+            None | Some(Counters) => false,
+            Some(BulkLattices) => spooled.is_some() || self.count_chunks(BulkLattices) > self.count_chunks(Counters),
+            Some(_) => true,
+        }
     }
 
     fn take_chunks(&mut self, key: QueueKey, count: usize) -> Vec<Bytes> {
         let chunks = self.queues.entry(key).or_default();
         let taken = Vec::from_iter(chunks.drain(..count.min(chunks.len())));
-        self.byte_count -= taken.iter().map(Bytes::len).sum::<usize>();
+        self.section_bytes[key.0 as usize] -= taken.iter().map(Bytes::len).sum::<usize>();
         if chunks.is_empty() {
             self.queues.remove(&key);
         }
@@ -80,6 +139,9 @@ impl InstallQueue {
 
     /// Installs the chunks of one turn, lowest section first. `adopted` is `None` until the download is complete.
     pub fn install_chunks(&mut self, host: &mut impl Host, adopted: Option<RegionSet>) {
+        if self.is_waiting_for_disk() {
+            return;
+        }
         if !self.uncovered.is_empty() {
             host.cover_positions(&std::mem::take(&mut self.uncovered));
         }

@@ -22,6 +22,7 @@ mod host;
 mod installation;
 mod keepalive;
 mod message;
+mod overflow;
 mod position;
 mod receiver;
 mod selection;

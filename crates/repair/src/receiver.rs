@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Health, MILLISECOND, Micros, Pause, SECOND, StateDeltaCost};
+use latchdb_store::SnapshotSection;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -58,6 +59,13 @@ impl Transfer {
     fn has_early_chunk(&self) -> bool {
         self.may_install
             && matches!(&self.phase, Phase::Downloading(download) if download.install_queue.has_early_chunk())
+    }
+
+    fn is_waiting_for_disk(&self) -> bool {
+        match &self.phase {
+            Phase::Requested { .. } => false,
+            Phase::Downloading(download) | Phase::Downloaded(download) => download.install_queue.is_waiting_for_disk(),
+        }
     }
 
     fn get_offer(&self) -> Option<&DeltaOffer> {
@@ -137,7 +145,26 @@ impl DeltaReceiver {
     }
 
     pub fn has_installable_chunks(&self) -> bool {
-        self.transfers.iter().any(|transfer| transfer.is_downloaded() || transfer.has_early_chunk())
+        self.find_installable_transfer().is_some_and(|position| !self.transfers[position].is_waiting_for_disk())
+    }
+
+    fn find_installable_transfer(&self) -> Option<usize> {
+        let downloaded = self.transfers.iter().position(Transfer::is_downloaded);
+        downloaded.or_else(|| self.transfers.iter().position(Transfer::has_early_chunk))
+    }
+
+    /// Spools the chunks that cannot be installed yet, and reads the next ones that can.
+    pub fn advance_overflows(&mut self, host: &impl Host) {
+        for transfer in &mut self.transfers {
+            let (download, last_section) = match &mut transfer.phase {
+                Phase::Requested { .. } => continue,
+                Phase::Downloading(download) => {
+                    (download, transfer.may_install.then_some(SnapshotSection::BulkLattices))
+                }
+                Phase::Downloaded(download) => (download, Some(SnapshotSection::Counters)),
+            };
+            download.install_queue.advance_overflow(host, last_section);
+        }
     }
 
     fn collect_regions(&self, is_included: impl Fn(&Transfer) -> bool) -> RegionSet {
@@ -251,7 +278,8 @@ impl DeltaReceiver {
         while let Some((index, reason)) = self.transfers.iter().enumerate().find_map(find_failure) {
             let Transfer { regions, phase, .. } = self.transfers.remove(index);
             let had_offer = !matches!(phase, Phase::Requested { .. });
-            if let Phase::Downloading(download) = phase {
+            if let Phase::Downloading(mut download) = phase {
+                download.install_queue.release_overflow(host);
                 self.failed_download_count += 1;
                 self.failed_sources.extend(download.failed_sources);
             }
@@ -375,7 +403,8 @@ impl DeltaReceiver {
         let source = download.offer.id.source;
         // A replica that does not serve has no sessions, and will reach a local source's frontier before it has.
         let is_starting = !host.get_replicator().is_serving() && (host.is_local(source) || transfer.is_in_region());
-        if transfer.may_install || is_starting || download.install_queue.is_full(host) {
+        let has_no_room = download.install_queue.is_full(host) && download.install_queue.has_spool_failed();
+        if transfer.may_install || is_starting || has_no_room {
             return GateState::Open;
         } else if !transfer.is_in_region() {
             return GateState::Waiting;
@@ -415,10 +444,7 @@ impl DeltaReceiver {
 
     /// Installs the chunks of one turn. Returns whether a delta is complete.
     pub fn install_chunks(&mut self, host: &mut impl Host) -> bool {
-        let downloaded = self.transfers.iter().position(Transfer::is_downloaded);
-        let Some(position) = downloaded.or_else(|| self.transfers.iter().position(Transfer::has_early_chunk)) else {
-            return false;
-        };
+        let Some(position) = self.find_installable_transfer() else { return false };
         let transfer = &mut self.transfers[position];
         let download = match &mut transfer.phase {
             Phase::Requested { .. } => return false,
@@ -438,6 +464,7 @@ impl DeltaReceiver {
             download.install_queue.install_chunks(host, Some(transfer.regions));
             return false;
         }
+        download.install_queue.release_overflow(host);
         host.finish_install(&download.offer.position, transfer.regions);
         self.counters.installed_count += 1;
         self.last_installation = Some((host.get_time(), download.byte_count));

@@ -1,0 +1,19 @@
+# A repair kept all of its counters in memory
+
+**Found by** an independent tester (a model).
+
+**Symptom.** With `inbox_bytes` of 8 MiB, an empty replica queued all 48 MB of a delta's `map(counter)` boards.
+
+**Cause.** A raised counter column cannot be taken back, so no chunk with counters is installed before the download is complete. Nothing bounded
+that part of the queue.
+
+**Fix.** Once the queue has been full, chunks that cannot be installed yet go to a temporary file without a name, in writes of 1 MiB on the threads of
+cold files. Each write is synced, and read back from the disk, before its chunks leave memory. They are read 4 MiB ahead of their installation, lowest section
+first, so no key overtakes a spooled acknowledgement. The script's queue fell to 10.5 MB.
+
+Installing counters early was rejected: after a failed download, the replica could apply no batch of those regions until it had another snapshot.
+
+**Cost.** The excess is written once and read twice. If the disk fails or has only its reserve left, the excess stays in memory as before, and the replica
+logs a warning. If a spooled range stays unreadable for 10 s, the replica exits, and restarts from its checkpoint.
+
+**Tests.** `crash/repair_queues_all_counter_chunks`.
