@@ -1,12 +1,18 @@
-# The timeouts of pipelined updates to a closed key add up (open)
+# The timeouts of pipelined updates to a closed key add up
 
 **Found by** an independent tester (a model).
 
-**Symptom.** While seals wait, each pipelined pair of a late update and a query of its key delays the later replies of the
+**Symptom.** While seals waited, each pipelined pair of a late update and a query of its key delayed the later replies of the
 connection by 3.5 s.
 
-**Cause.** An update is held until the earlier query of its key is answered, and its timeout starts then.
+**Cause.** An update is held until the earlier query of its key is answered, and its timeout started then.
 
-**Fix.** None has been tried. The time of arrival could go with a group of updates, as it does with queries.
+**Fix.** Once an update of a connection has waited for seals until its timeout, the updates that were read before that moment are
+submitted as `Input::OverdueUpdates`. Those to a closed key get `UNKNOWN` at once, also at the origin that a learner forwards them
+to; the others run as usual. Passing each update's arrival time was rejected on paper: an update behind a long `WAIT` would get
+`UNKNOWN` from a healthy cluster.
 
-**Tests.** `promise/pipelined_late_update_timeouts_add_up`, which is expected to fail.
+**Cost.** A new kind of forwarded request in wire version 5. The timeouts of pipelined `RULE` and `OUTCOME` pairs of one key still
+add up.
+
+**Tests.** `promise/pipelined_late_update_timeouts_add_up`, and `resp/tests/shared_limits.rs`.

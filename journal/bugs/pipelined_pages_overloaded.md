@@ -1,12 +1,16 @@
-# Pipelined pages overloaded (open)
+# Pipelined pages overloaded
 
 **Found by** an independent tester (a model).
 
-**Symptom.** Pipelined `FINAL` commands get `OVERLOADED` from an idle replica, although each succeeds alone.
+**Symptom.** Pipelined `FINAL` commands got `OVERLOADED` from an idle replica, although each succeeded alone.
 
-**Cause.** `Pipeline::push_query` (crates/server/src/resp/pipeline.rs) puts up to 64 such queries into one request, whose replies
-share the limit of 16 MiB in `check_reply_size` (crates/store/src/query/mod.rs). The excess is not sent again.
+**Cause.** `Pipeline::push_query` puts up to 64 such queries into one request, whose replies share the limit of 16 MiB in
+`check_reply_size`. The excess was not sent again.
 
-**Fix.** None has been tried.
+**Fix.** A group keeps the results before its first `OVERLOADED`, and submits all later queries again, so that they stay in order.
+It does so only once the kept results are written and the output has room. A query that is overloaded as the first of its request
+keeps the error.
 
-**Tests.** `promise/pipelined_pages_overloaded`, which is expected to fail.
+**Cost.** The queries after the first that did not fit are evaluated twice.
+
+**Tests.** `promise/pipelined_pages_overloaded`, and `resp/tests/shared_limits.rs`.

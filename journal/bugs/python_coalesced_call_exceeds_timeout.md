@@ -1,13 +1,16 @@
-# Python coalesced call exceeds timeout (open)
+# Python coalesced call exceeds timeout
 
 **Found by** an independent tester (a model).
 
-**Symptom.** Single calls of `AsyncClient` take a multiple of `request_timeout_seconds`, because their chunks run one after
-another.
+**Symptom.** Single calls of `AsyncClient` took a multiple of `request_timeout_seconds`.
 
-**Cause.** `UpdateCoalescer` passes the calls of one iteration to `run_updates` (clients/python/src/latchdb/_core/update_flow.py),
-which sends chunks of 8,192 in sequence, each with a new timeout.
+**Cause.** `UpdateCoalescer` passed the calls of one iteration to `run_updates`, which sends chunks of 8,192 in sequence, each
+with a new timeout.
 
-**Fix.** None has been tried.
+**Fix.** The coalescer runs each chunk as a task of its own. All updates of a key that has a `Seal`, a `Fill` or a `FeedAck` among
+them stay in one task, in order.
 
-**Tests.** `promise/python_coalesced_call_exceeds_timeout`, which is expected to fail.
+**Cost.** A burst of calls that the cluster cannot take within the timeout now fails in part, where it used to wait.
+
+**Tests.** `promise/python_coalesced_call_exceeds_timeout`, and
+`test_concurrent_calls_keep_the_updates_of_a_sealed_key_in_one_batch`.

@@ -16,6 +16,8 @@ import latchdb
 from latchdb._core.batch import BatchCodec, QueryRequest, UpdateRequest, pack_updates
 from latchdb._core.connection import ConnectionState
 from latchdb._core.session import Session, SessionToken, parse_token
+from latchdb._core.update_flow import UpdateItem
+from latchdb._io.coalescer import _split_into_batches
 
 
 def test_not_yet_known_raises_in_every_boolean_context() -> None:
@@ -165,3 +167,14 @@ def test_garbled_replies_raise_only_protocol_errors() -> None:
             )
             ConnectionState(SINGLE_ATTEMPT_OPTIONS).handle_data(frame, now=0)
     assert 0 < rejected_count < 20_000
+
+
+def test_concurrent_calls_keep_the_updates_of_a_sealed_key_in_one_batch() -> None:
+    updates: list[latchdb.Update] = [latchdb.Max(f"board:{index % 3}", index) for index in range(30_000)]
+    session = Session()
+    items = [UpdateItem(update, session) for update in [*updates, latchdb.Seal("board:1")]]
+    batches = list(_split_into_batches(items))
+    assert sorted(id(item) for batch in batches for item in batch) == sorted(map(id, items))
+    [sealed_batch] = [batch for batch in batches if any(item.get_key() == b"board:1" for item in batch)]
+    assert [item for item in sealed_batch if item.get_key() == b"board:1"] == [*items[1::3], items[-1]]
+    assert max(len(batch) for batch in batches if batch is not sealed_batch) == 8192

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, ReplicaId, Request, Response};
+use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, Response};
 use latchdb_replication::{Lane, Message, Micros};
 
 use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
@@ -18,6 +18,12 @@ pub enum Input {
     Admin {
         id: RequestId,
         request: AdminRequest,
+    },
+    /// A request of updates that have spent a timeout behind earlier commands of their connection, which waited for
+    /// seals. Those to a closed key get `NOT_FINAL` at once, so that the timeouts of a pipeline do not add up.
+    OverdueUpdates {
+        id: RequestId,
+        updates: PackedUpdates,
     },
     /// The client of a waiting query has disconnected. The request gets no response.
     CancelRequest {

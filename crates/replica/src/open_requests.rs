@@ -25,6 +25,8 @@ use crate::wire::PeerMessage;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Requester {
     Client(RequestId),
+    /// A client's `Input::OverdueUpdates`.
+    OverdueClient(RequestId),
     Peer {
         source: ReplicaId,
         issuer: u64,
@@ -47,12 +49,15 @@ pub(crate) enum RequestKind {
     Operation,
     Baseline,
     Import,
+    /// Like `Ordinary`, but an update to a closed key does not wait for finality. Since wire version 5.
+    Overdue,
 }
 
 impl Requester {
     fn get_kind(self) -> RequestKind {
         match self {
             Requester::Client(_) => RequestKind::Ordinary,
+            Requester::OverdueClient(_) => RequestKind::Overdue,
             Requester::Peer { kind, .. } => kind,
             Requester::Operation(_) => RequestKind::Operation,
             Requester::Baseline(_) => RequestKind::Baseline,
@@ -364,7 +369,7 @@ impl OpenRequests {
         }
         // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
         let update_count = part.updates.get_count();
-        if let Requester::Client(id) = self.get_request(part).requester
+        if let Requester::Client(id) | Requester::OverdueClient(id) = self.get_request(part).requester
             && part.is_original()
             && part.excluded.is_empty()
             && update_count > 1
@@ -384,7 +389,7 @@ impl OpenRequests {
         let reveals_state = has_ruling || failures.iter().any(|failure| failure.1.code.reveals_state());
         let token = if reveals_state { state.get_token() } else { state.get_acknowledgement_token() };
         match requester {
-            Requester::Client(id) => {
+            Requester::Client(id) | Requester::OverdueClient(id) => {
                 let unknown_count = failures.iter().filter(|failure| failure.1.code == ErrorCode::Unknown).count();
                 self.counters.acknowledged_updates += u64::from(update_count) - failures.len() as u64;
                 self.counters.unknown_updates += unknown_count as u64;

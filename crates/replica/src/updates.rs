@@ -452,7 +452,11 @@ impl UpdatePipeline {
         for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
             if !offsets.is_empty() {
                 let selected = self.open.select_updates(part, &offsets);
-                self.deferred.insert_late_part(self.open.begin_finality_wait(selected), scope, close_timestamp);
+                let late = self.open.begin_finality_wait(selected);
+                match part.kind {
+                    RequestKind::Overdue => self.open.fail_part(state, outbox, &late, &NOT_FINAL),
+                    _ => self.deferred.insert_late_part(late, scope, close_timestamp),
+                }
             }
         }
         for (owner, offsets) in offsets_by_owner {

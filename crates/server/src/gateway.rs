@@ -199,7 +199,7 @@ impl Gateway {
         request: Request,
     ) -> Result<(Response, Reservation), CommandError> {
         let reservation = Arc::new(Mutex::new(Reservation::new(&self.client_buffers)));
-        let delivery = Delivery { can_fail_over: false, result_reservation: Some(reservation.clone()) };
+        let delivery = Delivery { result_reservation: Some(reservation.clone()), ..Delivery::default() };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
         let ticket = self.submit_request(identity, request, &sender, delivery)?;

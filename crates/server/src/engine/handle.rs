@@ -94,6 +94,8 @@ pub(crate) type SharedReservation = Arc<Mutex<Reservation>>;
 pub(crate) struct Delivery {
     /// Whether a wait may end early.
     pub can_fail_over: bool,
+    /// Whether a request of updates is submitted as `Input::OverdueUpdates`.
+    pub is_overdue: bool,
     pub result_reservation: Option<SharedReservation>,
 }
 
@@ -180,7 +182,11 @@ impl EngineHandle {
         delivery: Delivery,
     ) -> Result<RequestId, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
-        self.submit_input(kind, charged_bytes, sender, delivery, |id| Input::Request { id, request })
+        let is_overdue = delivery.is_overdue;
+        self.submit_input(kind, charged_bytes, sender, delivery, |id| match request {
+            Request::Updates(updates) if is_overdue => Input::OverdueUpdates { id, updates },
+            request => Input::Request { id, request },
+        })
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
@@ -231,7 +237,7 @@ impl EngineHandle {
         kind: RequestKind,
         charged_bytes: usize,
         sender: &ReplySender,
-        Delivery { can_fail_over, result_reservation }: Delivery,
+        Delivery { can_fail_over, result_reservation, .. }: Delivery,
         build_input: impl FnOnce(RequestId) -> Input,
     ) -> Result<RequestId, CommandError> {
         if !self.budgets[kind as usize].try_acquire(charged_bytes) {

@@ -162,6 +162,6 @@ fn submit_request(
             Request::Queries { queries, after, wait_ms }
         }
     };
-    let submission = context.submit_request(request, true)?;
+    let submission = context.submit_request(request, Delivery { can_fail_over: true, ..Delivery::default() })?;
     Ok((submission.ticket.id, Some(submission)))
 }

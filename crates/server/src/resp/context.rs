@@ -48,13 +48,12 @@ impl Context<'_> {
         ReplyWriter::new(&mut self.output, self.version)
     }
 
-    pub fn submit_request(&self, request: Request, can_fail_over: bool) -> Result<Submission, CommandError> {
+    pub fn submit_request(&self, request: Request, delivery: Delivery) -> Result<Submission, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
         let after = match &request {
             Request::Queries { after, .. } => after.clone(),
             Request::Updates(_) => None,
         };
-        let delivery = Delivery { can_fail_over, result_reservation: None };
         let ticket = self.gateway.submit_request(self.get_identity()?, request, &self.sender, delivery)?;
         Ok(Submission { ticket, kind, charged_bytes, after })
     }

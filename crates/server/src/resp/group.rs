@@ -1,8 +1,9 @@
 //! The plain commands that share one request, and the conversion of its response to their replies.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
+use latchdb_command::{Answer, CommandError, ErrorCode, NOT_FINAL, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{ReplyWriter, SessionStart};
 
 use super::context::{Context, Submission};
@@ -15,12 +16,20 @@ pub(super) type GroupIndex = usize;
 /// only this lower bound is safe to act on.
 static NEW_MEMBER_COUNT: Answer = Answer::Progress(0);
 
+/// The unwritten results of an earlier request of a group, whose other queries are submitted again, and its token.
+type Prefix = (VecDeque<Result<Answer, CommandError>>, Arc<SessionToken>);
+
 pub(super) struct Group {
     /// The `AFTER` argument of every query in the group. Updates need no token, so any can share a group.
     pub after: Option<SessionStart>,
     pub state: GroupState,
     pub item_count: u32,
+    /// Whether its first update was read before the last timeout of a wait for seals.
+    pub is_overdue: bool,
     replied_count: u32,
+    prefix: Option<Prefix>,
+    /// The index of the first item of the latest request.
+    first_submitted_index: u32,
 }
 
 pub(super) enum GroupState {
@@ -32,7 +41,15 @@ pub(super) enum GroupState {
 
 impl Group {
     pub fn new(after: Option<SessionStart>) -> Group {
-        Group { after, state: GroupState::Unsubmitted, item_count: 0, replied_count: 0 }
+        Group {
+            after,
+            state: GroupState::Unsubmitted,
+            item_count: 0,
+            is_overdue: false,
+            replied_count: 0,
+            prefix: None,
+            first_submitted_index: 0,
+        }
     }
 
     pub fn is_answered(&self) -> bool {
@@ -53,6 +70,48 @@ impl Group {
             }
             _ => false,
         }
+    }
+
+    /// Whether an update has waited for seals until its timeout.
+    pub fn has_finality_timeout(&self) -> bool {
+        match &self.state {
+            _ if self.is_overdue => false,
+            GroupState::Answered(ResponseBody::Failed(error), _) => *error == NOT_FINAL,
+            GroupState::Answered(ResponseBody::Updates { failures }, _) => {
+                failures.iter().any(|failure| failure.1 == NOT_FINAL)
+            }
+            _ => false,
+        }
+    }
+
+    /// If a query after the first of the request got `OVERLOADED`, as when the reply is full, keeps only the results before
+    /// it and returns their number. The caller submits the other queries again.
+    pub fn discard_overloaded_suffix(&mut self) -> Option<u32> {
+        let GroupState::Answered(ResponseBody::Queries(results), Some(token)) = &mut self.state else { return None };
+        let is_overloaded =
+            |result: &Result<_, CommandError>| result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded);
+        let prefix_length = results.iter().position(is_overloaded).filter(|&index| index > 0)?;
+        results.truncate(prefix_length);
+        self.prefix = Some((std::mem::take(results).into(), token.clone()));
+        self.state = GroupState::Unsubmitted;
+        self.first_submitted_index += prefix_length as u32;
+        Some(prefix_length as u32)
+    }
+
+    /// Writes up to `max_count` of the results that `discard_overloaded_suffix` has kept, and returns their number.
+    pub fn write_prefix(&mut self, writer: &mut ReplyWriter<'_>, max_count: u32, after: &Option<SessionStart>) -> u32 {
+        let Some((results, token)) = &mut self.prefix else { return 0 };
+        let count = max_count.min(results.len() as u32);
+        for result in results.drain(..count as usize) {
+            writer.write_result(result.as_ref().map(Some), after.as_ref().map(|_| &**token));
+        }
+        self.prefix.take_if(|(results, _)| results.is_empty());
+        self.replied_count += count;
+        count
+    }
+
+    pub fn has_unwritten_prefix(&self) -> bool {
+        self.prefix.is_some()
     }
 
     pub fn complete_request(&mut self, context: &mut Context<'_>, response: Response) {
@@ -76,7 +135,7 @@ impl Group {
         let (indexes, token) = (self.replied_count..self.replied_count + count, token.as_deref());
         match body {
             ResponseBody::Queries(results) => {
-                for result in &results[indexes.start as usize..indexes.end as usize] {
+                for result in &results[(indexes.start - self.first_submitted_index) as usize..][..count as usize] {
                     writer.write_result(result.as_ref().map(Some), token);
                 }
             }

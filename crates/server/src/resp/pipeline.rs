@@ -6,6 +6,7 @@
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
+//! - The queries that did not fit the reply to their group are submitted again, once the earlier replies are written.
 //! - An update may overtake earlier queries that are not answered yet, but only if they do not read its key, and its
 //!   keyspace exists.
 
@@ -25,7 +26,7 @@ use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
 use super::update_order::{PendingKinds, PendingWriters, UpdatesInFlight};
-use crate::engine::{Event, RequestKind};
+use crate::engine::{Delivery, Event, RequestKind};
 
 /// Bounds the memory of a response whose answers may each be a page.
 const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
@@ -86,6 +87,8 @@ pub(super) struct Pipeline {
     kinds: PendingKinds,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
+    /// When an update last waited for seals until its timeout.
+    finality_timeout_at: Option<Instant>,
     queries: QueryPacker,
     open_queries: Option<QueryGroup>,
     deferred_queries: VecDeque<(QueryGroup, PackedQueries)>,
@@ -173,7 +176,7 @@ impl Pipeline {
         byte_count: usize,
     ) -> Result<(), CommandError> {
         check_session(context, &after)?;
-        let group = self.open_update_group(context);
+        let group = self.open_update_group(context, byte_count);
         self.pack_update(context, update)?;
         self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
@@ -214,7 +217,7 @@ impl Pipeline {
             self.submit_updates(context);
         }
         check_session(context, &after)?;
-        let group = self.open_update_group(context);
+        let group = self.open_update_group(context, byte_count);
         for update in updates {
             self.pack_update(context, update).expect("the updates fit an empty packer, and this one has room for them");
         }
@@ -282,7 +285,9 @@ impl Pipeline {
         self.defer_queries();
         while let Some(&(next, _)) = self.deferred_queries.front().filter(|_| may_submit_queries) {
             let mut dependencies = (self.first_group..next.dependency_end).zip(&self.groups);
-            if dependencies.any(|(index, group)| index != next.index && !group.is_answered()) {
+            if dependencies
+                .any(|(index, group)| index != next.index && !group.is_answered() || group.has_unwritten_prefix())
+            {
                 break;
             }
             let (_, queries) = self.deferred_queries.pop_front().expect("the queue has a front");
@@ -294,7 +299,7 @@ impl Pipeline {
                 deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000) as u32
             });
             self.submitted_queries = Some((next, queries.clone()));
-            self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms });
+            self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms }, Delivery::default());
             let delay = next.received_at.elapsed();
             if delay > MAX_UNREPORTED_DELAY
                 && let GroupState::Submitted(submission) = &self.get_group(next.index).state
@@ -317,6 +322,16 @@ impl Pipeline {
     pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
         let Some(index) = self.group_by_request.remove(&id) else { return };
         self.get_group(index).complete_request(context, response);
+        if let Some(answered_count) = self.get_group(index).discard_overloaded_suffix() {
+            let (group, queries) = self.submitted_queries.take().expect("only one group of queries is in flight");
+            self.deferred_queries.push_front((group, queries.skip_queries(answered_count)));
+        }
+        if self.get_group(index).has_finality_timeout() {
+            self.finality_timeout_at = Some(Instant::now());
+            if let Some(open) = self.open_updates {
+                self.get_group(open.index).is_overdue = true;
+            }
+        }
         if self.updates_in_flight.remove_group(index) {
             self.refusal_period = self.get_group(index).is_refused().then(|| {
                 let now = Instant::now();
@@ -350,11 +365,13 @@ impl Pipeline {
 
     /// Writes replies until one is not answered yet.
     pub fn write_replies(&mut self, output: &mut Vec<u8>, version: RespVersion) {
-        while let Some((reply, byte_count)) = self.replies.front() {
+        while let Some((reply, byte_count)) = self.replies.front_mut() {
             let writer = &mut ReplyWriter::new(output, version);
             let is_written = match *reply {
-                PendingReply::Items { group, count, is_set_addition, ref after } => {
-                    self.groups[group - self.first_group].write_items(writer, count, is_set_addition, after)
+                PendingReply::Items { group, ref mut count, is_set_addition, ref after } => {
+                    let group = &mut self.groups[group - self.first_group];
+                    *count -= group.write_prefix(writer, *count, after);
+                    *count == 0 || group.write_items(writer, *count, is_set_addition, after)
                 }
                 PendingReply::Combined { group, count, ref after } => {
                     self.groups[group - self.first_group].write_combined(writer, count, after)
@@ -367,7 +384,7 @@ impl Pipeline {
             if !is_written {
                 break;
             }
-            self.charged_bytes -= byte_count;
+            self.charged_bytes -= *byte_count;
             self.replies.pop_front();
         }
         while self.groups.pop_front_if(|group| group.is_finished()).is_some() {
@@ -385,7 +402,7 @@ impl Pipeline {
     }
 
     #[inline]
-    fn open_update_group(&mut self, context: &Context<'_>) -> GroupIndex {
+    fn open_update_group(&mut self, context: &Context<'_>, byte_count: usize) -> GroupIndex {
         match self.open_updates {
             Some(open) if !self.updates.is_full() => open.index,
             _ => {
@@ -394,6 +411,9 @@ impl Pipeline {
                     (self.writers, self.kinds) = Default::default();
                 }
                 let index = self.create_group(None);
+                self.finality_timeout_at
+                    .take_if(|timeout_at| *timeout_at < context.arrivals.get_arrival_time(byte_count));
+                self.get_group(index).is_overdue = self.finality_timeout_at.is_some();
                 self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, is_held: false });
                 index
             }
@@ -404,7 +424,8 @@ impl Pipeline {
         let Some(open) = self.open_updates.take() else { return };
         assert!(!open.is_held || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
         let updates = self.updates.finish();
-        self.submit_group(context, open.index, Request::Updates(updates.clone()));
+        let delivery = Delivery { is_overdue: self.get_group(open.index).is_overdue, ..Delivery::default() };
+        self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
         if !self.get_group(open.index).is_answered() {
             self.updates_in_flight.insert_group(open.index, updates, open.is_order_sensitive);
         }
@@ -416,10 +437,10 @@ impl Pipeline {
         }
     }
 
-    fn submit_group(&mut self, context: &Context<'_>, index: GroupIndex, request: Request) {
+    fn submit_group(&mut self, context: &Context<'_>, index: GroupIndex, request: Request, delivery: Delivery) {
         let group = &mut self.groups[index - self.first_group];
         // A group is empty if its only command exceeded a limit.
-        group.state = match (group.item_count > 0).then(|| context.submit_request(request, false)) {
+        group.state = match (group.item_count > 0).then(|| context.submit_request(request, delivery)) {
             Some(Ok(submission)) => {
                 self.group_by_request.insert(submission.ticket.id, index);
                 GroupState::Submitted(submission)

@@ -16,6 +16,7 @@ use crate::engine::{Completion, Event};
 use crate::testing::{CLUSTER_ID, create_gateway};
 
 mod backpressure;
+mod shared_limits;
 
 const ISSUER: u64 = 5;
 
@@ -28,6 +29,7 @@ struct Harness<'a> {
     unanswered: Vec<(RequestId, Request)>,
     cancelled: Vec<RequestId>,
     request_count: usize,
+    overdue_count: usize,
     values: HashMap<Vec<u8>, i64>,
     sealed_keys: HashSet<Vec<u8>>,
 }
@@ -46,6 +48,7 @@ impl Harness<'_> {
             unanswered: Vec::new(),
             cancelled: Vec::new(),
             request_count: 0,
+            overdue_count: 0,
             values: HashMap::new(),
             sealed_keys: HashSet::new(),
         }
@@ -60,6 +63,10 @@ impl Harness<'_> {
                 Event::Request { id, input: Input::Request { request, .. }, .. } => {
                     self.request_count += 1;
                     self.unanswered.push((id, request));
+                }
+                Event::Request { id, input: Input::OverdueUpdates { updates, .. }, .. } => {
+                    self.overdue_count += 1;
+                    self.unanswered.push((id, Request::Updates(updates)));
                 }
                 Event::Input(Input::BackdateQueries { .. }) => {}
                 Event::Cancel(ids) => self.cancelled.extend(ids),

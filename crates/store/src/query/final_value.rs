@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use latchdb_command::limits::DEFAULT_PAGE_COUNT;
+use latchdb_command::limits::{DEFAULT_PAGE_COUNT, MAX_PAGE_COUNT};
 use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
 use latchdb_lattice::{LatticeType, RankSelection, Ranking, RankingBuilder, Slots, Value};
 use latchdb_schema::SealState;
@@ -15,7 +15,8 @@ use crate::keyspace::{Keyspace, Target};
 use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots};
 use crate::store::{build_key_error, convert_type_error};
 
-/// Applies to the members below the entries of one page, which are sorted for each query.
+/// Applies to the members below the entries of one page, which are sorted for each query. An entry with more has a page
+/// of its own, with up to `MAX_PAGE_COUNT` members.
 const MAX_NESTED_MEMBERS: usize = 16 << 10;
 
 /// What is left of the size limits of a page.
@@ -231,6 +232,15 @@ impl<'a> Evaluation<'a> {
         {
             entries.push(entry);
             items.next();
+        }
+        if entries.is_empty()
+            && let Some(&item) = items.peek()
+        {
+            self.lookup_count += MAX_NESTED_MEMBERS - budget.nested_members;
+            budget = PageBudget { bytes: MAX_PAGE_BYTES, nested_members: MAX_PAGE_COUNT as usize };
+            entries.extend(budget.convert_item(item));
+            items.next_if(|_| !entries.is_empty());
+            self.lookup_count += MAX_PAGE_COUNT as usize - budget.nested_members;
         }
         self.reply_bytes += MAX_PAGE_BYTES - budget.bytes;
         let next_cursor = match items.peek() {

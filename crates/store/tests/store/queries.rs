@@ -164,10 +164,10 @@ fn ranking_limit_evicts_all_but_the_most_recently_used() {
 fn nested_collection_that_exceeds_a_page_is_read_through_its_path() {
     let mut replica = Replica::new(0);
     let create_item = |index: u32| {
-        create_update("season_statistics:a", Operation::Add { member: format!("{index:05}").leak().as_bytes() })
+        create_update("season_statistics:a", Operation::Add { member: format!("{index:06}").leak().as_bytes() })
             .with_path(["ada", "items"])
     };
-    replica.commit_updates(&(0..20_000).map(create_item).collect::<Vec<_>>(), 1);
+    replica.commit_updates(&(0..100_001).map(create_item).collect::<Vec<_>>(), 1);
     replica.commit_update("season_statistics:a", Operation::Seal, 2);
     replica.finalize_keys(2);
     assert_eq!(replica.run_query(&create_final_query("season_statistics:a")), Err(ErrorCode::Malformed));
@@ -182,7 +182,7 @@ fn nested_collection_that_exceeds_a_page_is_read_through_its_path() {
     replica.finish_maintenance();
     assert_eq!(
         replica.run_query(&query),
-        Ok(Answer::FinalPage { next_cursor: 6, page: FinalValue::List(vec![b"00005".to_vec()]) })
+        Ok(Answer::FinalPage { next_cursor: 6, page: FinalValue::List(vec![b"000005".to_vec()]) })
     );
 }
 

@@ -2,16 +2,42 @@
 
 A request has one reply, so updates to a keyspace with a remote home region would delay all others that shared it.
 So would a ruling, which waits for every region, and therefore shares a request only with other rulings.
+The requests of one iteration run concurrently, so that their timeouts do not add up.
 """
 
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Iterator
 
+from .._core.batch import split_into_chunks
 from .._core.routing import Router
 from .._core.update_flow import UpdateItem, run_updates
 from .._core.writers import WriterRegistry
-from ..updates import Rule
+from ..updates import FeedAck, Fill, Rule, Seal
+
+
+def _split_into_batches(items: list[UpdateItem]) -> Iterator[list[UpdateItem]]:
+    """Yields batches of about one request each. All updates of a key whose order matters are in the same one."""
+    if len(list(split_into_chunks([len(item.packed) for item in items]))) == 1:
+        yield items
+        return
+    ordered_keys = {item.get_key() for item in items if isinstance(item.update, Seal | Fill | FeedAck)}
+    items_by_unit: dict[bytes | UpdateItem, list[UpdateItem]] = {}
+    for item in items:
+        key = item.get_key()
+        items_by_unit.setdefault(key if key in ordered_keys else item, []).append(item)
+    units = list(items_by_unit.values())
+    sorted_items = [item for unit in units for item in unit]
+    unit_ends = {unit[-1] for unit in units}
+    batch: list[UpdateItem] = []
+    for chunk in split_into_chunks([len(item.packed) for item in sorted_items]):
+        chunk_items = sorted_items[chunk]
+        end_index = max((index + 1 for index, item in enumerate(chunk_items) if item in unit_ends), default=0)
+        if end_index > 0:
+            yield batch + chunk_items[:end_index]
+            batch = []
+        batch += chunk_items[end_index:]
 
 
 class UpdateCoalescer:
@@ -34,7 +60,10 @@ class UpdateCoalescer:
 
     def _send_queued_updates(self, partition: tuple[bytes, bool]) -> None:
         futures = self._queued_by_partition.pop(partition)
+        for batch in _split_into_batches(list(futures)):
+            self._start_batch({item: futures[item] for item in batch})
 
+    def _start_batch(self, futures: dict[UpdateItem, asyncio.Future[None]]) -> None:
         def resolve_finished_items() -> None:
             for item, future in futures.items():
                 if item.is_finished and not future.done():
