@@ -196,7 +196,8 @@ impl UpdatePipeline {
             self.enqueue_part(urgent);
             offsets.into_iter().for_each(|offset| part.exclude_update(offset));
         }
-        let error = CommandError::new(ErrorCode::Overloaded, "this replica is behind on applying updates");
+        let error =
+            CommandError::new(ErrorCode::Overloaded, "this replica or its region is behind on applying updates");
         outbox.count_refusals(RefusalKind::Backlogged, part.count_updates());
         self.open.fail_part(state, outbox, &part, &error);
     }
