@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, Replica, StartError, StartOptions, describe_removal, write_removal_marker};
-use latchdb_storage::{DataDirectory, get_failed_sync_count};
+use latchdb_storage::{DataDirectory, get_failed_sync_count, set_spare_descriptor_count};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
@@ -261,6 +261,7 @@ async fn wait_for_file_loss(data_directory: Arc<DataDirectory>) -> std::io::Erro
 }
 
 /// Returns the RESP and HTTP limits, scaled down so that clients cannot use the descriptors that logs and peers need.
+/// Cold files may keep half of the descriptors that remain.
 fn limit_connections(config: &Config, open_file_limit: u64, member_count: usize) -> [usize; 2] {
     let reserved_count = RESERVED_DESCRIPTOR_COUNT + count_peer_descriptors(member_count);
     let limits =
@@ -270,6 +271,7 @@ fn limit_connections(config: &Config, open_file_limit: u64, member_count: usize)
     if scale < 1.0 {
         tracing::warn!(open_file_limit, resp_limit, http_limit, "the open-file limit lowers the connection limits");
     }
+    set_spare_descriptor_count((open_file_limit as usize).saturating_sub(reserved_count + resp_limit + http_limit) / 2);
     [resp_limit, http_limit]
 }
 

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::cold::is_cold_file_name;
+use crate::cold_descriptors::ReopenableFile;
 use crate::{File, FileSystem};
 
 /// A process that was just killed holds its lock until the kernel has released its memory.
@@ -49,12 +51,6 @@ impl DiskFileSystem {
     pub(crate) fn open_unlocked(path: &Path) -> io::Result<DiskFileSystem> {
         let directory = fs::File::open(path).map_err(|error| add_context(error, "open directory", path))?;
         Ok(DiskFileSystem { path: path.to_owned(), directory })
-    }
-
-    fn open_with_options(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Box<dyn File>> {
-        let path = self.path.join(name);
-        let file = options.read(true).write(true).open(&path).map_err(|error| add_context(error, "open", &path))?;
-        Ok(Box::new(DiskFile { file, path }))
     }
 }
 
@@ -106,13 +102,14 @@ fn add_context(error: io::Error, operation: &str, path: &Path) -> io::Error {
 impl FileSystem for DiskFileSystem {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.remove_file(name)?;
-        self.open_with_options(name, fs::OpenOptions::new().create_new(true).mode(0o600))
+        Ok(Box::new(DiskFile::open(self.path.join(name), fs::OpenOptions::new().create_new(true).mode(0o600))?))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
-        match self.open_with_options(name, &mut fs::OpenOptions::new()) {
+        match DiskFile::open(self.path.join(name), &mut fs::OpenOptions::new()) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
+            result if is_cold_file_name(name) => Ok(Some(Box::new(ReopenableFile::new(result?)))),
+            result => Ok(Some(Box::new(result?))),
         }
     }
 
@@ -163,10 +160,34 @@ impl FileSystem for DiskFileSystem {
     }
 }
 
-struct DiskFile {
+pub(crate) struct DiskFile {
     file: fs::File,
     /// The path at the time of opening.
-    path: PathBuf,
+    pub path: PathBuf,
+}
+
+impl DiskFile {
+    /// Opens `path` for reading and writing.
+    pub fn open(path: PathBuf, options: &mut fs::OpenOptions) -> io::Result<DiskFile> {
+        let file = options.read(true).write(true).open(&path).map_err(|error| add_context(error, "open", &path))?;
+        Ok(DiskFile { file, path })
+    }
+}
+
+/// Repeats `read` for up to `READ_RETRY_TIMEOUT`, unless its error is permanent.
+pub(crate) fn retry_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let mut deadline = None;
+    loop {
+        let result = read();
+        let Err(error) = &result else { return result };
+        let now = Instant::now();
+        if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::IsADirectory | ErrorKind::NotFound)
+            || now >= *deadline.get_or_insert(now + READ_RETRY_TIMEOUT)
+        {
+            return result;
+        }
+        std::thread::sleep(READ_RETRY_INTERVAL);
+    }
 }
 
 impl File for DiskFile {
@@ -175,17 +196,7 @@ impl File for DiskFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let mut deadline = None;
-        loop {
-            let Err(error) = self.file.read_exact_at(buffer, offset) else { return Ok(()) };
-            let now = Instant::now();
-            if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::IsADirectory)
-                || now >= *deadline.get_or_insert(now + READ_RETRY_TIMEOUT)
-            {
-                return Err(add_context(error, "read", &self.path));
-            }
-            std::thread::sleep(READ_RETRY_INTERVAL);
-        }
+        retry_read(|| self.file.read_exact_at(buffer, offset)).map_err(|error| add_context(error, "read", &self.path))
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

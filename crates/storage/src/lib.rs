@@ -7,6 +7,7 @@
 mod backup;
 mod checkpoint;
 mod cold;
+mod cold_descriptors;
 mod data_directory;
 mod disk;
 mod file_system;
@@ -28,6 +29,7 @@ pub use cold::{
     COLD_FILE_PREFIX, ColdBlock, ColdError, ColdFile, ColdFileId, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
     remove_other_cold_files,
 };
+pub use cold_descriptors::set_spare_descriptor_count;
 pub use data_directory::DataDirectory;
 pub use disk::{DiskFileSystem, create_durable_directory, get_failed_sync_count};
 pub use file_system::{File, FileSystem};

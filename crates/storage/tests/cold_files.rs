@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_storage::{
-    ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, FileSystem, MemoryFileSystem,
+    ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, DiskFileSystem, FileSystem, MemoryFileSystem,
     remove_other_cold_files,
 };
 
@@ -15,7 +15,11 @@ fn hash_key(key: u64) -> u64 {
 }
 
 /// The stamp of each record is `number`.
-fn write_file(disk: &Arc<MemoryFileSystem>, number: u64, keys: Range<u64>) -> Result<Arc<ColdFile>, ColdError> {
+fn write_file(
+    disk: &Arc<impl FileSystem + 'static>,
+    number: u64,
+    keys: Range<u64>,
+) -> Result<Arc<ColdFile>, ColdError> {
     let mut keys = Vec::from_iter(keys.map(|key| (hash_key(key), key.to_be_bytes())));
     keys.sort_unstable();
     let mut writer = ColdWriter::create(disk.clone(), number, keys.len() as u64)?;
@@ -88,4 +92,17 @@ fn finished_file_survives_a_power_loss() {
         disk.lose_power();
         assert_eq!(find_stamp(&[Arc::new(ColdFile::open(&*disk, id).unwrap())], 7).unwrap(), Some(1));
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn files_beyond_the_descriptor_limit_are_read_and_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+    let files = Vec::from_iter((0..150).map(|number| write_file(&disk, number, number..number + 1).unwrap()));
+    (0..150).for_each(|key| assert_eq!(find_stamp(&files, key).unwrap(), Some(key)));
+    let descriptor_count = std::fs::read_dir("/proc/self/fd").unwrap().count();
+    assert!(descriptor_count < 100, "{descriptor_count} descriptors are open");
+    files.into_iter().for_each(|file| Arc::into_inner(file).unwrap().remove_file(&*disk).unwrap());
+    assert_eq!(disk.list_files().unwrap(), [""; 0]);
 }

@@ -118,7 +118,11 @@ impl ColdFile {
 
     pub fn remove_file(self, file_system: &dyn FileSystem) -> io::Result<()> {
         file_system.remove_file(&format_file_name(self.id.number))?;
-        self.reader.release_blocks()
+        match self.reader.release_blocks() {
+            // The file had no open descriptor, so its removal has released the blocks.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 }
 
