@@ -17,6 +17,7 @@ from latchdb._core.batch import BatchCodec, QueryRequest, UpdateRequest, pack_up
 from latchdb._core.connection import ConnectionState
 from latchdb._core.session import Session, SessionToken, parse_token
 from latchdb._core.update_flow import UpdateItem
+from latchdb._core.writers import DotAllocator
 from latchdb._io.coalescer import _split_into_batches
 
 
@@ -54,6 +55,21 @@ def test_both_clients_have_the_same_methods() -> None:
 
     assert list_methods(latchdb.Client) == list_methods(latchdb.AsyncClient)
     assert list_methods(latchdb.FeedConsumer) == list_methods(latchdb.AsyncFeedConsumer)
+
+
+@pytest.mark.parametrize(
+    ("error", "is_retired"),
+    [
+        (latchdb.RefusedError('key "shots:a" is in a keyspace that is being sealed'), False),
+        (latchdb.UnknownOutcomeError("the key is closed and not yet final"), False),
+        (latchdb.RefusedError('the writer belongs to a stream of replica "eu-1" that is unavailable'), True),
+        (latchdb.ExpiredError("the writer_id was never issued, or has been forgotten"), True),
+    ],
+)
+def test_failure_of_a_key_retires_no_new_writer(error: latchdb.CommandError, is_retired: bool) -> None:
+    allocator = DotAllocator(latchdb.Writer(1, "eu"))
+    allocator.record_failure(error)
+    assert allocator.is_retired == is_retired
 
 
 def nest_condition(depth: int) -> latchdb.Condition:

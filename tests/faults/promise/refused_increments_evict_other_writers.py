@@ -1,4 +1,4 @@
-"""Increments that a closing keyspace refuses make one Python client evict every other writer of its region.
+"""Increments that a closing keyspace refuses do not make a Python client evict the other writers of its region.
 
 Steps: a RESP client takes a writer and increments `shots` once. eu-3 is killed, so `schema seal old_shots` waits, and
 that keyspace replies `REFUSED`. For up to 50 s, one `AsyncClient` calls `increment_counter` on it about 200 times a
@@ -7,8 +7,6 @@ Control: `schema seal` is left out, so the same calls succeed.
 Promise: Q7 and C2: only a retry beyond the 20,000 most recently used writers gets `EXPIRED`. Two clients exist, and
 none of the new writers is ever used for an increment that counts.
 Expected: the repeated increment gets `OK`.
-Cause: `UpdateItem.record_result` in _core/update_flow.py retires the writer on every `REFUSED`, whatever its reason, so
-each retry registers a new one.
 """
 
 import asyncio

@@ -309,10 +309,7 @@ impl Submission {
         history.may_have_effect |= error.code == ErrorCode::Unknown;
         let mut error = error.clone();
         if let DotSource::Writer(writer_index) = history.dot_source {
-            // The replica that owns the writer may be the cause.
-            if matches!(error.code, ErrorCode::Refused | ErrorCode::Unknown | ErrorCode::Expired) {
-                self.writers[usize::from(writer_index)].retire_writer();
-            }
+            self.writers[usize::from(writer_index)].record_failure(&error);
             match error.code {
                 // No other increment has this dot.
                 ErrorCode::Duplicate => self.statuses[index] = ItemStatus::Acknowledged,

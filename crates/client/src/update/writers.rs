@@ -19,6 +19,11 @@ use crate::transport::{ConnectionId, LatencyClass, Pool, Route, build_unexpected
 
 /// An unknown keyspace causes at most one schema request in this interval.
 const SCHEMA_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// The prefixes of the refusals that concern a key or its keyspace. A new writer would get them too.
+const KEY_REFUSAL_PREFIXES: [&str; 5] =
+    ["key ", "keyspace ", "home region ", "this replica is behind, and", "this replica does not yet accept"];
+/// Such a refusal retires only a writer of this age, whose owner may have changed. Each new writer evicts an old one.
+const MIN_RETIREMENT_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Writer {
@@ -27,6 +32,7 @@ pub(super) struct Writer {
     pub(super) region: String,
     home_region: Option<String>,
     connection: ConnectionId,
+    created_at: Instant,
     next_sequence: AtomicU64,
     is_retired: AtomicBool,
 }
@@ -38,9 +44,16 @@ impl Writer {
         first..first + count as u64
     }
 
-    /// Gives later increments another writer. Those that may have counted keep their dots.
-    pub(super) fn retire_writer(&self) {
-        self.is_retired.store(true, Ordering::Relaxed);
+    /// Gives later increments another writer, if this one or its owner may be the cause of `error`. Those that may have
+    /// counted keep their dots.
+    pub(super) fn record_failure(&self, error: &CommandError) {
+        let is_key_failure =
+            error.is_awaiting_finality() || KEY_REFUSAL_PREFIXES.iter().any(|prefix| error.message.starts_with(prefix));
+        if matches!(error.code, ErrorCode::Refused | ErrorCode::Unknown | ErrorCode::Expired)
+            && (!is_key_failure || self.created_at.elapsed() >= MIN_RETIREMENT_AGE)
+        {
+            self.is_retired.store(true, Ordering::Relaxed);
+        }
     }
 
     fn is_retired(&self) -> bool {
@@ -146,6 +159,7 @@ fn parse_writer(response: AdminResponse, route: &Route, home_region: Option<Stri
         region,
         home_region,
         connection: route.get_connection_id(),
+        created_at: Instant::now(),
         next_sequence: AtomicU64::new(1),
         // The writer that a hedge got from another replica serves one batch.
         is_retired: AtomicBool::new(replica != route.get_identity().name),

@@ -131,6 +131,19 @@ async fn increment_without_effect_takes_a_new_writer_of_the_next_replica() {
 }
 
 #[tokio::test]
+async fn refusal_of_a_key_takes_no_new_writer() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    let error = CommandError::new(ErrorCode::Refused, r#"key "shots:a" is in a keyspace that is being sealed"#);
+    replicas[0].set_reaction(Reaction::Respond(ResponseBody::Failed(error)));
+    let client = connect_client(&replicas, |options| options.request_timeout = Duration::from_millis(500)).await;
+    for _ in 0..3 {
+        let result = client.submit_updates(build_increments(&["shots:a"])).await.into_result();
+        assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Refused));
+    }
+    assert_eq!(replicas[0].access_state(|state| state.writer_ids.len()), 1);
+}
+
+#[tokio::test]
 async fn duplicate_settles_an_unknown_increment_and_expired_does_not() {
     for (code, expected) in [(ErrorCode::Duplicate, Ok(())), (ErrorCode::Expired, Err(ErrorCode::Unknown))] {
         let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;

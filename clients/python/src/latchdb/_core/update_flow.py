@@ -109,9 +109,8 @@ class UpdateItem:
         return not self.is_finished and (self.dot is None or self.dot.writer.region == region)
 
     def record_result(self, error: CommandError | None) -> None:
-        if self.allocator is not None and isinstance(error, RefusedError | UnknownOutcomeError | ExpiredError):
-            # The replica that owns the writer may be the cause.
-            self.allocator.is_retired = True
+        if self.allocator is not None and error is not None:
+            self.allocator.record_failure(error)
         if isinstance(error, DuplicateError) and self.is_dot_unique:
             error = None
         elif isinstance(error, UnknownOutcomeError):

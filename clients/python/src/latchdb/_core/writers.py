@@ -7,14 +7,26 @@ sequences consecutive in each home region, so does each keyspace. No sequence is
 from __future__ import annotations
 
 import threading
+import time
 
-from ..errors import CommandError, ProtocolError
+from ..errors import CommandError, ExpiredError, ProtocolError, RefusedError, UnknownOutcomeError
 from ..updates import Dot, Writer
 from .batch import AdminRequest
 from .process_local import ProcessLocal
+from .routing import is_awaiting_finality
 from .transport import Address
 
 CREATE_WRITER_REQUEST = AdminRequest({"request": "create_writer"})
+# The prefixes of the refusals that concern a key or its keyspace. A new writer would get them too.
+_KEY_REFUSAL_PREFIXES = (
+    "key ",
+    "keyspace ",
+    "home region ",
+    "this replica is behind, and",
+    "this replica does not yet accept",
+)
+# Such a refusal retires only a writer of this age, whose owner may have changed. Each new writer evicts an old one.
+_MIN_RETIREMENT_AGE_SECONDS = 30.0
 
 
 def parse_writer(result: object) -> Writer:
@@ -32,6 +44,7 @@ class DotAllocator:
 
     def __init__(self, writer: Writer) -> None:
         self._writer = writer
+        self._created_at = time.monotonic()
         self._last_sequence = 0
         self.is_retired = False
         """Whether later increments need another writer."""
@@ -41,6 +54,14 @@ class DotAllocator:
         with self._lock:
             self._last_sequence += 1
             return Dot(self._writer, self._last_sequence)
+
+    def record_failure(self, error: CommandError) -> None:
+        """Retires the writer, if it or its owner may be the cause of `error`."""
+        is_key_failure = is_awaiting_finality(error) or error.message.startswith(_KEY_REFUSAL_PREFIXES)
+        if isinstance(error, RefusedError | UnknownOutcomeError | ExpiredError) and (
+            not is_key_failure or time.monotonic() - self._created_at >= _MIN_RETIREMENT_AGE_SECONDS
+        ):
+            self.is_retired = True
 
 
 class WriterRegistry:
