@@ -351,16 +351,18 @@ impl<'a> Preparation<'a> {
                 keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
             return Err(convert_type_error(declared_error.err().unwrap_or(error)).into());
         }
-        if !keyspace.triggers.is_empty()
+        let is_remainder_blocked = self.finisher_order.is_remainder_blocked();
+        if (is_remainder_blocked || !keyspace.triggers.is_empty())
             && (dot.is_some() || !update.path.is_root() && keyspace.get_type().has_counter())
-            && self.store.has_open_race(keyspace)
-            && self.is_finisher_blocked(update, &lattice_update, keyspace, target)
+            && (is_remainder_blocked
+                || self.store.has_open_race(keyspace)
+                    && self.is_finisher_blocked(update, &lattice_update, keyspace, target))
         {
             return Err(Exception::Blocked);
         }
         if let Err(exception) = self.check_home_region(keyspace) {
-            if let (Exception::Forward(_), Some(dot)) = (&exception, dot) {
-                self.dots.check_forwarded_dot(dot)?;
+            if let (Exception::Forward(_), Operation::Increment { amount, dot }) = (&exception, update.operation) {
+                self.dots.check_forwarded_dot(dot, compute_fingerprint(target, update.path, amount))?;
             }
             return Err(exception);
         }

@@ -11,6 +11,9 @@ use latchdb_lattice::{LatticeType, Value};
 use crate::keyspace::{Keyspace, Target};
 use crate::{Exception, WriterOwner};
 
+/// Each blocked finisher is a gap in its writer's window, until it is logged. A window keeps those of a few requests.
+const MAX_BLOCKED_FINISHER_COUNT: u32 = 1024;
+
 /// The index of a keyspace, and a name.
 type KeyId<'a> = (u32, &'a [u8]);
 
@@ -57,9 +60,17 @@ pub struct FinisherOrder<'a> {
     added_member_paths: HashMap<KeyId<'a>, HashSet<Path<'a>>>,
     /// By keyspace index, the routes of the keys that these updates finish.
     finisher_routes: HashMap<u32, Routes>,
+    blocked_count: u32,
 }
 
 impl<'a> FinisherOrder<'a> {
+    /// Whether all further increments, and all updates that share a race with increments, have to wait. They then add no
+    /// gap, and none of them overtakes another.
+    #[inline]
+    pub fn is_remainder_blocked(&self) -> bool {
+        self.blocked_count >= MAX_BLOCKED_FINISHER_COUNT
+    }
+
     /// Records an update, and returns whether it has to wait for earlier ones. `would_finish` tests a sum of increments.
     /// `missing_member_count` is the result of `Store::count_missing_members`.
     pub fn record_update(
@@ -83,7 +94,9 @@ impl<'a> FinisherOrder<'a> {
         }
         let finisher_routes = self.finisher_routes.entry(target.keyspace_index).or_insert(*routes);
         finisher_routes.join_routes(*routes);
-        *finisher_routes == Routes::Multiple
+        let is_blocked = *finisher_routes == Routes::Multiple;
+        self.blocked_count += u32::from(is_blocked);
+        is_blocked
     }
 }
 

@@ -1,12 +1,10 @@
-"""A writer in constant use gets `EXPIRED` for a new increment, once a home region has forgotten another writer.
+"""A home region accepts the first increment of an old writer, although it has forgotten writers of its own.
 
 Steps: us issues its only writer, which increments `shots` throughout. Clients of eu take 29,000 writers. The writer of
 us then increments `duels`, whose home region is eu, for the first time.
 Promises: Q7 and docs/guarantees.md#counter-retries (the 20,000 most recently used writers of each region are
 remembered).
 Expected: `OK`.
-Cause: `open_run` in crates/store/src/writers/validation.rs refuses to register an alias unless the writer was issued
-after the last use of every writer that the home region has forgotten.
 With CONTROL=1, the clients of us take those writers instead.
 """
 

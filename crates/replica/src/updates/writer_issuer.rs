@@ -21,6 +21,9 @@ use crate::wire::PeerMessage;
 
 /// The writers of one batch are forgotten together, so this is a small part of the smallest writer table.
 const MAX_BATCH_WRITER_COUNT: usize = 256;
+/// A batch registers one spare writer for this many that its burst has issued. Spare writers that expire stay in every
+/// writer table, and take the entries of issued ones.
+const ISSUED_WRITERS_PER_SPARE: usize = 8;
 
 /// The writers that one batch registers.
 struct WriterBatch {
@@ -28,7 +31,8 @@ struct WriterBatch {
     sequence: u64,
     /// Later, its writers are not issued, because they would be forgotten sooner than new ones.
     expires_at: Micros,
-    writer_count: usize,
+    /// The number of writers of this batch, and of those that were used up just before it.
+    burst_writer_count: usize,
     unissued_ids: Vec<WriterId>,
 }
 
@@ -80,20 +84,25 @@ impl WriterIssuer {
     }
 
     /// Adds new writers to `batch` if any are needed, and returns them for `record_append`. While batches are used up
-    /// before they expire, each is twice as large as the last, so that a burst of requests waits for few commits.
+    /// before they expire, they grow exponentially, so that a burst of requests waits for few commits.
     pub fn register_writers(&mut self, batch: &mut OpenBatch<'_>) -> Vec<WriterId> {
         if !self.needs_batch() {
             return Vec::new();
         }
-        let last_count = self.last_batch.as_ref().map_or(0, |batch| batch.writer_count);
-        let writer_count = self.requests.len().max(2 * last_count).min(MAX_BATCH_WRITER_COUNT);
+        let spare_count = self.count_burst_writers() / ISSUED_WRITERS_PER_SPARE;
+        let writer_count = (self.requests.len() + spare_count).min(MAX_BATCH_WRITER_COUNT);
         (0..writer_count).map(|_| batch.register_writer(self.random.random())).collect()
+    }
+
+    fn count_burst_writers(&self) -> usize {
+        self.last_batch.as_ref().map_or(0, |batch| batch.burst_writer_count)
     }
 
     pub fn record_append(&mut self, unissued_ids: Vec<WriterId>, (stream, sequence): (StreamId, u64), now: Micros) {
         if !unissued_ids.is_empty() {
-            let (expires_at, writer_count) = (now + REQUEST_TIMEOUT, unissued_ids.len());
-            self.last_batch = Some(WriterBatch { stream, sequence, expires_at, writer_count, unissued_ids });
+            let (expires_at, burst_writer_count) =
+                (now + REQUEST_TIMEOUT, self.count_burst_writers() + unissued_ids.len());
+            self.last_batch = Some(WriterBatch { stream, sequence, expires_at, burst_writer_count, unissued_ids });
         }
     }
 

@@ -123,7 +123,7 @@ impl DotRuns {
     /// Moves everything to the writer tables, or returns `None` if an increment has no valid dot.
     pub fn flush_runs(&mut self, writers: &mut Writers) -> Option<()> {
         for (region, timestamp, registration) in self.registrations.drain(..) {
-            writers.modify_table(region, |table| table.register_writer(registration, timestamp));
+            writers.modify_table(region, |table, _| table.register_writer(registration, timestamp));
         }
         // The lookups of this short loop overlap their cache misses.
         let mut queue = PrefetchQueue::default();
@@ -139,8 +139,9 @@ impl DotRuns {
             let (writer_id, sequences) = run.get_dots(&indexes)?;
             let fingerprint_count = if writers.own_region == Some(run.region) { indexes.len() } else { 0 };
             let fingerprints = &self.fingerprints[indexes.start as usize..][..fingerprint_count];
-            writers
-                .modify_table(run.region, |table| table.record_run(writer_id, run.timestamp, sequences, fingerprints));
+            writers.modify_table(run.region, |table, other_regions| {
+                table.record_run(writer_id, run.timestamp, sequences, fingerprints, other_regions)
+            });
         }
         self.runs.clear();
         (self.next_index, self.group_start, self.has_legacy_run) = (0, 0, false);

@@ -7,6 +7,7 @@
 //!
 //! `experiments/protocol-models` checks these rules. `journal/counter-dots.md` has the alternatives.
 
+mod other_regions;
 mod table;
 mod unapplied;
 mod validation;
@@ -17,6 +18,7 @@ use latchdb_encoding::Reader;
 use latchdb_lattice::{DotSet, Lattice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::other_regions::OtherRegions;
 pub use self::table::WriterTable;
 pub use self::unapplied::UnappliedDots;
 pub use self::validation::{DotValidator, StreamSuccession, WriterOwner};
@@ -25,7 +27,8 @@ pub use self::window::Run;
 use crate::keyspace::Target;
 use crate::store::Store;
 
-/// The capacity of a hash table of 4 MiB, less the writers that one turn may add.
+/// The capacity of a hash table of 4 MiB, less the writers that one turn may add. A home region has as many aliases.
+/// Seven eighths remain after an eviction, of which at most a ninth were never issued.
 pub const MAX_WRITER_COUNT: usize = 28_000;
 /// Well above the number of writers that one batch issues, which are forgotten together.
 const MIN_WRITER_COUNT: usize = 1024;
@@ -100,12 +103,12 @@ impl Writers {
         self.max_writer_count = count.max(MIN_WRITER_COUNT as u64).min(self.max_writer_count as u64) as usize;
     }
 
-    /// Passes the table of `region` to `modify`, and then restores its limits.
+    /// Passes the table of `region` and the other tables to `modify`, and then restores the limits of the first.
     #[inline]
-    pub fn modify_table(&mut self, region: RegionId, modify: impl FnOnce(&mut WriterTable)) {
-        let table = &mut self.tables[usize::from(region.0)];
-        modify(table);
-        table.enforce_limits(self.max_writer_count);
+    pub fn modify_table(&mut self, region: RegionId, modify: impl FnOnce(&mut WriterTable, OtherRegions<'_>)) {
+        let (table, other_regions) = OtherRegions::split_tables(&mut *self.tables, region);
+        modify(table, other_regions);
+        table.enforce_limits(self.max_writer_count, other_regions);
     }
 
     /// Returns a copy that deduplicates every increment, and forgets none of the copied writers.

@@ -9,6 +9,7 @@ use hashbrown::HashTable;
 use latchdb_command::{StreamId, Timestamp, WriterId};
 use latchdb_encoding::{Reader, put_fixed, put_varint};
 
+use super::other_regions::OtherRegions;
 use super::validation::ALIAS_FLAG;
 use super::window::{DotWindow, Run, WindowSize};
 use crate::codec::payload::Registration;
@@ -19,6 +20,9 @@ const MAX_MEAN_WINDOW_LENGTH: usize = 16;
 const ENCODED_FINGERPRINT_COUNT: usize = 1 << 15;
 /// An encoded piece is complete at this size.
 const PIECE_BYTES: usize = 4 << 10;
+/// The ID of no writer or alias. The floor of its record is `WriterTable::alias_horizon`. Release 0.2.0 takes that record
+/// for its least recently used writer, and so drops it as soon as it forgets any alias.
+const ALIAS_HORIZON_ID: WriterId = WriterId(u64::MAX);
 
 /// The fields that every applied run accesses come first, in one cache line.
 #[derive(Debug, Default)]
@@ -41,8 +45,12 @@ pub struct Writer {
 #[derive(Debug, Default)]
 pub struct WriterTable {
     writers: HashTable<Writer>,
-    /// The greatest `used_at` of a forgotten writer.
+    /// The number of aliases among `writers`. They have a limit of their own.
+    alias_count: usize,
+    /// The greatest `used_at` of a forgotten writer or alias.
     horizon: Timestamp,
+    /// The greatest `used_at` of a forgotten alias, or `None` if only `horizon` bounds that.
+    alias_horizon: Option<Timestamp>,
     window_size: WindowSize,
     /// The last result of following `Close` entries from the region's genesis stream.
     pub genesis_successor: Cell<Option<StreamId>>,
@@ -55,9 +63,22 @@ fn hash_writer_id(id: WriterId) -> u64 {
 }
 
 #[inline]
-fn find_or_insert_writer(writers: &mut HashTable<Writer>, id: WriterId) -> &mut Writer {
+fn is_alias(id: WriterId) -> bool {
+    id.0 & ALIAS_FLAG != 0
+}
+
+#[inline]
+fn find_or_insert_writer<'a>(
+    writers: &'a mut HashTable<Writer>,
+    alias_count: &mut usize,
+    id: WriterId,
+) -> &'a mut Writer {
     let entry = writers.entry(hash_writer_id(id), |writer| writer.id == id, |writer| hash_writer_id(writer.id));
-    entry.or_insert_with(|| Writer { id, ..Writer::default() }).into_mut()
+    let create_writer = || {
+        *alias_count += usize::from(is_alias(id));
+        Writer { id, ..Writer::default() }
+    };
+    entry.or_insert_with(create_writer).into_mut()
 }
 
 #[inline]
@@ -99,16 +120,25 @@ impl WriterTable {
         self.writers.find(hash_writer_id(id), |writer| writer.id == id)
     }
 
-    /// Returns whether no writer that was issued at `issued_at` can have been forgotten: no use precedes the issue.
-    pub fn is_complete_since(&self, issued_at: Timestamp) -> bool {
-        issued_at > self.horizon
+    #[inline]
+    pub fn has_aliases(&self) -> bool {
+        self.alias_count > 0
+    }
+
+    fn get_alias_horizon(&self) -> Timestamp {
+        self.alias_horizon.unwrap_or(self.horizon)
+    }
+
+    /// Returns whether `id`, whose writer was issued at `issued_at`, cannot have been forgotten: no use precedes the issue.
+    pub fn is_complete_since(&self, id: WriterId, issued_at: Timestamp) -> bool {
+        if is_alias(id) { issued_at > self.get_alias_horizon() } else { issued_at > self.horizon }
     }
 
     /// Streams are applied in any order, so the writer's increments in a successor stream may have come first.
     pub fn register_writer(&mut self, registration: Registration, timestamp: Timestamp) {
         let issued_at = registration.issued_at.unwrap_or(timestamp);
-        if self.is_complete_since(issued_at) {
-            let writer = find_or_insert_writer(&mut self.writers, registration.writer_id);
+        if self.is_complete_since(registration.writer_id, issued_at) {
+            let writer = find_or_insert_writer(&mut self.writers, &mut self.alias_count, registration.writer_id);
             (writer.issued_at, writer.used_at) = (issued_at, writer.used_at.max(issued_at).max(timestamp));
             writer.stream.set(Some(registration.stream));
             writer.alias_stream = registration.alias_stream;
@@ -117,12 +147,19 @@ impl WriterTable {
 
     /// `fingerprints` is empty, or has one element for each sequence of `run`.
     #[inline]
-    pub fn record_run(&mut self, id: WriterId, timestamp: Timestamp, run: Run, fingerprints: &[u64]) {
-        let writer = find_or_insert_writer(&mut self.writers, id);
+    pub fn record_run(
+        &mut self,
+        id: WriterId,
+        timestamp: Timestamp,
+        run: Run,
+        fingerprints: &[u64],
+        other_regions: OtherRegions<'_>,
+    ) {
+        let writer = find_or_insert_writer(&mut self.writers, &mut self.alias_count, id);
         writer.used_at = writer.used_at.max(timestamp);
         let (window, total_size) = (&mut writer.window, &mut self.window_size);
         if !window.extend_newest_run(run) {
-            modify_window(window, total_size, |window| window.insert_run(run));
+            modify_window(window, total_size, |window| window.insert_run(run, other_regions.iter_windows(id)));
         }
         if !fingerprints.is_empty() {
             modify_window(window, total_size, |window| window.insert_fingerprints(run, fingerprints));
@@ -131,32 +168,44 @@ impl WriterTable {
 
     /// Each step visits every writer and frees a constant fraction, so the amortized cost of an insertion is constant.
     #[inline]
-    pub fn enforce_limits(&mut self, max_writer_count: usize) {
-        if self.writers.len() > max_writer_count {
-            self.forget_writers(self.writers.len() - max_writer_count * 3 / 4);
+    pub fn enforce_limits(&mut self, max_writer_count: usize, other_regions: OtherRegions<'_>) {
+        for (are_aliases, count) in [(false, self.writers.len() - self.alias_count), (true, self.alias_count)] {
+            if count > max_writer_count {
+                self.forget_writers(are_aliases, count - max_writer_count * 7 / 8);
+            }
         }
         while self.window_size.run_count > max_writer_count * MAX_MEAN_WINDOW_LENGTH {
-            self.modify_windows(DotWindow::halve_runs);
+            self.modify_windows(|id, window| window.halve_runs(other_regions.iter_windows(id)));
         }
         while self.window_size.fingerprint_count > max_writer_count * MAX_MEAN_WINDOW_LENGTH {
-            self.modify_windows(DotWindow::halve_fingerprints);
+            self.modify_windows(|_, window| window.halve_fingerprints());
         }
     }
 
-    /// Forgets the `count` least recently used writers, and the others of the last one's batch.
+    /// Forgets the `count` least recently used writers or aliases, and the others of the last one's batch.
     #[cold]
-    fn forget_writers(&mut self, count: usize) {
-        let mut timestamps = Vec::from_iter(self.writers.iter().map(|writer| writer.used_at));
+    fn forget_writers(&mut self, are_aliases: bool, count: usize) {
+        let is_selected = |writer: &Writer| is_alias(writer.id) == are_aliases;
+        let selected = self.writers.iter().filter(|writer| is_selected(writer));
+        let mut timestamps = Vec::from_iter(selected.map(|writer| writer.used_at));
         let last_forgotten = *timestamps.select_nth_unstable(count - 1).1;
+        self.alias_horizon = Some(self.get_alias_horizon().max(if are_aliases { last_forgotten } else { 0 }));
         self.horizon = self.horizon.max(last_forgotten);
-        for writer in self.writers.extract_if(|writer| writer.used_at <= last_forgotten) {
+        self.remove_writers(|writer| is_selected(writer) && writer.used_at <= last_forgotten);
+    }
+
+    fn remove_writers(&mut self, predicate: impl Fn(&Writer) -> bool) {
+        for writer in self.writers.extract_if(|writer| predicate(writer)) {
+            self.alias_count -= usize::from(is_alias(writer.id));
             self.window_size.replace_summand(writer.window.get_size(), WindowSize::default());
         }
     }
 
     #[cold]
-    fn modify_windows(&mut self, modify: fn(&mut DotWindow)) {
-        self.writers.iter_mut().for_each(|writer| modify_window(&mut writer.window, &mut self.window_size, modify));
+    fn modify_windows(&mut self, modify: impl Fn(WriterId, &mut DotWindow)) {
+        for Writer { id, window, .. } in &mut self.writers {
+            modify_window(window, &mut self.window_size, |window| modify(*id, window));
+        }
     }
 
     /// Replaces each stream with its open successor, if `find_open_stream` has one.
@@ -172,11 +221,11 @@ impl WriterTable {
     pub fn reassign_writers(&mut self, genesis_stream: StreamId, is_moved: bool) {
         // The other region can have an alias of the same writer. These served only retired keyspaces, because a restore
         // needs the home region of every other one.
-        for alias in self.writers.extract_if(|writer| is_moved && writer.id.0 & ALIAS_FLAG != 0) {
-            self.window_size.replace_summand(alias.window.get_size(), WindowSize::default());
-        }
+        self.remove_writers(|writer| is_moved && is_alias(writer.id));
+        // The restored table can combine those of several regions.
+        self.alias_horizon = None;
         // Fingerprints are seeded with the cluster ID.
-        self.modify_windows(DotWindow::clear_fingerprints);
+        self.modify_windows(|_, window| window.clear_fingerprints());
         for writer in &mut self.writers {
             writer.stream.set(writer.stream.get().and(Some(genesis_stream)));
             writer.alias_stream = None;
@@ -189,7 +238,12 @@ impl WriterTable {
     /// Passes the encoding of the table to `write_piece`, in pieces that can be decoded in any order.
     pub fn encode_pieces(&self, mut write_piece: impl FnMut(&[u8])) {
         let fingerprint_divisor = 1 + self.window_size.fingerprint_count / ENCODED_FINGERPRINT_COUNT;
-        let (mut writers, mut piece) = (self.writers.iter().peekable(), Vec::new());
+        let horizon_record = (self.alias_horizon).map(|floor| Writer {
+            id: ALIAS_HORIZON_ID,
+            window: DotWindow::from_floor(floor),
+            ..Writer::default()
+        });
+        let (mut writers, mut piece) = (self.writers.iter().chain(&horizon_record).peekable(), Vec::new());
         while writers.peek().is_some() || (piece.is_empty() && self.horizon > 0) {
             piece.clear();
             put_varint(&mut piece, self.horizon);
@@ -207,7 +261,11 @@ impl WriterTable {
         self.horizon = self.horizon.max(reader.read_varint()?);
         while !reader.is_empty() {
             let decoded = Writer::decode(&mut reader)?;
-            let writer = find_or_insert_writer(&mut self.writers, decoded.id);
+            if decoded.id == ALIAS_HORIZON_ID {
+                self.alias_horizon = self.alias_horizon.max(Some(decoded.window.get_floor()));
+                continue;
+            }
+            let writer = find_or_insert_writer(&mut self.writers, &mut self.alias_count, decoded.id);
             if decoded.get_progress() >= writer.get_progress() {
                 self.window_size.replace_summand(writer.window.get_size(), decoded.window.get_size());
                 *writer = decoded;

@@ -10,6 +10,7 @@ use std::cell::Cell;
 use latchdb_command::{CommandError, Dot, ErrorCode, RegionId, RegionSet, ReplicaId, StreamId, WriterId};
 
 use super::Writers;
+use super::other_regions::OtherRegions;
 use super::table::Writer;
 use super::window::DotState;
 use crate::codec::payload::{PayloadBuilder, Registration};
@@ -81,6 +82,11 @@ fn reject_duplicate_dot(dot: Dot) -> Exception {
     reject_dot(ErrorCode::Duplicate, dot, problem)
 }
 
+fn reject_reused_dot(dot: Dot) -> Exception {
+    let problem = "has counted for another key, path or amount: use a new sequence for each increment";
+    reject_dot(ErrorCode::Malformed, dot, problem)
+}
+
 fn reject_foreign_dot(dot: Dot) -> Exception {
     reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
 }
@@ -146,19 +152,16 @@ impl<'a> DotValidator<'a> {
             Some(DotState::Forgotten) => return Err(reject_forgotten_dot(dot)),
             Some(DotState::Applied { fingerprint: None }) => return Err(reject_duplicate_dot(dot)),
             Some(DotState::Applied { fingerprint: Some(applied) }) if applied == fingerprint => return Ok(None),
-            Some(DotState::Applied { .. }) => {
-                let problem = "has counted for another key, path or amount: use a new sequence for each increment";
-                return Err(reject_dot(ErrorCode::Malformed, dot, problem));
-            }
+            Some(DotState::Applied { .. }) => return Err(reject_reused_dot(dot)),
         };
         let last_absent = builder.get_unapplied_dots().find_last_absent(logged_dot);
         let last_unused = last_unused.min(last_absent.ok_or(Exception::Undecided(WriterOwner::UnappliedBatch))?);
-        match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
-            Some((stream, cache)) => self.check_ownership(dot, stream, cache)?,
+        let registration = match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
+            Some((stream, cache)) => self.check_ownership(dot, stream, cache).map(|()| None)?,
             None => {
                 let foreign_writer = self.find_foreign_writer(dot, has_home_region)?;
                 let issued_at = foreign_writer.issued_at;
-                if !table.is_complete_since(issued_at) {
+                if !table.is_complete_since(logged_dot.writer_id, issued_at) {
                     return Err(reject_forgotten_dot(dot));
                 }
                 if let Some(alias_stream) = self.find_open_alias_stream(foreign_writer) {
@@ -168,16 +171,25 @@ impl<'a> DotValidator<'a> {
                     self.check_ownership(dot, cache.get().unwrap_or(self.context.streams.get_genesis_stream()), cache)?;
                 }
                 let (writer_id, stream) = (logged_dot.writer_id, self.context.stream);
-                builder.put_registration(Registration {
-                    writer_id,
-                    stream,
-                    issued_at: Some(issued_at),
-                    alias_stream: None,
-                });
+                Some(Registration { writer_id, stream, issued_at: Some(issued_at), alias_stream: None })
             }
-        }
+        };
+        let last_unused =
+            last_unused.min(self.find_last_unused_elsewhere(logged_dot).ok_or_else(|| reject_reused_dot(dot))?);
+        registration.into_iter().for_each(|registration| builder.put_registration(registration));
         let has_home_region = (!is_issued_here).then_some(has_home_region);
         Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region }))
+    }
+
+    /// Returns the sequence up to which no other region is known to have logged the dots from `dot` on, or `None` if one
+    /// has logged `dot`. Only the owner may ask: a compacted window also has the dots of this region.
+    fn find_last_unused_elsewhere(&self, dot: Dot) -> Option<u64> {
+        let mut windows = OtherRegions::new(&*self.writers.tables, self.context.region).iter_windows(dot.writer_id);
+        windows.try_fold(u64::MAX, |minimum, window| match window.find_dot(dot.sequence) {
+            DotState::Applied { .. } => None,
+            DotState::Unused { last_unused } => Some(minimum.min(last_unused)),
+            DotState::Forgotten => Some(dot.sequence),
+        })
     }
 
     /// Returns the `alias_stream` of `writer` if it is of this region, and may have entries that are not applied here.
@@ -189,8 +201,16 @@ impl<'a> DotValidator<'a> {
     }
 
     /// Call it before an increment is forwarded to its home region, which cannot tell a writer of this region that it has
-    /// not applied yet from one that was never issued.
-    pub fn check_forwarded_dot(&self, dot: Dot) -> Result<(), Exception> {
+    /// not applied yet from one that was never issued, and may not have applied another use of `dot` in this region.
+    pub fn check_forwarded_dot(&self, dot: Dot, fingerprint: u64) -> Result<(), Exception> {
+        let own_table = &self.writers.tables[usize::from(self.context.region.0)];
+        let writers =
+            [0, ALIAS_FLAG].into_iter().filter_map(|flag| own_table.find_writer(WriterId(dot.writer_id.0 | flag)));
+        // A dot without a fingerprint may be this increment, in a compacted window.
+        let is_reused = |state| matches!(state, DotState::Applied { fingerprint: Some(other) } if other != fingerprint);
+        if writers.map(|writer| writer.window.find_dot(dot.sequence)).any(is_reused) {
+            return Err(reject_reused_dot(dot));
+        }
         let issuer = dot.writer_id.get_issuer();
         let is_in_region = |region: RegionId| {
             let table = &self.writers.tables[usize::from(region.0)];

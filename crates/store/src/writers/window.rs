@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use latchdb_encoding::{Reader, put_fixed, put_varint};
 
-/// Each skipped range of sequences costs one run. An insertion among this many moves at most 32 KiB.
-const MAX_RUN_COUNT: usize = 4096;
+/// Each skipped range of sequences costs one run, also one that another region logs, at least until that is applied here.
+/// An insertion among this many moves at most 128 KiB.
+const MAX_RUN_COUNT: usize = 16_000;
 /// Covers the resent pipeline of a stock client, and two seconds of a writer of the `peak` workload.
 const MAX_FINGERPRINT_COUNT: usize = 16_384;
 /// Keeps the encoding of a writer a small part of a snapshot chunk.
@@ -76,10 +77,39 @@ fn count_older_half(length: usize) -> usize {
     if length > RESERVED_LENGTH { length / 2 } else { 0 }
 }
 
+/// Returns whether each sequence of `run` is applied in one of `windows`.
+fn is_run_covered(mut run: Run, windows: &[&DotWindow]) -> bool {
+    let find_last_applied = |sequence| {
+        let mut runs = windows.iter().map(|window| window.find_nearest_run(sequence));
+        runs.find(|run| (run.first..=run.last).contains(&sequence)).map(|run| run.last)
+    };
+    while let Some(last) = find_last_applied(run.first) {
+        if last >= run.last {
+            return true;
+        }
+        run.first = last + 1;
+    }
+    false
+}
+
 impl DotWindow {
-    pub fn find_dot(&self, sequence: u64) -> DotState {
+    pub fn from_floor(floor: u64) -> DotWindow {
+        DotWindow { floor, ..DotWindow::default() }
+    }
+
+    pub fn get_floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// Returns the first run that does not end before `sequence`, or else the newest.
+    #[inline]
+    fn find_nearest_run(&self, sequence: u64) -> &Run {
         let index = self.older_runs.partition_point(|run| run.last < sequence);
-        let run = self.older_runs.get(index).unwrap_or(&self.newest_run);
+        self.older_runs.get(index).unwrap_or(&self.newest_run)
+    }
+
+    pub fn find_dot(&self, sequence: u64) -> DotState {
+        let run = self.find_nearest_run(sequence);
         if (run.first..=run.last).contains(&sequence) {
             let position = self.fingerprints.binary_search_by_key(&sequence, |pair| pair.0);
             DotState::Applied { fingerprint: position.ok().map(|position| self.fingerprints[position].1) }
@@ -100,7 +130,8 @@ impl DotWindow {
         is_adjacent
     }
 
-    pub fn insert_run(&mut self, mut run: Run) {
+    /// `other_windows` are those of the same writer in other regions.
+    pub fn insert_run<'a>(&mut self, mut run: Run, other_windows: impl IntoIterator<Item = &'a DotWindow>) {
         let runs = &mut self.older_runs;
         runs.push_back(self.newest_run);
         let index = runs.partition_point(|other| other.last.saturating_add(1) < run.first);
@@ -110,7 +141,9 @@ impl DotWindow {
         }
         runs.insert(index, run);
         self.newest_run = runs.pop_back().expect("a run was inserted");
-        self.forget_runs(self.older_runs.len().saturating_sub(MAX_RUN_COUNT));
+        if self.older_runs.len() > MAX_RUN_COUNT {
+            self.compact_runs(MAX_RUN_COUNT / 4, &Vec::from_iter(other_windows));
+        }
     }
 
     /// Returns the memory that the next `count` fingerprints are probably written to, for the caller to prefetch.
@@ -140,8 +173,30 @@ impl DotWindow {
         remove_oldest(&mut self.older_runs, count);
     }
 
-    pub fn halve_runs(&mut self) {
-        self.forget_runs(count_older_half(self.older_runs.len()));
+    /// Closes the gap after each of the oldest `count` runs if its dots have counted in other regions. Forgets those runs
+    /// unless that removes half of them.
+    #[cold]
+    fn compact_runs(&mut self, count: usize, other_windows: &[&DotWindow]) {
+        let mut kept_count = 0;
+        for index in 0..count {
+            let run = self.older_runs[index];
+            let next = self.older_runs.get_mut(index + 1).unwrap_or(&mut self.newest_run);
+            if is_run_covered(Run { first: run.last + 1, last: next.first - 1 }, other_windows) {
+                next.first = run.first;
+            } else {
+                self.older_runs[kept_count] = run;
+                kept_count += 1;
+            }
+        }
+        self.older_runs.drain(kept_count..count);
+        self.forget_runs(if kept_count > count / 2 { kept_count } else { 0 });
+    }
+
+    /// Compacts the older half of the runs.
+    pub fn halve_runs<'a>(&mut self, other_windows: impl IntoIterator<Item = &'a DotWindow>) {
+        if let count @ 1.. = count_older_half(self.older_runs.len()) {
+            self.compact_runs(count, &Vec::from_iter(other_windows));
+        }
     }
 
     pub fn halve_fingerprints(&mut self) {
@@ -218,6 +273,29 @@ mod tests {
 
     proptest! {
         #[test]
+        fn compaction_reports_only_dots_that_some_region_has_applied(
+            region_indexes in prop::collection::vec(0..4usize, 1..200),
+            has_gaps: bool,
+        ) {
+            let mut windows: [DotWindow; 4] = Default::default();
+            // No region has logged the dots of the last window.
+            let region_indexes = Vec::from_iter(region_indexes.into_iter().filter(|&index| has_gaps || index < 3));
+            for (sequence, &index) in (1..).zip(&region_indexes) {
+                windows[index].insert_run(Run { first: sequence, last: sequence }, []);
+            }
+            let [window, second, third, _] = &mut windows;
+            (0..8).for_each(|_| window.halve_runs([&*second, &*third]));
+            assert!(window.older_runs.len() <= 2 * RESERVED_LENGTH);
+            for (sequence, index) in (1..).zip(region_indexes) {
+                match window.find_dot(sequence) {
+                    DotState::Applied { .. } => assert!(index < 3),
+                    DotState::Unused { .. } => assert!(index > 0),
+                    DotState::Forgotten => assert!(has_gaps),
+                }
+            }
+        }
+
+        #[test]
         fn reports_the_true_state_of_every_dot_that_it_has_not_forgotten(
             steps in prop::collection::vec((1..300u64, 0..6u64, 0..12u8), 1..80),
         ) {
@@ -227,12 +305,12 @@ mod tests {
                     let run = Run { first, last: last_unused.min(first + span) };
                     assert!((run.first..=run.last).all(|sequence| applied.insert(sequence)), "{run:?} was in use");
                     if !window.extend_newest_run(run) {
-                        window.insert_run(run);
+                        window.insert_run(run, []);
                     }
                     window.insert_fingerprints(run, &Vec::from_iter((run.first..=run.last).map(|sequence| !sequence)));
                 }
                 match action {
-                    0 => window.halve_runs(),
+                    0 => window.halve_runs([]),
                     1 => window.halve_fingerprints(),
                     2 => {
                         let mut encoded = Vec::new();

@@ -108,3 +108,22 @@ fn only_a_finisher_waits_for_increments_on_another_route() {
     assert_eq!(replica.prepare_batch(&updates, 2).1, expected);
     assert_eq!(replica.prepare_batch(&updates[1..], 2).1, []);
 }
+
+#[test]
+fn blocked_finishers_of_a_large_request_leave_few_gaps() {
+    let mut replica = Replica::new(0);
+    let schema = "[keyspaces.kills]\ntype = 'counter'\ntriggers.race = { at_least = 2, first = 9, groups = ['payer'] }";
+    replica.extend_schema(schema, Some(true));
+    replica.finish_maintenance();
+    let dot = Dot { writer_id: WriterId::new(ReplicaId(0), 2), sequence: 1 };
+    let mut updates = vec![create_update("kills:ada", Operation::Increment { amount: 2, dot })];
+    updates.extend((1..60_000).map(|sequence| {
+        let keyspace = ["shots", "kills"][sequence as usize % 2];
+        create_update(format!("{keyspace}:{sequence}"), create_increment(0, sequence, 2))
+    }));
+    let (batch, exceptions) = replica.prepare_batch(&updates, 2);
+    replica.apply_batches([&batch]);
+    assert!(exceptions[1..].iter().all(|exception| exception.1 == Exception::Blocked));
+    let blocked = Vec::from_iter(exceptions[1..].iter().map(|exception| updates[exception.0 as usize].clone()));
+    assert_eq!(replica.prepare_batch(&blocked, 3).1.first(), None);
+}

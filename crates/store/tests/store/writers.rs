@@ -162,8 +162,66 @@ fn home_region_does_not_register_a_foreign_writer_again_after_forgetting_it() {
     let (mut replica, update) = (Replica::new(0), create_update("spend_eu:a", create_increment(1, 1, 5)));
     replica.commit_updates(std::slice::from_ref(&update), 2);
     assert_eq!(replica.validate_update(update.clone()), Outcome::Contained);
+    replica.limit_writer_memory(Some(0));
+    for number in 3..1500 {
+        replica.apply_batches([&create_registration(2, number, number)]);
+        let dot = Dot { writer_id: WriterId::new(ReplicaId(2), number), sequence: 1 };
+        replica.commit_update("spend_eu:b", Operation::Increment { amount: 1, dot }, number);
+    }
+    for replica in [&mut Replica::from_snapshot(0, &replica.take_snapshot(0)), &mut replica] {
+        assert_eq!(replica.validate_update(update.clone()), Outcome::Rejected(ErrorCode::Expired));
+    }
+}
+
+#[test]
+fn writers_of_a_home_region_expire_no_foreign_writer() {
+    let [counted, first] = [1, 2].map(|region| create_update("spend_eu:a", create_increment(region, 1, 5)));
+    let mut replica = Replica::new(0);
+    replica.commit_updates(std::slice::from_ref(&counted), 2);
     fill_writer_table(&mut replica, 0, 2);
-    assert_eq!(replica.validate_update(update), Outcome::Rejected(ErrorCode::Expired));
+    for replica in [&mut Replica::from_snapshot(0, &replica.take_snapshot(0)), &mut replica] {
+        assert_eq!(replica.validate_update(counted.clone()), Outcome::Contained);
+        replica.commit_updates(std::slice::from_ref(&first), 2000);
+        replica.commit_update("spend_eu:a", create_increment(2, 2, 5), 2001);
+        replica.assert_total("spend_eu:a", 15);
+    }
+}
+
+#[test]
+fn dot_that_one_region_has_logged_is_rejected_for_the_keyspaces_of_another() {
+    const REJECTED: Outcome = Outcome::Rejected(ErrorCode::Malformed);
+    let create_item = |key, sequence| create_update(key, create_increment(1, sequence, 5));
+    let (mut home, mut issuer) = (Replica::new(0), Replica::new(1));
+    let batch = issuer.commit_updates(&[create_item("shots:a", 1)], 2);
+    assert_eq!(issuer.validate_update(create_item("spend_eu:a", 1)), REJECTED);
+    home.apply_batches([&batch]);
+    assert_eq!(home.validate_update(create_item("spend_eu:a", 1)), REJECTED);
+    issuer.apply_batches([&home.commit_updates(&[create_item("spend_eu:a", 3)], 3)]);
+    assert_eq!(issuer.validate_update(create_item("spend_eu:a", 3)), Outcome::Forwarded(0));
+    let (_, exceptions) = issuer.prepare_batch(&[2, 3, 4].map(|sequence| create_item("shots:a", sequence)), 4);
+    assert!(matches!(&exceptions[..], [(1, Exception::Rejected(error))] if error.code == ErrorCode::Malformed));
+}
+
+#[test]
+fn sequences_that_another_region_has_logged_are_no_gaps() {
+    const SKIPPED_SEQUENCE: u64 = 7;
+    let keys = ["spend_eu:a", "shots:a"];
+    let create_item = |sequence: u64| create_update(keys[sequence as usize % 2], create_increment(1, sequence, 1));
+    for memory_limit_bytes in [None, Some(0)] {
+        let mut replicas = [0, 1].map(Replica::new);
+        replicas.iter_mut().for_each(|replica| replica.limit_writer_memory(memory_limit_bytes));
+        for (first, region) in (1..100_000).step_by(1000).flat_map(|first| [(first, 0), (first, 1)]) {
+            let is_sent = |sequence: &u64| *sequence as usize % 2 == region && *sequence != SKIPPED_SEQUENCE;
+            let updates = Vec::from_iter((first..first + 1000).filter(is_sent).map(create_item));
+            let batch = replicas[region].commit_updates(&updates, 2);
+            replicas[1 - region].apply_batches([&batch]);
+        }
+        let [home, issuer] = &mut replicas;
+        assert_eq!(issuer.validate_update(create_item(1)), Outcome::Rejected(ErrorCode::Duplicate));
+        assert_eq!(issuer.validate_update(create_item(SKIPPED_SEQUENCE)), Outcome::Added);
+        assert_eq!(issuer.validate_update(create_item(2)), Outcome::Forwarded(0));
+        assert_eq!(home.validate_update(create_item(2)), Outcome::Rejected(ErrorCode::Duplicate));
+    }
 }
 
 #[test]
