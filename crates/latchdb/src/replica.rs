@@ -124,13 +124,24 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Action::Replace { name, addition, start_timeout_seconds } => {
             let is_member = connection.get_status()?.members.iter().any(|member| member.name == name);
-            ensure!(is_member, "no member is named {name:?}; if it is already removed, use `replica add`");
+            let removal = [AdminRequest::RemoveReplica { name }];
+            if !is_member {
+                // This rejects an unknown name before any addition, and finishes the removal of an interrupted command.
+                remove_replicas(&connection, &removal, None)?;
+            }
             for replica in add_replicas(&connection, &addition)? {
                 wait_until_ready(&arguments.connection, &replica, Duration::from_secs(start_timeout_seconds))?;
             }
-            remove_replicas(&connection, &[AdminRequest::RemoveReplica { name }], Some(&addition.cluster_directory))?;
+            remove_replicas(&connection, &removal, Some(&addition.cluster_directory))?;
         }
         Action::DeclareDestroyed { names, removal, yes } => {
+            let is_loss_held = connection.get_status()?.wire_version >= 5;
+            if !is_loss_held {
+                eprintln!(
+                    "In wire version 4, this command accepts the loss itself: closed keys become final at once, so replay \
+                     the lost updates before it."
+                );
+            }
             if !yes {
                 require_confirmation(&describe_destruction(&names), &names.join(" "))?;
             }
@@ -139,10 +150,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 &[AdminRequest::DeclareDestroyed { names }],
                 removal.cluster_directory.as_deref(),
             )?;
-            println!(
-                "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \
+            if is_loss_held {
+                println!(
+                    "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \
                  updates, and then run `latchdb replica accept-loss`."
-            );
+                );
+            }
         }
         Action::AcceptLoss { yes } => {
             if !yes {

@@ -207,8 +207,12 @@ impl Schema {
 
     /// Returns the change that retires `keyspace`, or `None` if it is retired.
     pub fn plan_retirement(&self, keyspace: &str) -> Result<Option<SchemaChange>, SchemaError> {
-        let is_live = !self.require_keyspace(keyspace)?.is_retired;
-        Ok(is_live.then(|| SchemaChange::RetireKeyspace { keyspace: keyspace.to_owned() }))
+        let definition = self.require_keyspace(keyspace)?;
+        if definition.is_retired {
+            return Ok(None);
+        }
+        definition.check_modifiable()?;
+        Ok(Some(SchemaChange::RetireKeyspace { keyspace: keyspace.to_owned() }))
     }
 
     pub(crate) fn require_keyspace(&self, name: &str) -> Result<&Keyspace, SchemaError> {

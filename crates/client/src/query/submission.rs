@@ -86,7 +86,7 @@ impl Client {
         // A lagging replica holds a waiting query for its whole wait. So while other replicas are left to try, one that
         // is not known to cover the session first gets a probe: the same queries with no wait, which can be hedged.
         let mut probes_left = if wait.is_zero() { 0 } else { pool.get_options().addresses.len() - 1 };
-        let mut lagging_error = None;
+        let mut lagging_results = None;
         loop {
             let results = match pool.select_route(&mut schedule, |_| true).await {
                 Ok(route) if probes_left > 0 && !route.is_known_to_cover(self.session.get_token().as_deref()) => {
@@ -120,9 +120,10 @@ impl Client {
                 Err(error) => Err(error),
             };
             let results = match results {
-                Err(error) if error.code == ErrorCode::Lagging => Err(lagging_error.insert(error).clone()),
+                Err(error) if error.code == ErrorCode::Lagging => lagging_results.insert(Err(error)).clone(),
+                Ok(_) if !is_final(&results) => lagging_results.insert(results).clone(),
                 // The deadline has cut this attempt short, which says less than the earlier reply.
-                Err(error) if Instant::now() >= schedule.deadline => Err(lagging_error.take().unwrap_or(error)),
+                Err(error) if Instant::now() >= schedule.deadline => lagging_results.take().unwrap_or(Err(error)),
                 results => results,
             };
             if is_final(&results) || !schedule.wait_for_retry().await {

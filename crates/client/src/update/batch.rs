@@ -27,7 +27,8 @@ pub(super) struct ItemHistory {
     pub(super) dot_source: DotSource,
     /// Whether some attempt was not refused. From then on the dot is fixed, and the outcome cannot be refused.
     pub(super) may_have_effect: bool,
-    /// Whether `list_late_fills` has returned it, which makes it subject to `UpdateBatch::required_token`.
+    /// Whether `list_late_fills` has returned it, or it is the retry of an update after an acknowledged `SEAL`. That
+    /// makes it subject to `UpdateBatch::required_token`.
     pub(super) is_late_fill: bool,
 }
 

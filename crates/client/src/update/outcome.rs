@@ -5,8 +5,10 @@ use std::sync::Arc;
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, SessionToken};
 
 use super::batch::{ItemHistory, pack_selection};
+use super::seal_order::SealOrder;
 use super::writers::Writer;
 use crate::UpdateBatch;
+use crate::session::join_optional_token;
 
 #[derive(Clone, Debug)]
 #[must_use = "an update may be refused or unknown"]
@@ -124,12 +126,24 @@ impl BatchOutcome {
     }
 
     fn select_updates(&self, ascending_indexes: impl Iterator<Item = usize> + Clone) -> UpdateBatch {
+        // The selection lacks an acknowledged `SEAL`, so the later updates of its key need a replica that has applied it.
+        let is_acknowledged =
+            |index| self.failures.binary_search_by_key(&index, |failure| failure.index as usize).is_err();
+        let sealed_indexes = SealOrder::new(&self.updates).list_sealed_indexes(is_acknowledged);
+        let (mut histories, mut required_token) = (Vec::new(), self.required_token.clone());
+        for index in ascending_indexes.clone() {
+            let is_late_fill = self.histories[index].is_late_fill || sealed_indexes.contains(&index);
+            histories.push(ItemHistory { is_late_fill, ..self.histories[index] });
+        }
+        if let Some(token) = self.token.as_ref().filter(|_| !sealed_indexes.is_empty()) {
+            join_optional_token(&mut required_token, token);
+        }
         UpdateBatch {
-            packer: pack_selection(&self.updates, ascending_indexes.clone()),
-            histories: ascending_indexes.map(|index| self.histories[index]).collect(),
+            packer: pack_selection(&self.updates, ascending_indexes),
+            histories,
             writers: self.writers.clone(),
             increment_count: 0,
-            required_token: self.required_token.clone(),
+            required_token,
         }
     }
 }

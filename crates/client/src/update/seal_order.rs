@@ -49,6 +49,12 @@ impl SealOrder {
         indexes
     }
 
+    /// Returns the indexes of the updates after an acknowledged `SEAL` of their key.
+    pub(super) fn list_sealed_indexes(&self, is_acknowledged: impl Fn(usize) -> bool) -> HashSet<usize> {
+        let sealed = self.0.iter().filter(|order| is_acknowledged(order.seal));
+        sealed.flat_map(|order| order.successors.iter().copied()).collect()
+    }
+
     /// Adds to `ascending_indexes` each acknowledged `SEAL` that has to precede one of those updates.
     pub(super) fn add_seals(&self, ascending_indexes: &mut Vec<usize>, is_acknowledged: impl Fn(usize) -> bool) {
         let is_sent = |index: &usize| ascending_indexes.binary_search(index).is_ok();

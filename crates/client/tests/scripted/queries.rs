@@ -1,5 +1,6 @@
 //! Sessions and typed answers.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use latchdb_client::*;
@@ -156,6 +157,18 @@ async fn query_fails_over_if_only_its_own_result_is_lagging() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_reaction(answer_with(Err(ErrorCode::Lagging)));
     assert_eq!(connect_client(&replicas, |_| {}).await.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+}
+
+#[tokio::test]
+async fn query_that_times_out_keeps_its_own_earlier_lagging() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    let attempt_count = AtomicUsize::new(0);
+    replicas[0].set_script(move |_| match attempt_count.fetch_add(1, Ordering::Relaxed) {
+        0 => answer_with(Err(ErrorCode::Lagging)),
+        _ => Reaction::Hold,
+    });
+    let client = connect_client(&replicas, |options| options.request_timeout = Duration::from_secs(2)).await;
+    assert_eq!(client.check_at_least("wins:a", 1, NO_WAIT).await.unwrap_err().code, ErrorCode::Lagging);
 }
 
 #[tokio::test]

@@ -62,7 +62,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     for name in &arguments.keyspaces {
-        ensure!(store.get_schema().find_keyspace(name.as_bytes()).is_some(), "no keyspace is named {name:?}");
+        let keyspace = store.get_schema().find_keyspace(name.as_bytes());
+        let keyspace = keyspace.with_context(|| format!("no keyspace is named {name:?}"))?;
+        ensure!(!keyspace.is_retired, "keyspace {name:?} is retired");
+        ensure!(
+            !keyspace.is_receiving_keys(),
+            "keyspace {name:?} is the destination of an unfinished move: export its source"
+        );
     }
     let row_count = match output_file {
         Some(output_file) => {
@@ -95,7 +101,8 @@ fn load_store(
     Ok((header, store))
 }
 
-/// Writes the keyspaces `names`, or all of them, and returns the number of rows.
+/// Writes the keyspaces `names`, or all of them, and returns the number of rows. The keys of an unfinished move are
+/// written only in its source.
 fn write_rows(
     header: &BackupHeader,
     store: &Store,
@@ -107,7 +114,7 @@ fn write_rows(
     if header.omission.is_some() {
         writer.write_incomplete_marker()?;
     }
-    let keyspaces = store.get_schema().get_keyspaces().iter();
+    let keyspaces = store.get_schema().get_keyspaces().iter().filter(|keyspace| !keyspace.is_receiving_keys());
     for keyspace in keyspaces.filter(|keyspace| names.is_empty() || names.contains(&keyspace.name)) {
         store.visit_keys(keyspace, |stored| {
             visit_rows(keyspace, &stored, &mut |row| {

@@ -58,6 +58,8 @@ async fn replaces_dead_replica_of_secure_cluster() {
     };
     let (output, ()) = tokio::join!(run_operator_command(&run.cluster, "eu-1", &command), start_replica);
     assert!(output.unwrap().contains("removed replica eu-3"));
+    run_operator_command(&run.cluster, "eu-1", &command).await.unwrap();
+    run_operator_command(&run.cluster, "eu-1", &command.replace("replace eu-3", "replace eu-9")).await.unwrap_err();
     run.names.push("eu-4".into());
     record_removals(&mut run, &["eu-3"]);
     assert_eq!(list_member_names(&run, "eu-1").await, ["eu-1", "eu-2", "eu-4"]);

@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::{FeedBacklog, FeedStatus};
 use latchdb_command::explanation::{Dispute, KeySummary, TriggerReport, ValueExcerpt};
-use latchdb_command::{CommandError, RegionId, Ruling, Timestamp};
+use latchdb_command::{CommandError, ErrorCode, RegionId, Ruling, Timestamp};
 use latchdb_lattice::Slots;
 use latchdb_schema::{SealState, Trigger};
 
@@ -73,6 +73,9 @@ impl Store {
     pub fn describe_key(&self, key: &[u8]) -> Result<KeyReport, CommandError> {
         let target = self.keyspaces.locate_key(key, true).ok_or_else(|| self.keyspaces.reject_key(key, true))?;
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
+        if keyspace.lacks_keys {
+            return Err(CommandError { code: ErrorCode::Lagging, ..keyspace.build_moving_error() });
+        }
         if keyspace.request_if_cold(&target, Requirement::Total) {
             return Err(build_loading_error(key));
         }
