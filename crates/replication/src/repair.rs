@@ -1,5 +1,6 @@
 //! Fetches missing entries from whichever replica has them.
 
+mod lookahead;
 mod range;
 mod tree;
 
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 use latchdb_command::{RegionId, RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{Descriptor, HeldStreams};
 
+use self::lookahead::Lookahead;
 pub(crate) use self::range::{CHUNK_BYTES, FetchRange};
 use self::tree::ReplayTree;
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -99,6 +101,7 @@ struct Gap {
     advertised_at: Micros,
     /// What remains of the fetch in flight.
     requested: Option<FetchRange>,
+    lookahead: Lookahead,
     attempt_count: usize,
     evictions: Evictions,
     is_relayed_here: bool,
@@ -271,6 +274,7 @@ impl Repairer {
         let Some(gap) = self.gaps.get_mut(&reply.stream) else { return };
         gap.descriptor = gap.descriptor.or(reply.descriptor);
         gap.has_full_chunk |= reply.byte_count >= CHUNK_BYTES;
+        gap.lookahead.handle_reply(&reply);
         gap.committed = gap.committed.max(reply.applied);
         gap.target = gap.target.max(reply.applied);
         held.raise_committed(reply.stream, gap.committed);
@@ -441,6 +445,13 @@ impl Gap {
         }
         self.descriptor = self.descriptor.or(view.table.get_stream(stream).map(|state| state.descriptor));
         let first = received + 1;
+        if self.attempt_count > 0 {
+            self.lookahead.forget_fetches();
+        }
+        if let Some((supplier, range)) = self.lookahead.take_fetch(first) {
+            self.await_fetch(view, outbox, inbox, supplier, range);
+            return true;
+        }
         let last = inbox.find_next_sequence(stream, first).map_or(u64::MAX, |next| next - 1);
         // A few entries that no member has supplied for this long are missing in the whole region too.
         let is_backlog =
@@ -461,12 +472,37 @@ impl Gap {
         let is_repeated = self.attempt_count > 0 && self.route != Route::Direct;
         let max_bytes = if is_repeated { MIN_FETCH_BYTES as u32 } else { max_bytes };
         let last = last.min(self.target + MAX_LOST_ENTRY_COUNT);
+        let last = if self.route == Route::Import { last.min(self.lookahead.find_part_end(first)) } else { last };
         let range = FetchRange { stream, first, last, committed: self.committed, max_bytes };
         outbox.send_message(supplier, range.build_message());
+        self.await_fetch(view, outbox, inbox, supplier, range);
+        true
+    }
+
+    /// Makes `range` the fetch whose timeout runs. Unless it is a repetition, a root also requests the parts after it.
+    fn await_fetch(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        inbox: &Inbox,
+        supplier: ReplicaId,
+        range: FetchRange,
+    ) {
+        if self.route == Route::Import && self.attempt_count == 0 && !view.is_local(supplier) {
+            let others = self.suppliers.iter().filter(|known| known.0 != supplier && known.1 > range.last);
+            let others = others.map(|known| known.0).filter(|&peer| !view.is_local(peer) && may_answer(view, peer));
+            let mut suppliers = Vec::from_iter(others.chain([supplier]));
+            suppliers.sort_unstable();
+            let find_last = |first| {
+                inbox.find_next_sequence(range.stream, first - 1).map_or(u64::MAX, |next| next - 1).min(self.target)
+            };
+            while let Some((supplier, later_range)) = self.lookahead.add_fetch(range, &suppliers, find_last) {
+                outbox.send_message(supplier, later_range.build_message());
+            }
+        }
         (self.requested, self.last_supplier) = (Some(range), supplier);
         self.attempt_count += 1;
         self.fetch_at = view.now + self.get_timeout(view, range);
-        true
     }
 
     /// Returns the supplier of a root's first import, if the stream's region has been heard from. No probe has returned yet.

@@ -75,6 +75,44 @@ fn fetch_of_a_few_large_batches_is_not_repeated_during_a_retransmission() {
 }
 
 #[test]
+fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
+    let Replicator { view, outbox, inbox, held, repairer, .. } = &mut build_replicator(&[3, 3]);
+    let sources = view.membership.get_region_members(RegionId(1)).to_vec();
+    let (stream, length) = (StreamId::new(sources[0], 1), 300);
+    let descriptor = Descriptor { stream, ..view.membership.get_genesis_descriptor(RegionId(1)) };
+    let (mut fetched, mut round_trip_count) = (Vec::new(), 0);
+    for _ in 0..300 {
+        view.now += 10 * MILLISECOND;
+        sources.iter().for_each(|&source| repairer.record_supplier(view, stream, length, source));
+        repairer.run_timers(view, outbox, inbox, held);
+        let fetches = std::iter::from_fn(|| outbox.pop_output()).filter_map(|output| match output {
+            Output::Send { destinations, message: Message::Fetch { stream, first, last, committed, max_bytes } } => {
+                Some((destinations[0], FetchRange { stream, first, last: last.min(length), committed, max_bytes }))
+            }
+            _ => None,
+        });
+        let fetches = Vec::from_iter(fetches);
+        round_trip_count += usize::from(fetches.iter().any(|fetch| sources.contains(&fetch.0)));
+        for (source, range) in fetches {
+            let (entry_count, applied) = if view.is_local(source) { (0, 0) } else { (1, length) };
+            let byte_count = entry_count * CHUNK_BYTES;
+            for FetchRange { first, .. } in
+                std::iter::successors(Some(range), |range| range.skip_chunk(entry_count, byte_count))
+            {
+                if entry_count > 0 {
+                    inbox.insert_entry(view, Entry::Batch(build_batch(descriptor, first)));
+                    fetched.push(first);
+                }
+                let reply = FetchReply { source, stream, first, entry_count, byte_count, applied, descriptor: None };
+                repairer.handle_fetched(view, outbox, inbox, held, reply);
+            }
+        }
+    }
+    assert_eq!(fetched, Vec::from_iter(1..=length));
+    assert!(round_trip_count <= 7, "75 MiB took {round_trip_count} round trips, and take 10 at one fetch each");
+}
+
+#[test]
 fn gap_expires_after_a_late_empty_reply_of_its_only_supplier() {
     let mut replicator = build_replicator(&[3, 3]);
     advertise_backlog(&mut replicator, 1);
