@@ -75,8 +75,7 @@ and the rest was `OVERLOADED`, without either change.
 - Admitted updates wait 50 ms in the queue by design, far above the 10 ms target. Serving the newest first would lower
   that, but would reorder a connection's pipeline.
 - Refusals are spread over all requests, so under overload almost no round of 64 fills unless the application retries.
-- Queries have no queue timeout, only a limit in bytes. The Python client has no budget for retries after `OVERLOADED`.
+- The Python client has no budget for retries after `OVERLOADED`.
 - Overload was not measured for longer than 30 s.
-- Only a backlogged replica sheds. In the simulator, at three times the capacity of three replicas, the bulk backlog of the slowest
-  grew by 0.4 MB a second, or by 1.6 MB at half its speed, for all 8 s.
+- The replicas that keep up shed only bulk updates for [a slow one](bugs/slowest_replica_backlog_grows.md).
 - The throttle counts updates, not bytes. With simulated updates of 1 KB, overload delayed seals by 3 s, and by over 5 s with slower joins.

@@ -23,6 +23,7 @@ use self::withheld::WithheldQueries;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
+use crate::timing::REQUEST_TIMEOUT;
 
 /// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
 const LAG_TIMEOUT: Micros = 2 * SECOND;
@@ -46,6 +47,8 @@ type QueueEntry = (RequestId, u64);
 struct OpenQuery {
     serial_number: u64,
     is_evaluated: bool,
+    /// When the token was covered, so that the request joined a queue.
+    queued_at: Micros,
     received_at: Micros,
     queries: PackedQueries,
     pass: Pass,
@@ -172,6 +175,7 @@ impl QueryPipeline {
         let open = OpenQuery {
             serial_number,
             is_evaluated: false,
+            queued_at: state.get_time(),
             received_at: state.get_time(),
             queries,
             pass: Pass::default(),
@@ -253,6 +257,7 @@ impl QueryPipeline {
             let (id, _) = request.entry;
             if request.is_covered(state) {
                 open.unjoined_tokens.extend(state.list_unjoined_tokens(request.token.take()));
+                open.queued_at = state.get_time();
                 self.queues.push_request(id, open);
             } else if let Some(reason) =
                 request.find_refusal(state, open.lag_until.saturating_sub(open.token_age).max(open.wait_until))
@@ -329,6 +334,13 @@ impl QueryPipeline {
         let Some(request) = find_request(&mut self.open, entry) else { return ControlFlow::Break(()) };
         let (id, _) = entry;
         let is_waiting = state.get_time() < request.wait_until;
+        if !request.is_evaluated && !is_waiting && state.get_time() >= request.queued_at + REQUEST_TIMEOUT {
+            self.open.remove(&id);
+            let error = CommandError::new(ErrorCode::Overloaded, "the query waited too long for its evaluation");
+            outbox.count_refusals(RefusalKind::WaitingLimit, 1);
+            outbox.send_response(state, id, ResponseBody::Failed(error));
+            return ControlFlow::Break(());
+        }
         let queries = request.pass.remaining.as_ref().unwrap_or(&request.queries);
         let mut feed_wait = std::mem::take(&mut request.feed_wait);
         feed_wait.is_timed_out = state.get_time() >= request.received_at + LAG_TIMEOUT;

@@ -1,11 +1,9 @@
-"""A replica with an empty disk queues every chunk with counters of its state delta in memory, beyond every limit.
+"""A replica with an empty disk keeps a bounded part of the counters of its state delta in memory.
 
 Steps: with inbox_bytes = 8 MiB, write 48 MB of `map(counter)` boards. eu-3 returns with an empty disk, and logs the size of
 its queue at the end of the download. With CONTROL=1, the boards are of type `map(max)`.
 Promise: R1.
 Expected: the queue has less than three times `inbox_bytes`.
-Cause: raised counter columns cannot be taken back, so `InstallQueue` in crates/repair/src/installation.rs installs none
-before the download is complete.
 """
 
 import os

@@ -1,11 +1,9 @@
-"""If a link fails again during a state delta of over `inbox_bytes`, no session of the region can query until it heals.
+"""If a link fails again during a state delta of over `inbox_bytes`, the sessions of the region can still query.
 
 Steps: with `inbox_bytes` of 4 MiB, cut eu from us, and write 100 MiB in us. Heal. Once eu-1 has installed a part of
 the delta, cut eu off again. At eu-1, start a new session, write a key, and query that key.
 Promise: G14. While a region is cut off, updates and thresholds continue.
 Expected: within 8 s, eu-1 answers the threshold of a new session.
-Cause: a receiver whose buffer is full installs keys before it has the whole delta (`poll_gate` in
-crates/repair/src/receiver.rs). Its tokens then cover positions that it cannot reach during the cut.
 With CONTROL=1, the second cut begins after the whole delta is installed.
 """
 

@@ -1,10 +1,11 @@
 //! Advances the stream table by committed entries.
 
-use latchdb_command::{RegionId, ReplicaId, StreamId};
+use latchdb_command::{RegionId, StreamId};
 use latchdb_stream::{Batch, Entry};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
+use crate::health::{Health, PeerStatus};
 use crate::message::{Hop, Message};
 
 /// How long a replica may apply without a break before it stops holding seals back.
@@ -13,6 +14,9 @@ const FALLING_BEHIND_TIMEOUT: Micros = 100 * MILLISECOND;
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica that is always busy, but never this many entries behind on a stream, is keeping up.
 const BACKLOG_ENTRY_COUNT: u64 = 16;
+/// A backlog is lasting once this fraction of `inbox_bytes` has been committed since it began.
+const LASTING_BACKLOG_DIVISOR: usize = 16;
+const MIN_LASTING_BACKLOG_BYTES: usize = 1 << 20;
 
 impl Replicator {
     /// Whether `apply_entries` or its caller may have more to do.
@@ -60,13 +64,21 @@ impl Replicator {
     }
 
     /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
-    /// apply, so a third of the region must be backlogged with it.
+    /// apply, so a third of the region must be backlogged with it. A replica that keeps up sheds too if a third has lasting
+    /// backlogs, because their clients move to it.
     pub fn is_region_backlogged(&self) -> bool {
-        let is_backlogged =
-            |&peer: &ReplicaId| self.view.get_live_status(peer).is_some_and(|status| status.is_backlogged);
-        self.is_backlogged()
-            && 3 * (1 + self.view.list_local_peers().filter(is_backlogged).count())
-                > self.view.list_local_peers().count()
+        let is_backlogged = self.is_backlogged();
+        let statuses = self.view.list_local_peers().filter_map(|peer| self.view.get_live_status(peer));
+        let backlogged =
+            statuses.filter(|status| status.is_backlogged && (is_backlogged || self.is_backlog_lasting(status)));
+        3 * (usize::from(is_backlogged) + backlogged.count()) > self.view.list_local_peers().count()
+    }
+
+    /// A peer that catches up after its start is not `Congested`.
+    fn is_backlog_lasting(&self, status: &PeerStatus) -> bool {
+        let applied_bytes: u64 = self.view.table.get_region_bytes().iter().sum();
+        let max_bytes = (self.view.settings.inbox_bytes / LASTING_BACKLOG_DIVISOR).max(MIN_LASTING_BACKLOG_BYTES);
+        status.health == Health::Congested && applied_bytes.saturating_sub(status.joined_bytes) > max_bytes as u64
     }
 
     /// Whether applying has had no break for long enough to delay answers.

@@ -190,6 +190,22 @@ fn divided_request_keeps_the_order_of_each_key() {
     });
 }
 
+fn enable_processor_model(script: &mut Script) {
+    script.cluster.processor_model = Some(ProcessorModel {
+        cost_percent: 100,
+        cost_spread_percent: 0,
+        join_cost_factor: 4,
+        packet_bytes: 9000,
+        are_cores_shared: false,
+    });
+    (0..3).for_each(|node| script.restart_node(node));
+    script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+}
+
+fn multiply_costs(script: &mut Script, node: usize, factor: u64) {
+    script.cluster.get_node_mut(node).process.iter_mut().for_each(|process| process.usage.cost_percent *= factor);
+}
+
 /// Offers three replicas 75 MB a second in updates of 1 KB, which is six times what each can join.
 #[test]
 fn seals_continue_under_an_overload_of_large_updates() {
@@ -197,15 +213,7 @@ fn seals_continue_under_an_overload_of_large_updates() {
     run_scripts(&[3], &settings, |script| {
         let schema = "keyspaces.badges.type = 'set'".to_owned();
         script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
-        script.cluster.processor_model = Some(ProcessorModel {
-            cost_percent: 100,
-            cost_spread_percent: 0,
-            join_cost_factor: 4,
-            packet_bytes: 9000,
-            are_cores_shared: false,
-        });
-        (0..3).for_each(|node| script.restart_node(node));
-        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        enable_processor_model(script);
         let mut members = (0..).map(|index| format!("{index:01000}"));
         for step in 0..150 {
             for node in 0..3 {
@@ -221,5 +229,48 @@ fn seals_continue_under_an_overload_of_large_updates() {
             let wait_ms = script.list_statuses().map(|status| status.seal_wait_ms).max().unwrap();
             assert!(wait_ms < 2500, "a seal has waited for {wait_ms} ms");
         }
+    });
+}
+
+/// Offers two replicas 5 MB a second, which they can join, and which is over twice what the third can.
+#[test]
+fn backlog_of_the_slowest_replica_stops_growing() {
+    let mut settings = Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() };
+    settings.replication.inbox_bytes = 64 << 20;
+    run_scripts(&[3], &settings, |script| {
+        let schema = "keyspaces.badges.type = 'set'".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        enable_processor_model(script);
+        multiply_costs(script, 2, 6);
+        let mut members = (0..).map(|index| format!("{index:01000}"));
+        for step in 0..500 {
+            let mut packer = UpdatePacker::default();
+            for member in members.by_ref().take(100) {
+                let operation = Operation::Add { member: member.as_bytes() };
+                packer.push(&Update { key: b"badges:a", path: Path::ROOT, operation }).unwrap();
+            }
+            script.cluster.submit_request(step % 2, Request::Updates(packer.finish()));
+            script.run_for(20 * MILLISECOND);
+            let [fast_count, slow_count] = [0, 2].map(|node| script.get_status(node).counters.applied_updates);
+            assert!(fast_count < slow_count + 10_000, "step {step}: {slow_count} of {fast_count} updates are applied");
+        }
+        let counters = script.get_status(0).counters;
+        assert!(counters.refused_updates > 0 && counters.applied_updates > 10_000, "{counters:?}");
+    });
+}
+
+#[test]
+fn queries_that_are_queued_for_too_long_are_refused() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        enable_processor_model(script);
+        multiply_costs(script, 0, 100);
+        let keys = vec!["best:a"; 10_000];
+        let ids = Vec::from_iter((0..400).map(|_| submit_thresholds(script, &keys, None, 0)));
+        let started_at = script.cluster.get_time();
+        let last = script.wait_for_response(ids[399]).body;
+        let duration = script.cluster.get_time() - started_at;
+        assert!(duration < 5 * SECOND, "the last reply took {duration} us");
+        assert!(matches!(script.wait_for_response(ids[0]).body, ResponseBody::Queries(_)));
+        assert!(matches!(last, ResponseBody::Failed(error) if error.code == ErrorCode::Overloaded));
     });
 }
