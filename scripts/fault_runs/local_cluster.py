@@ -3,14 +3,10 @@
 import json
 import shutil
 import subprocess
-import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import redis
-
-Result = TypeVar("Result")
 
 
 class CommandFailedError(Exception):
@@ -23,18 +19,6 @@ def read_output(process: subprocess.Popen[str]) -> str:
     if process.returncode != 0:
         raise CommandFailedError(f"{str(process.args)[:200]} exited with {process.returncode}: {output}{errors}")
     return output
-
-
-def retry_call(function: Callable[[], Result], timeout_seconds: float = 40) -> Result:
-    """Repeats `function` while it raises the error of a command, for up to `timeout_seconds`."""
-    deadline = time.monotonic() + timeout_seconds
-    while True:
-        try:
-            return function()
-        except (CommandFailedError, redis.RedisError):
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.2)
 
 
 class LocalCluster:
@@ -50,9 +34,9 @@ class LocalCluster:
         address = ["--address", self.replicas[at]["resp_address"]] if at else []
         return read_output(self.start_latchdb(*arguments, *address))
 
-    def start_latchdb(self, *arguments: object) -> subprocess.Popen[str]:
+    def start_latchdb(self, *arguments: object, stdin: int | None = None) -> subprocess.Popen[str]:
         command, pipe = [str(self.binary), *map(str, arguments)], subprocess.PIPE
-        return subprocess.Popen(command, cwd=self.output_directory, stdout=pipe, stderr=pipe, text=True)
+        return subprocess.Popen(command, cwd=self.output_directory, stdin=stdin, stdout=pipe, stderr=pipe, text=True)
 
     def run_action(self, *arguments: object) -> str:
         return self.run_latchdb("cluster", "--directory", self.directory, *arguments)

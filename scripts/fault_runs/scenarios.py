@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import LocalCluster, retry_call
+from local_cluster import LocalCluster
 
 SMALL_LIMITS = (
     "settings.checkpoint_interval_ms=500",
@@ -16,6 +16,7 @@ SMALL_LIMITS = (
     "settings.replication.state_delta_threshold_bytes=16384",
 )
 FORCED_EVICTION = ("settings.eviction_threshold_bytes=0",)
+LAST_CUT_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,14 @@ def list_names(cluster: LocalCluster, field: str, value: str) -> list[str]:
 def isolate_replicas(cluster: LocalCluster, duration_seconds: float, names: list[str], *options: str) -> None:
     others = [name for name in cluster.replicas if name not in names]
     run_action(cluster, duration_seconds, "partition", *options, ",".join(names), ",".join(others))
+
+
+def begin_last_cut(cluster: LocalCluster) -> None:
+    """Cuts off the first region, or in a cluster of one region a failure group."""
+    names = list_names(cluster, "region", "eu")
+    if len(names) == len(cluster.replicas):
+        names = list_names(cluster, "failure_group", "eu-c")
+    isolate_replicas(cluster, LAST_CUT_SECONDS, names)
 
 
 def inject_process_faults(cluster: LocalCluster, generator: random.Random) -> None:
@@ -95,14 +104,14 @@ def run_operator_commands(cluster: LocalCluster, _: random.Random) -> None:
         return cluster.write_file("awards.toml", text)
 
     def run_command(*arguments: object, at: str = "eu-3") -> None:
-        retry_call(lambda: cluster.run_latchdb(*arguments, at=at))
+        cluster.run_latchdb(*arguments, at=at)
 
     run_command("schema", "apply", write_schema("awards", ["payer"]))
     isolate_replicas(cluster, 2, ["eu-1", "eu-2"])
-    retry_call(lambda: cluster.run_commands("eu-1", "TALLY awards:old match"))
+    cluster.run_commands("eu-1", "TALLY awards:old match")
     cluster.run_action("heal")
     run_command("schema", "apply", write_schema("awards", ["payer", "mailer"]), "--no-backfill")
-    retry_call(lambda: cluster.run_commands("eu-1", "TALLY awards:new match"))
+    cluster.run_commands("eu-1", "TALLY awards:new match")
     cluster.run_action("stop", "eu-1")
     run_command("replica", "remove", "eu-1")
     cluster.run_action("kill", "us-2")
@@ -114,7 +123,7 @@ def run_operator_commands(cluster: LocalCluster, _: random.Random) -> None:
     cluster.run_action("restart", *names)
     run_command("backup", "cluster.backup", at="us-3")
     rows = cluster.run_latchdb("export", "--backup-file", "cluster.backup", "--keyspace", "moved").splitlines()
-    [[_, events]] = retry_call(lambda: cluster.run_commands("eu-2", "FEED award mailer"))
+    [[_, events]] = cluster.run_commands("eu-2", "FEED award mailer")
     if len(rows) != 2 or [key for key, _ in events] != ["moved:new"]:
         raise AssertionError(f"expected two rows in the backup and the event moved:new, got {rows} and {events}")
 

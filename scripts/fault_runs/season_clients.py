@@ -8,12 +8,13 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 from typing import Any
 
-from local_cluster import LocalCluster, retry_call
+from local_cluster import CommandFailedError, LocalCluster
 from stock_clients import StockSession
 
 SEASON_COUNT, SEASON_SECONDS = 5, 8
@@ -72,19 +73,25 @@ class SeasonRecord:
         self.final_answers: dict[str, Any] = {}
 
     def list_tasks(self, stop_event: threading.Event) -> list[Callable[[], None]]:
-        """Each task needs a thread."""
+        """Each task needs a thread. `stop_event` is set after the last heal."""
         sessions = [partial(self.run_workload, index, stop_event) for index in range(SESSION_COUNT)]
-        return [*sessions, *(partial(self.seal_keyspaces, kind) for kind in ("wins", "rounds", "board"))]
+        return [*sessions, *(partial(self.seal_keyspaces, kind, stop_event) for kind in ("wins", "rounds", "board"))]
 
-    def seal_keyspaces(self, kind: str) -> None:
+    def seal_keyspaces(self, kind: str, stop_event: threading.Event) -> None:
         for season in range(SEASON_COUNT):
             time.sleep(max(0, self.start_time + (season + 0.8) * SEASON_SECONDS - time.monotonic()))
-            self.seal_keyspace(f"season_{kind}{season}")
+            keyspace = f"season_{kind}{season}"
+            self.seal_keyspace(keyspace, stop_event)
+            self.seal_times[keyspace] = time.monotonic()
 
-    def seal_keyspace(self, keyspace: str) -> None:
-        arguments = ("schema", "seal", keyspace, "--yes", "--timeout-seconds=6")
-        retry_call(lambda: self.cluster.run_latchdb(*arguments, at="eu-3"), timeout_seconds=120)
-        self.seal_times[keyspace] = time.monotonic()
+    def seal_keyspace(self, keyspace: str, stop_event: threading.Event) -> None:
+        """A seal needs every member, so it may fail until the last heal. The first attempt after that must succeed."""
+        arguments = ("schema", "seal", keyspace, "--yes")
+        while not stop_event.wait(0.2):
+            with suppress(CommandFailedError):
+                self.cluster.run_latchdb(*arguments, "--timeout-seconds=6", at="eu-3")
+                return
+        self.cluster.run_latchdb(*arguments, at="eu-3")
 
     def run_workload(self, index: int, stop_event: threading.Event) -> None:
         """A RULE blocks its session throughout a partition, so only the first `REFEREE_COUNT` sessions send it."""

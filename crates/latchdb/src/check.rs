@@ -59,6 +59,9 @@ struct RecordArguments {
     /// How long to send requests. End every fault before this time is over.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     duration_seconds: u64,
+    /// After --duration-seconds, keep sending requests until standard input ends.
+    #[arg(long)]
+    wait_for_stdin: bool,
     /// The prefix of the keyspaces. The recorders of a run share it, and each run on a cluster needs a new one.
     #[arg(long, default_value = "check")]
     run_name: String,
@@ -119,6 +122,11 @@ fn record_history(arguments: RecordArguments) -> anyhow::Result<ExitCode> {
             }
         };
         tokio::join!(retire_keyspace, show_progress);
+        if arguments.wait_for_stdin {
+            eprintln!("waiting for the end of standard input");
+            // A read error ends the input too.
+            _ = tokio::task::spawn_blocking(|| std::io::copy(&mut std::io::stdin(), &mut std::io::sink())).await;
+        }
         progress.set_message("reading the final state");
         Ok::<_, WorkloadError>(workload.finish_recording().await)
     });

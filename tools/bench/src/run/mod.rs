@@ -92,6 +92,7 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
     let consumers = feeds::assign_consumers(&context, &deployment);
     let observers = start_observers(&context, &deployment);
     tokio::join!(generate_load(&context, &deployment, &consumers), show_progress(&context)).0?;
+    eprintln!("the load has ended");
 
     // From here on an error is part of the result, so that it does not cost the run's measurements.
     let mut errors = Vec::new();
