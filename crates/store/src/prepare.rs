@@ -728,7 +728,9 @@ impl<'a> Preparation<'a> {
                 // Maintenance may not have added the event yet.
                 let cell = keyspace.read_key(target);
                 let (decisions, name) = (&self.store.observers.decisions, target.key.name);
-                let is_met = keyspace.meets_condition(trigger, name, &cell, decisions);
+                // `schema seal` makes an unwritten key final, but fires no event for it.
+                let is_met =
+                    keyspace.find_entry(target).is_some() && keyspace.meets_condition(trigger, name, &cell, decisions);
                 if !is_met || trigger.winner_count.is_some() && decisions.find_position(trigger, name).is_none() {
                     // Another replica may have delivered the event, so only one that cannot fire is rejected permanently.
                     let (code, problem) = if decisions.has_lost_race(trigger, name) {

@@ -207,7 +207,10 @@ class Retry(Update):
 
 @dataclass(frozen=True, slots=True)
 class FillRetry(Retry):
-    """The `Retry` of a `Fill` that followed acknowledged ones of its key, which may have closed the round."""
+    """The `Retry` of a `Fill` that followed acknowledged ones of its key, which may have closed the round.
+
+    Any other update gets one too if it followed an acknowledged `Seal` of its key.
+    """
 
     required_token: str = "new"
     """It is sent only to a replica whose state covers this session token, and so has those."""

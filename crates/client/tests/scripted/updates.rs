@@ -344,6 +344,30 @@ async fn retry_of_a_late_fill_is_sent_only_to_a_replica_that_has_the_earlier_fil
 }
 
 #[tokio::test]
+async fn retry_of_an_update_after_a_seal_is_sent_only_to_a_replica_that_has_the_seal() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_items(&[(1, ErrorCode::Unknown)]));
+    let updates =
+        [Operation::Seal, Operation::Max(2)].map(|operation| Update { key: b"best:a", path: Path::ROOT, operation });
+    let mut batch = UpdateBatch::default();
+    updates.iter().for_each(|update| batch.push(update).unwrap());
+    let client = connect_client(&replicas[..1], |options| options.max_retry_count = 0).await;
+    let retry = client.submit_updates(batch).await.build_retry().unwrap();
+
+    replicas[1].set_script(|request| match request {
+        BatchRequest::Queries { session: Some(SessionStart::After(_)), .. } => fail_with(ErrorCode::Lagging),
+        _ => Reaction::Succeed,
+    });
+    let other_client = connect_client(&replicas[1..], |_| {}).await;
+    let retry = other_client.submit_updates(retry).await.build_retry().unwrap();
+    assert!(replicas[1].list_updates().is_empty());
+
+    replicas[1].set_reaction(Reaction::Succeed);
+    other_client.submit_updates(retry).await.into_result().unwrap();
+    assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), [updates[1]]);
+}
+
+#[tokio::test]
 async fn later_requests_avoid_a_stalled_replica() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_reaction(Reaction::Hold);

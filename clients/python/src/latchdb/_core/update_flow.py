@@ -39,7 +39,7 @@ from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_
 _REPLY_TIMEOUT_SECONDS = 5.0
 _UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
 _HELD_ERROR = RefusedError("not sent, because an earlier update of its key is refused or unknown")
-_LAGGING_REPLICA_ERROR = RefusedError("not sent, because the replica lacks the earlier fills of its key")
+_LAGGING_REPLICA_ERROR = RefusedError("not sent, because the replica lacks the earlier fills or the seal of its key")
 
 
 class UpdateItem:
@@ -70,7 +70,7 @@ class UpdateItem:
         self.has_unknown_attempt = False
         """Like `may_have_effect`, but only for the attempts of this call."""
         self.required_token: SessionToken | None = None
-        """What a replica's state must cover before this `Fill` is sent to it."""
+        """What a replica's state must cover before this update is sent to it."""
         while isinstance(update, Retry):
             if isinstance(update, FillRetry):
                 self.required_token = parse_token(update.required_token)
@@ -134,10 +134,10 @@ class UpdateItem:
             error = UnknownOutcomeError(self.error.message)
         else:
             error = UnknownOutcomeError(f"an earlier attempt may have taken effect; then: {self.error}")
+        update = replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update
         if not self.is_finished and self.required_token is not None:
-            error.retry = FillRetry(self.update, required_token=self.required_token.format_text())
+            error.retry = FillRetry(update, self.is_dot_unique, self.required_token.format_text())
         elif not self.is_finished:
-            update = replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update
             error.retry = Retry(update, self.is_dot_unique)
         return error
 
@@ -366,6 +366,8 @@ async def run_updates(
                 raise
             _abandon_items(items, str(error))
             return
+        finally:
+            _require_seals(items[chunk], fill_tokens)
         for item in operation.held_items:
             item.record_result(_HELD_ERROR)
         if not any(item.is_finished for item in items[chunk]):
@@ -373,6 +375,13 @@ async def run_updates(
             reason = f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}"
             _abandon_items(items[chunk.stop :], reason)
             return
+
+
+def _require_seals(items: Sequence[UpdateItem], fill_tokens: dict[bytes, SessionToken | None]) -> None:
+    """The caller's retry lacks an acknowledged `Seal`, so it needs a replica that has applied that."""
+    for item in items:
+        if not item.is_finished and item.seal is not None and item.seal.error is None:
+            item.required_token = _join_tokens(item.required_token, fill_tokens.get(item.get_key()))
 
 
 def _abandon_items(items: Sequence[UpdateItem], reason: str) -> None:
