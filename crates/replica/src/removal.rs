@@ -318,9 +318,12 @@ impl PendingRemoval {
                  leaves: let them start, reconnect and catch up, or declare their disks destroyed"
             ));
         }
-        let is_decided = |&position: &_| state.is_decided(position);
-        if !self.logged.get_positions().iter().all(is_decided) {
-            return Err("this replica has not yet applied all that its region has logged".to_owned());
+        if let Some((stream, _)) = self.logged.get_positions().iter().find(|&&position| !state.is_decided(position)) {
+            return Err(format!(
+                "this replica has not yet applied all that its region has logged, in a stream of {}. If that lasts, a \
+                 stopped replica holds an open stream that cannot close without it: start it, or declare its disk destroyed",
+                state.get_member_name(stream.get_origin())
+            ));
         }
         if !state.has_two_copies_without(&self.replicas) {
             return Err("the remaining replicas do not yet have two copies of every update".to_owned());
