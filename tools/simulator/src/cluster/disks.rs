@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use latchdb_command::StreamId;
 use latchdb_command::admin::{MemberStatus, Redundancy};
 use latchdb_storage::MemoryFileSystem;
 
 use super::{Cluster, NodeIndex, Notice};
 use crate::durability::{DiskContents, DiskLoss, check_copies, get_stream_region, has_removed, is_batch_stored_twice};
-use crate::time::Micros;
 use crate::violation::{Violation, ensure};
 
 impl Cluster {
@@ -29,7 +27,7 @@ impl Cluster {
     pub fn damage_disk(&mut self, node: NodeIndex, damage: impl FnOnce(&mut Arc<MemoryFileSystem>)) {
         let state = &mut self.nodes[node];
         let (contents, start_count) = (state.get_counted_contents().cloned(), state.start_count);
-        state.disk_losses.extend(contents.map(|contents| DiskLoss { contents, time: self.now, start_count }));
+        state.disk_losses.extend(contents.map(|contents| DiskLoss { contents, start_count }));
         damage(&mut state.disk);
         state.contents = DiskContents::default();
         state.contents.read_disk(&state.disk);
@@ -49,23 +47,9 @@ impl Cluster {
     }
 
     /// Call when `node` has acknowledged an update whose key no other update has, and that ends in `key_suffix`.
-    /// `Invariants::list_update_batches` had `first_batch_index` items at `sent_at`.
-    pub fn check_acknowledgement(
-        &self,
-        node: NodeIndex,
-        sent_at: Micros,
-        first_batch_index: usize,
-        key_suffix: &str,
-    ) -> Result<(), Violation> {
+    pub fn check_acknowledgement(&self, node: NodeIndex, key_suffix: &str) -> Result<(), Violation> {
         let positions = Vec::from_iter(self.invariants.list_batches_containing(key_suffix.as_bytes()));
-        let has_later_loss = self.nodes.iter().flat_map(|state| &state.disk_losses).any(|loss| loss.time > sent_at);
-        let is_durable = |&position: &(StreamId, u64)| {
-            // The origin of a forwarded update may have acknowledged it before a loss that `node` has since learned of.
-            let is_forwarded = NodeIndex::from(position.0.get_origin().0) != node
-                && self.invariants.list_update_batches()[first_batch_index..].contains(&position);
-            let observer = self.get_replica(node).filter(|_| !(is_forwarded && has_later_loss));
-            is_batch_stored_twice(&self.nodes, position, observer)
-        };
+        let is_durable = |&position| is_batch_stored_twice(&self.nodes, position, self.get_replica(node));
         ensure!(
             positions.iter().any(is_durable),
             "acknowledged_single_copy",

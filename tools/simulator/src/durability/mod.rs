@@ -15,13 +15,11 @@ pub use contents::{DiskContents, list_batches, write_file};
 pub use copies::Copies;
 
 use crate::cluster::{Node, NodeIndex};
-use crate::time::Micros;
 use crate::violation::{Violation, violation};
 
 /// What a disk held before a fault that is not reported as repaired yet.
 pub struct DiskLoss {
     pub contents: DiskContents,
-    pub time: Micros,
     /// The value of `Node::start_count` at the fault. Only a later process can know of it.
     pub start_count: u32,
 }

@@ -84,11 +84,7 @@ impl Simulation {
         match self.random.draw_index(6) {
             0 => self.take_backup()?.map(drop).map_err(|reason| violation!("backup_failed", "after a loss: {reason}")),
             1 => self.run_fault_round(SECOND, &[OperationKind::AddFeedGroup]),
-            2 => {
-                // Replacements that start one after another take two changes of the voters, which write batches.
-                self.run_for(CONVERGENCE_LIMIT_US)?;
-                self.run_idle_round()
-            }
+            2 => self.run_idle_round(),
             _ => Ok(()),
         }
     }

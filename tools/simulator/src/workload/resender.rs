@@ -13,15 +13,14 @@ use super::keyspaces::RESENT_KEYSPACE;
 use super::translate::pack_updates;
 use crate::cluster::{Cluster, NodeIndex, Reply};
 use crate::random::Random;
-use crate::time::Micros;
 use crate::violation::Violation;
 
 pub struct Resender {
     random: Random,
     id: u32,
     key_count: u64,
-    /// The node, the time, the number of earlier batches with updates and the key suffix of each unanswered request.
-    attempts: BTreeMap<RequestId, (NodeIndex, Micros, usize, String)>,
+    /// The node and the key suffix of each unanswered request.
+    attempts: BTreeMap<RequestId, (NodeIndex, String)>,
     pub is_running: bool,
 }
 
@@ -44,19 +43,18 @@ impl Resender {
         let item = UpdateItem { keyspace: RESENT_KEYSPACE, key, path: Vec::new(), operation: Operation::Max(1) };
         let id = cluster.submit_request(node, Request::Updates(pack_updates(&[item])));
         cluster.trace_event(node, || format!("request {id}: {key_suffix}"));
-        self.attempts
-            .insert(id, (node, cluster.get_time(), cluster.get_invariants().list_update_batches().len(), key_suffix));
+        self.attempts.insert(id, (node, key_suffix));
     }
 
     /// Ignores the replies to the requests of others.
     pub fn handle_reply(&mut self, cluster: &mut Cluster, id: RequestId, reply: &Reply) -> Result<(), Violation> {
-        if let Some((node, sent_at, first_batch_index, key_suffix)) = self.attempts.remove(&id)
+        if let Some((node, key_suffix)) = self.attempts.remove(&id)
             && let Reply::Response(Response { body: ResponseBody::Updates { failures }, .. }) = reply
             && failures.is_empty()
             && !cluster.get_node(node).is_lost
         {
             cluster.coverage.count_event("check.copies_at_acknowledgement");
-            cluster.check_acknowledgement(node, sent_at, first_batch_index, &key_suffix)?;
+            cluster.check_acknowledgement(node, &key_suffix)?;
         }
         Ok(())
     }
