@@ -70,6 +70,9 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
         Some(format!("a stream of {name} has lost its holders, and closing it needs every member"))
     } else if let Some(name) = replicator.find_unverified_member().map(|member| state.get_member_name(member)) {
         Some(format!("the updates that {name} has applied are not yet known to be on disk in two failure groups"))
+    } else if let Some(name) = replicator.find_holder_of_unapplied_stream().map(|member| state.get_member_name(member))
+    {
+        Some(format!("the log of {name} has a stream that is not closed yet, and may be on no other disk"))
     } else {
         (!replicator.is_majority_without_self())
             .then(|| "the other replicas of this region are no majority of its voters".to_owned())

@@ -52,6 +52,8 @@ pub(crate) struct RedundancyMonitor {
     /// The number of removed members, and when it last rose.
     last_removal: (usize, Micros),
     audit: Option<Audit>,
+    /// For each member, the streams in its last disk report of which nothing was applied here.
+    unapplied_streams: BTreeMap<ReplicaId, Vec<StreamId>>,
     next_audit_at: Micros,
     /// The number, from 1, and the start time of the last audit.
     last_audit: (u64, Micros),
@@ -79,6 +81,14 @@ impl RedundancyMonitor {
     fn needs_majority_audit(&self, view: &ClusterView) -> bool {
         self.is_majority_unverified
             && view.membership.is_majority(view.region, |member| view.is_live(member) && self.is_counted(view, member))
+    }
+
+    /// Returns a member that has logged a stream of which nothing is applied here. Its log may have the only copy of an
+    /// acknowledged batch that no running process has applied, and that no audit therefore covers.
+    pub fn find_holder_of_unapplied_stream(&self, view: &ClusterView) -> Option<ReplicaId> {
+        let is_unapplied = |&stream: &StreamId| view.table.get_sequence(stream) == 0;
+        let mut reports = self.unapplied_streams.iter().filter(|&(&member, _)| view.membership.is_member(member));
+        reports.find(|(_, streams)| streams.iter().any(is_unapplied)).map(|(&member, _)| member)
     }
 
     /// Whether the applied entries of every region are known to have two copies, and those up to `unapplied` too.
@@ -198,6 +208,11 @@ impl RedundancyMonitor {
 
     fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, audit: Audit) {
         let has_majority = view.membership.is_majority(view.region, |member| audit.reports.contains_key(&member));
+        for (&member, report) in &audit.reports {
+            let streams = report.log.iter().filter(|(_, logged)| !logged.batches.is_empty()).map(|(&stream, _)| stream);
+            self.unapplied_streams
+                .insert(member, streams.filter(|&stream| view.table.get_sequence(stream) == 0).collect());
+        }
         let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.reports);
         let mut has_single_copy = false;
         for region in audit.regions.iter() {

@@ -51,6 +51,11 @@ impl Replicator {
             .or_else(|| self.view.list_local_peers().find(is_unverified))
     }
 
+    /// See `RedundancyMonitor::find_holder_of_unapplied_stream`.
+    pub fn find_holder_of_unapplied_stream(&self) -> Option<ReplicaId> {
+        self.redundancy.find_holder_of_unapplied_stream(&self.view)
+    }
+
     /// Whether `peer` is reachable, and has reported two copies of its state in answer to a probe from after `time`.
     pub fn has_reported_two_copies_since(&self, peer: ReplicaId, time: Micros) -> bool {
         self.view.get_live_status(peer).is_some_and(|status| status.has_two_copies)
