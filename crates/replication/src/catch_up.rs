@@ -96,11 +96,12 @@ impl CatchUp {
     }
 
     /// Whether this process has the gossip of another region, or of peers with which it has over half the votes of its own.
+    /// Replacements count too: they get their votes only with a change of the voters, which a further failure can block.
     pub fn has_heard_beyond_minority(&self, view: &ClusterView) -> bool {
+        let is_heard = |member| member == view.replica || self.gossip_sources.contains(&member);
         self.gossip_sources.iter().any(|&source| !view.is_local(source))
-            || (view.membership).is_strict_majority(view.region, |member| {
-                member == view.replica || self.gossip_sources.contains(&member)
-            })
+            || view.membership.is_strict_majority(view.region, is_heard)
+            || view.membership.is_majority_of_members(view.region, is_heard)
     }
 
     fn is_heard(&self, peer: ReplicaId) -> bool {

@@ -198,6 +198,11 @@ impl Membership {
         self.has_majority(region, is_included, false)
     }
 
+    /// Like `is_strict_majority`, if every member were a voter. Such a set need not intersect a majority.
+    pub fn is_majority_of_members(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        self.has_most_votes(self.get_region_members(region), is_included, false)
+    }
+
     fn has_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool, has_tie_break: bool) -> bool {
         let members = self.get_region_members(region);
         let has_most_votes = |voters: &[ReplicaId]| self.has_most_votes(voters, &is_included, has_tie_break);

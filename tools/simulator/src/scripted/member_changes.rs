@@ -268,6 +268,31 @@ fn region_can_lose_a_failure_group_after_each_removal() {
     });
 }
 
+/// The sequence of seed 9301618 at `e46e094`: the second failure group is lost before the voters have changed.
+#[test]
+fn replacement_catches_up_although_most_voters_are_removed_or_down() {
+    run_scripts(&[3], &build_settings(), |script| {
+        write_scores(script, 0, 1);
+        script.destroy_node(0);
+        script.wait_until(|script| script.run_admin_request(1, declare_destroyed(0)).is_ok());
+        add_members(script, 1, &[0]);
+        // The change of the voters waits for a checkpoint of node 1.
+        script.cluster.get_node_mut(1).max_disk_latency = 200 * MILLISECOND;
+        start_nodes(script, &[3]);
+        script.wait_until(|script| script.get_status(3).is_ready);
+        script.destroy_node(1);
+        add_members(script, 2, &[1]);
+        start_nodes(script, &[4]);
+        let voters = get_replicator(script, 2).get_membership().get_voters(RegionId(0)).unwrap();
+        assert!(!voters.current.contains(&ReplicaId(3)), "the voters have changed already");
+
+        script.wait_until(|script| script.get_status(4).is_ready);
+        script.wait_until(|script| script.run_admin_request(2, declare_destroyed(1)).is_ok());
+        wait_for_voters(script);
+        script.wait_for_keys();
+    });
+}
+
 #[test]
 fn voters_change_while_an_added_region_has_not_started() {
     run_scripts(&[3], &build_settings(), |script| {
@@ -297,17 +322,31 @@ fn removal_waits_for_the_voter_change_during_a_series_of_schema_changes() {
         (delays[0][1], delays[1][0]) = (100 * MILLISECOND, 100 * MILLISECOND);
         stop_nodes(script, &[0]);
         script.run_for(5 * SECOND);
+        // The voter change waits for checkpoints, and must outlast a request.
+        (1..4).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = 400 * MILLISECOND);
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
-        let mut keyspace_indexes = 0..;
+        let (mut keyspace_indexes, mut addition, mut late_timeout_count) = (0.., None, 0);
         let is_removed = (0..10).any(|_| {
             let id = script.cluster.submit_admin_request(1, removal.clone());
-            let deadline = script.cluster.get_time() + 3600 * MILLISECOND;
-            while script.cluster.get_time() < deadline {
-                let schema = format!("keyspaces.daily_{}.type = 'max'", keyspace_indexes.next().unwrap());
-                script.run_admin_request(4, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+            while !script.has_reply(id) {
+                if let Some(finished) = addition.take_if(|id| script.has_reply(*id)) {
+                    assert!(matches!(script.wait_for_reply(finished), Reply::Admin(Ok(_))));
+                }
+                addition.get_or_insert_with(|| {
+                    let schema = format!("keyspaces.daily_{}.type = 'max'", keyspace_indexes.next().unwrap());
+                    script.cluster.submit_admin_request(4, AdminRequest::ApplySchema { schema, backfill: None })
+                });
+                script.run_for(MILLISECOND);
             }
-            matches!(script.wait_for_reply(id), Reply::Admin(Ok(_)))
+            let Reply::Admin(result) = script.wait_for_reply(id) else { panic!("request {id} got no admin reply") };
+            late_timeout_count += u32::from(result.as_ref().is_err_and(|error| error.message.contains("its vote")));
+            result.is_ok()
         });
-        assert!(is_removed && !get_replicator(script, 1).is_awaiting_voter_change());
+        assert!(is_removed);
+
+        stop_nodes(script, &[2]);
+        script.run_for(5 * SECOND);
+        assert!([1, 3].into_iter().all(|node| !get_replicator(script, node).is_in_minority()));
+        assert!(late_timeout_count > 0, "no request has timed out during the voter change");
     });
 }

@@ -11,6 +11,7 @@ mod corruption;
 mod counters;
 mod delta_shares;
 mod deposits;
+mod forwards;
 mod heavy_requests;
 mod history;
 mod loss_recovery;

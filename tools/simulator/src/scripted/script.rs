@@ -200,8 +200,12 @@ impl Script {
         self.cluster.submit_request(node, Request::Queries { queries: packer.finish(), after: Some(token), wait_ms: 0 })
     }
 
+    pub fn has_reply(&self, id: RequestId) -> bool {
+        self.replies.contains_key(&id)
+    }
+
     pub fn wait_for_reply(&mut self, id: RequestId) -> Reply {
-        self.wait_until(|script| script.replies.contains_key(&id));
+        self.wait_until(|script| script.has_reply(id));
         self.replies.remove(&id).unwrap()
     }
 

@@ -1,0 +1,91 @@
+//! A second copy of a forwarded update arrives after a restart. It must not contradict the outcome of the first.
+
+use bytes::Bytes;
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, ResponseBody, Threshold};
+use latchdb_replica::{RequestId, Settings, describe_message};
+
+use super::script::{Script, TIMEOUT, run_scripts};
+use crate::cluster::{NodeIndex, list_links};
+use crate::time::{MILLISECOND, SECOND};
+
+const SENDER: NodeIndex = 0;
+const HOME_REGION: [NodeIndex; 3] = [3, 4, 5];
+
+fn add_home_keyspace(script: &mut Script) {
+    let schema = "keyspaces.wins = { type = 'max', sealable = true, home_region = 'r1' }".to_owned();
+    script.run_admin_request(SENDER, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+    script.run_for(2 * SECOND);
+}
+
+/// Submits an update of `key` at `SENDER`, and returns its request, its target and the message once that has arrived.
+fn forward_update(script: &mut Script, key: &str) -> (RequestId, NodeIndex, Bytes) {
+    HOME_REGION.into_iter().for_each(|node| script.cluster.get_node_mut(node).recent_messages.clear());
+    let (id, deadline) = (script.submit_update(SENDER, key, Operation::Max(1)), script.cluster.get_time() + TIMEOUT);
+    loop {
+        assert!(script.cluster.get_time() < deadline, "the update of {key} was not forwarded within {TIMEOUT} us");
+        script.run_for(MILLISECOND / 10);
+        for node in HOME_REGION {
+            let mut messages = script.cluster.get_node(node).recent_messages.iter().map(|(_, message)| message);
+            if let Some(message) = messages.find(|message| describe_message(message).contains("Forward {")) {
+                return (id, node, message.clone());
+            }
+        }
+    }
+}
+
+fn deliver_copy(script: &mut Script, target: NodeIndex, message: Bytes) {
+    script.cluster.get_node_mut(target).recent_messages = [(SENDER, message)].into();
+    script.cluster.replay_messages(target, 0);
+}
+
+fn wait_for_error_code(script: &mut Script, id: RequestId) -> ErrorCode {
+    match script.wait_for_response(id).body {
+        ResponseBody::Updates { failures } => failures.first().expect("the update was acknowledged").1.code,
+        ResponseBody::Failed(error) => error.code,
+        body => panic!("an update got {body:?}"),
+    }
+}
+
+fn has_key(script: &mut Script, node: NodeIndex, key: &str) -> bool {
+    let condition = Condition::Threshold { key: key.as_bytes(), path: Path::ROOT, threshold: Threshold::AtLeast(1) };
+    script.run_query(node, &Query::Condition(condition)) == Ok(Answer::Yes)
+}
+
+#[test]
+fn restarted_target_does_not_refuse_a_forward_that_it_has_committed() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        add_home_keyspace(script);
+        let (id, target, message) = forward_update(script, "wins:ada");
+        let reply_links = list_links(&[target], &[SENDER]);
+        script.cluster.network.cut_links(&reply_links);
+        script.wait_until(|script| has_key(script, target, "wins:ada"));
+        script.run_for(300 * MILLISECOND);
+        script.restart_node(target);
+        script.cluster.network.restore_links(&reply_links);
+        deliver_copy(script, target, message);
+
+        assert_eq!(wait_for_error_code(script, id), ErrorCode::Unknown);
+    });
+}
+
+#[test]
+fn refused_forward_takes_no_effect_after_its_sender_has_restarted() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        add_home_keyspace(script);
+        let pairs = [([3], [4]), ([3], [5]), ([4], [5])];
+        pairs.iter().for_each(|(left, right)| script.cut(left, right));
+        script.run_for(3 * SECOND);
+        let (id, target, message) = forward_update(script, "wins:ada");
+        assert_eq!(wait_for_error_code(script, id), ErrorCode::Refused);
+        pairs.iter().for_each(|(left, right)| script.heal(left, right));
+        script.restart_node(SENDER);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.wait_until(|script| forward_update(script, "wins:bob").1 == target);
+        script.wait_until(|script| has_key(script, target, "wins:bob"));
+        deliver_copy(script, target, message);
+
+        script.run_for(3 * SECOND);
+        assert!(!has_key(script, target, "wins:ada"));
+    });
+}
