@@ -12,4 +12,17 @@ replicated state, but after a token is rotated, the retry of an unknown incremen
 Storing the token's name with the writer needs that name in every forwarded request and in the writer table, and ends the
 documented hand-over of a retry to a client with another token.
 
+A better rule would let a token use a writer if it may write every keyspace that the creator may, which survives a rotation. No
+variant without replicated state implements it:
+
+| Where the creator is kept | Why not |
+|---|---|
+| In bits of the ID | 12 of them leave 35 random ones. Two clients would then share a writer about once in a million issues, and lose increments. IDs of 0.2.0 would match at random. |
+| In a mask that depends on the write rights | A change of rights, or the upgrade, makes every unknown increment impossible to settle. |
+| In the memory of the replica that answered `WRITER` | The script would hold, but any other replica would still accept the ID. |
+
+What remains is the creator's name in the registration, the writer table, and the forwarded requests for writers and updates. Spare
+writers would have to be registered for each token. That was not built. The owner's increment gets `ERR` and does not count, so it can be
+sent again. Another token can make it get `OK` only by making the same increment, which needs the right, or `DUPLICATE` by 16,384 further ones.
+
 **Tests.** `crash/writer_id_works_with_other_token`, which is expected to fail.
