@@ -5,10 +5,12 @@ mod counter_dots;
 mod explorer;
 mod first_k;
 mod keyspace_seal;
+mod loss_hold;
 mod mirror_commit;
 mod repetitions;
 mod rulings;
 mod stream_writers;
+mod superseded_close;
 mod watermarks;
 
 use std::process::ExitCode;
@@ -25,6 +27,8 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("first_k", first_k::list_scenarios()),
         ("batch_sections", batch_sections::list_scenarios()),
         ("repetitions", repetitions::list_scenarios()),
+        ("superseded_close", superseded_close::list_scenarios()),
+        ("loss_hold", loss_hold::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios
