@@ -37,8 +37,8 @@ fn find_incompatibility(source: &Keyspace, destination: &Keyspace) -> Option<Str
         Some("it is being retired".to_owned())
     } else if source.seal_state != SealState::Open {
         Some("it is sealed, and its keys would be open in the destination".to_owned())
-    } else if source_type.has_counter() {
-        Some(format!("type {source_type} has a counter, to which a repeated copy would add twice"))
+    } else if source_type.has_counter() && destination.home_region.is_none() {
+        Some(format!("type {source_type} has a counter, so the destination needs a home_region"))
     } else if !source_type.has_same_structure(destination_type) {
         Some(format!("type {source_type} cannot become {destination_type}: only a tally's cap or a top's k can change"))
     } else if source.is_sealable && !destination.is_sealable {

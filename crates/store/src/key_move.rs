@@ -2,18 +2,21 @@
 //!
 //! The source no longer changes, and the updates are joins, so any replica can repeat any part of the copy. The cold
 //! files are read last, so that they have whatever was evicted during the walk of the tables.
+//!
+//! A join into a counter column would not commute with later increments. A destination with counters therefore has a home
+//! region, whose column gets every increment, and each copied total goes to another column, which is only ever joined.
 
 use std::ops::ControlFlow;
 use std::task::Poll;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
-use latchdb_lattice::{LatticeType, MAX_TOTAL, Splitter};
+use latchdb_lattice::{Counter, LatticeType, MAX_TOTAL, Splitter, Value};
 use latchdb_schema::Keyspace as Definition;
 
 use crate::cell::Cell;
 use crate::cold::{ColdScan, Jobs, Record, Series};
-use crate::keyspace::{Keyspace, Keyspaces, Requirement, Residency, Summary};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Requirement, Residency, Summary};
 use crate::table::{Entry, EntryId, KeyTable};
 use crate::{Epoch, Store};
 
@@ -59,6 +62,27 @@ impl MoveCursor {
 
     fn finish_table(&mut self) {
         (self.table_index, self.entry_id) = (self.table_index + 1, 0);
+    }
+}
+
+impl Keyspace {
+    /// Returns the counter column with the copied totals, if this is the destination of a move and has counters.
+    pub(crate) fn find_copy_column(&self) -> Option<u8> {
+        let home_region = self.home_region.filter(|_| self.definition.moved_from.is_some())?;
+        self.get_type().has_counter().then_some(u8::from(home_region.0 == 0))
+    }
+
+    /// Returns the pieces that copy `value`, a result of `source.read_entry` or a cold value, to this keyspace.
+    fn split_copy(&self, source: &Keyspace, value: Value) -> Splitter {
+        Splitter::new(match self.find_copy_column() {
+            None => value,
+            Some(column) if source.layout == Layout::Counter => {
+                let mut counter = Counter::default();
+                counter.add(column, value.get_number(&LatticeType::Max).map_or(0, i64::unsigned_abs));
+                counter.into()
+            }
+            Some(column) => value.merge_columns(source.get_type(), column),
+        })
     }
 }
 
@@ -177,7 +201,8 @@ impl Store {
             if cursor.table_index == 0 {
                 cursor.value = cursor.read_entry(&keyspace.table).map(|entry| {
                     let cell = keyspace.read_entry(entry);
-                    (destination.format_key(entry.name), cell.get_close_timestamp(), Splitter::new(cell.value.clone()))
+                    let pieces = destination.split_copy(keyspace, cell.value.clone());
+                    (destination.format_key(entry.name), cell.get_close_timestamp(), pieces)
                 });
             } else if let Some((trigger, group)) = groups.get(cursor.table_index - 1) {
                 let (feed, mut key) = (self.observers.feeds.get_feed(group.index), None);
@@ -211,7 +236,7 @@ impl Store {
                     let operation = Operation::FeedAck { trigger: &trigger.name, group: &group.name };
                     packer.push(&Update { key: &key, path: Path::ROOT, operation })?;
                 }
-                cursor.value = Some((key, cell.get_close_timestamp(), Splitter::new(cell.value)));
+                cursor.value = Some((key, cell.get_close_timestamp(), destination.split_copy(keyspace, cell.value)));
             }
             entry_count += 1;
         }

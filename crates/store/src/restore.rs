@@ -28,6 +28,8 @@ impl Store {
                 TableId::Dots => self.convert_dots(name, payload, regions, &mut writer).ok_or_else(reject_chunk)?,
                 TableId::Group(_) | TableId::Proposals => writer.put_record(table, name, payload),
                 TableId::Keyspace(index) => match self.keyspaces.get(index as usize).ok_or_else(reject_chunk)? {
+                    // The new cluster repeats the copy, perhaps into another column.
+                    keyspace if keyspace.get_type().has_counter() && keyspace.definition.is_receiving_keys() => {}
                     keyspace if keyspace.get_type().has_counter() => {
                         writer.put_record(table, name, &merge_columns(keyspace, payload).ok_or_else(reject_chunk)?)
                     }
@@ -71,7 +73,7 @@ fn merge_columns(keyspace: &Keyspace, payload: &[u8]) -> Option<Vec<u8>> {
         let mut cell = Cell::default();
         cell.join_payload(payload, &keyspace.definition, Counter::ALL_COLUMNS)?;
         Cell::put_header(cell.get_close_timestamp(), &mut merged);
-        cell.value.merge_columns(keyspace.get_type()).encode(&mut merged);
+        cell.value.merge_columns(keyspace.get_type(), 0).encode(&mut merged);
     }
     Some(merged)
 }

@@ -3,16 +3,16 @@
 use crate::{Counter, LatticeType, Map, Record, Value};
 
 impl Value {
-    /// Returns a value with the same answers, in which each counter has its total in column 0.
-    pub fn merge_columns(&self, lattice_type: &LatticeType) -> Value {
+    /// Returns a value with the same answers, in which each counter has its total in `column`.
+    pub fn merge_columns(&self, lattice_type: &LatticeType, column: u8) -> Value {
         let assign_child = |child: &Value, child_type: &LatticeType, target: &mut Value| {
-            *target = child.merge_columns(child_type);
+            *target = child.merge_columns(child_type, column);
             *target != Value::Bottom
         };
         match (self, lattice_type) {
             (Value::Counter(counter), _) => {
                 let mut merged = Counter::default();
-                merged.add(0, counter.get_total());
+                merged.add(column, counter.get_total());
                 merged.into()
             }
             (Value::Map(map), LatticeType::Map(element)) if element.has_counter() => {

@@ -22,6 +22,9 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
 
+/// From this wire version on, a keyspace with a counter can be moved.
+const COUNTER_MOVE_WIRE_VERSION: u16 = 5;
+
 impl CatalogOperation {
     /// Looks for every reason for a failure before the source stops accepting updates.
     pub(super) fn plan_move(
@@ -67,6 +70,11 @@ impl CatalogOperation {
         planned.apply_change(change).map_err(convert_schema_error)?;
         let [source, destination] = [source_name, destination_name]
             .map(|name| planned.find_keyspace(name.as_bytes()).expect("the move is planned"));
+        if source.lattice_type.has_counter() && state.get_wire_version() < COUNTER_MOVE_WIRE_VERSION {
+            return reject(format!(
+                "it has a counter: run `latchdb replica activate-version {COUNTER_MOVE_WIRE_VERSION}` first"
+            ));
+        }
         let required_bytes = store.get_statistics().memory_bytes + store.get_keyspace_memory_bytes(source);
         if let Some(limit) = self.memory_limit_bytes.filter(|&limit| required_bytes > limit) {
             return reject(format!(

@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 
-use latchdb_command::{Path, RegionSet, Timestamp};
+use latchdb_command::{Path, RegionId, RegionSet, Timestamp};
 use latchdb_encoding::Reader;
 use latchdb_lattice::{Counter, LatticeType, Update, inline_counter};
 use latchdb_schema::Keyspace as Definition;
@@ -150,7 +150,15 @@ impl Keyspace {
     pub fn join_encoded_cell(&mut self, target: &Target<'_>, payload: &[u8], observers: &mut Observers) -> Option<()> {
         match self.layout {
             Layout::Cell => self.join_payloads(&[*target], &[payload], RegionSet::ALL, &mut Vec::new(), observers),
-            Layout::Counter => None,
+            Layout::Counter => {
+                let (mut cell, column) = (Cell::default(), self.find_copy_column()?);
+                cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS)?;
+                let total = cell.value.get_number(self.get_type()).map_or(0, i64::unsigned_abs);
+                let known = self.find_entry(target).map(|(_, entry)| inline_counter::decode(entry.value));
+                let amount = total.saturating_sub(known.map_or(0, |counter| counter.get_column(column)));
+                self.add_to_counter(target, column, amount, observers);
+                Some(())
+            }
             Layout::Max | Layout::Min => {
                 let mut cell = Cell::default();
                 cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS)?;
@@ -193,6 +201,7 @@ impl Keyspace {
         if matches!(self.layout, Layout::Counter | Layout::Cell) {
             self.prefetch_events(targets, observers);
         }
+        let adopted = adopted.union(self.find_copy_column().map(RegionId).into_iter().collect());
         let mut is_valid = true;
         match self.layout {
             Layout::Counter => self.modify_words(

@@ -4,6 +4,7 @@ mod cold;
 mod cold_harness;
 mod convergence;
 mod corruption;
+mod counter_moves;
 mod event_hashes;
 mod feeds;
 mod harness;
