@@ -11,9 +11,7 @@
 - **Cost:** it needs wire version 5 (`Reply::ForcedPromise`, `Close::admitted`). Such a `Close` stays in the stream table for good, with
   64 bytes for each stream that the region had not forgotten. Seals wait until the admitted streams are closed or current.
 - Such a `Close` also admits each added region that has started: `lossy_close_counts_an_added_region_whose_admission_is_lost`.
-- **Not covered** (by reading): a forced ballot that must adopt an accepted
-  value adds no streams to it, although the lost holders may have decided another successor. A stream of which the voters have only
-  queued batches is not listed.
+- A ballot that met an accepted value was [fixed later](accepted_close_omits_surviving_streams.md).
 - **Tests:** `tests/faults/double/added_replica_pays_disputed_round.py`, `lossy_close_admits_the_surviving_streams`,
   `second_genesis_close_admits_the_surviving_streams`, and in the sealing model
   `seal_waits_for_a_surviving_stream_whose_admission_is_lost`, whose loss follows the seal.

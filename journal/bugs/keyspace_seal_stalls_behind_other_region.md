@@ -1,4 +1,4 @@
-# K19: one broken link stalled `schema seal` (partly open)
+# K19: one broken link stalled `schema seal`
 
 - **Found** before release 0.2.0. An independent tester (a model) reproduced it, and established the cause.
 - **Symptom:** while the first member could not reach some other member, `schema seal` never finished, and its keyspace refused updates.
@@ -9,7 +9,8 @@
 - **Rejected on paper:** letting other members complete the change. Their proposals conflict, two would copy one keyspace, and no member
   may reach all others.
 - **Cost:** two new messages. The first member must still be able to commit its proposal, so it must reach another failure group.
-- **Open again:** the script held with that fix, and fails on later code. It cuts off two replicas of different failure groups, and the fix of
-  [destroyed_pair_raises_no_alarm](destroyed_pair_raises_no_alarm.md) makes a barrier wait for such a pair. That fix stays, since it prevents a wrong
-  answer. Untried: a barrier could drop the wait once one of the pair has reported to it with an unchanged log and process.
-- **Tests:** `hang/keyspace_seal_stalls_behind_other_region`, which is expected to fail, and `seal_and_move_finish_although_no_member_reaches_all_others` in the simulator.
+- **Regression:** the fix of [destroyed_pair_raises_no_alarm](destroyed_pair_raises_no_alarm.md) made a barrier wait for any two replicas of
+  different failure groups that a member could not reach. A report now names the last known processes of each such pair, and the reporter's own last
+  16. The wait ends once one of the pair has reported from a log with the named process, since it then reports their streams itself.
+- **Tests:** `hang/keyspace_seal_stalls_behind_other_region`, and in the simulator `seal_and_move_finish_although_no_member_reaches_all_others` and
+  `seal_finishes_while_an_unreachable_pair_reports_through_another_region`.

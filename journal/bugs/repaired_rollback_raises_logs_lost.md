@@ -1,13 +1,18 @@
-# A repaired rollback and a later disk loss raise a false `logs_lost` (open)
+# A repaired rollback and a later disk loss raised a false `logs_lost`
 
 **Found by** an independent tester (a model).
 
 **Symptom.** While one replica cannot reach two others, the first returns with an old disk, and `check-restart` passes. The second
-then returns with an empty disk. The heal raises `logs_lost`, although nothing is lost.
+then returns with an empty disk. The heal raised `logs_lost`, although nothing was lost.
 
-**Cause.** By the code, a late `QueryProcess` makes `check_rollback` clear the records of copied logs, also the valid ones from
-after the rollback. That clearing stays, since without it two rolled-back disks raise no alarm.
+**Cause.** A late `QueryProcess` made `check_rollback` clear the records of copied logs, also the valid ones from after the rollback.
 
-**Fix.** None has been tried. It could keep the records that were made since the rollback.
+**Fix.** A rollback clears only the records of earlier processes, and only the first report of each lost process does. Every peer that probes a
+restarted replica now asks, so that the first process after a rollback learns of it. The substitute's ID for a rolled-back log derives from the lost process, so a
+copy of that process counts for it.
 
-**Tests.** `promise/repaired_rollback_raises_logs_lost`, which is expected to fail.
+**Cost.** Two small messages for each restart and probing peer.
+
+**Limit.** A false alarm remains possible if the replica restarts again, and a cut-off witness then names a lost process that no other peer has named.
+
+**Tests.** `promise/repaired_rollback_raises_logs_lost`.

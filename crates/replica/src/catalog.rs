@@ -66,6 +66,18 @@ pub(crate) enum CatalogChange {
     /// Follows the activation of `VOTERS_WIRE_VERSION`. Every member knew before it that these replicas are removed, so they
     /// had no share in any majority.
     DropInitialVoters(Vec<ReplicaId>),
+    /// The next change finishes no seal, so a keyspace that is being sealed can accept the replay of a loss.
+    HoldSeals,
+}
+
+impl CatalogChange {
+    pub fn is_finishing_seals(&self) -> bool {
+        matches!(self, CatalogChange::Activate { changes, .. } if are_finishing_seals(changes))
+    }
+}
+
+fn are_finishing_seals(changes: &[SchemaChange]) -> bool {
+    matches!(changes, [SchemaChange::FinishSeal { .. }, ..])
 }
 
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
@@ -289,6 +301,20 @@ impl Catalog {
         !self.deferred_activations.is_empty()
     }
 
+    pub fn are_seals_held(&self) -> bool {
+        self.changes.last().is_some_and(|change| change.decode() == CatalogChange::HoldSeals)
+    }
+
+    /// Whether a `FinishSeal` is deferred, or may be the next change. If it is neither, the barrier of any `FinishSeal` is for a
+    /// later version, and so covers every update that is validated now.
+    pub fn may_finish_seals(&self, store: &Store) -> bool {
+        let proposals = store.list_catalog_values(&format_catalog_key(self.get_version() + 1));
+        let is_rival =
+            |value: &Vec<u8>| !postcard::from_bytes(value).is_ok_and(|next| CatalogChange::is_finishing_seals(&next));
+        self.deferred_activations.iter().any(|(_, changes)| are_finishing_seals(changes))
+            || !(self.are_seals_held() || proposals.iter().any(is_rival))
+    }
+
     /// Returns the frontiers that the deferred activations wait for.
     pub fn list_deferred_frontiers(&self) -> impl Iterator<Item = &Frontier> {
         self.deferred_activations.iter().map(|(frontier, _)| frontier)
@@ -362,7 +388,7 @@ impl Catalog {
     pub fn apply_change(&mut self, change: CatalogChange, store: &mut Store) -> Vec<(RegionId, String)> {
         let mut added_members = Vec::new();
         match &change {
-            CatalogChange::Void => {}
+            CatalogChange::Void | CatalogChange::HoldSeals => {}
             CatalogChange::Schema(changes) => apply_schema_changes(changes, store),
             CatalogChange::Activate { changes, frontier } => {
                 for change in changes {

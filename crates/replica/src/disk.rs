@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use latchdb_command::{Frontier, StreamId};
 use latchdb_replication::SyncTicket;
-use latchdb_storage::{CheckpointWriter, DataDirectory, Log, LogRecord};
-use latchdb_stream::Record;
+use latchdb_storage::{CheckpointWriter, DataDirectory, FileSystem, LOG_ID_FILE, Log, LogRecord};
+use latchdb_stream::{LogId, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
 use crate::checkpoint::FirstChunk;
 use crate::encoding::encode_value;
+use crate::identity::write_log_id;
 
 /// Groups the catalog records of the log. Their sequence is the catalog version.
 const CATALOG_STREAM: StreamId = StreamId(u64::MAX);
@@ -125,11 +126,26 @@ pub struct LogWorker {
     catalog_version: u32,
     /// The newest record of removals, which is never truncated.
     removal_record: Option<LogPayload>,
+    /// The ID of this log, until its file is known to exist.
+    unverified_log_id: Option<(Arc<DataDirectory>, LogId)>,
 }
 
 impl LogWorker {
-    pub(crate) fn new(log: Log) -> LogWorker {
-        LogWorker { log, truncated: BTreeMap::new(), catalog_version: 0, removal_record: None }
+    pub(crate) fn new(log: Log, directory: Arc<DataDirectory>, log_id: LogId) -> LogWorker {
+        let unverified_log_id = Some((directory, log_id));
+        LogWorker { log, truncated: BTreeMap::new(), catalog_version: 0, removal_record: None, unverified_log_id }
+    }
+
+    /// A start on a full disk cannot write a new log ID. The next start would take records without one for a lost log.
+    fn store_log_id(&mut self) -> io::Result<()> {
+        if let Some((directory, log_id)) = &self.unverified_log_id {
+            match directory.open_file(LOG_ID_FILE)? {
+                Some(_) => directory.sync_directory()?,
+                None => write_log_id(&**directory, *log_id, &[])?,
+            }
+        }
+        self.unverified_log_id = None;
+        Ok(())
     }
 
     /// Executes all `commands` with one sync. Pass every queued command, for group commit.
@@ -176,7 +192,8 @@ impl LogWorker {
                 }
             }
         }
-        let result = self.log.append_and_sync(&records).map(|()| highest_ticket).map_err(|error| error.to_string());
+        let result = self.store_log_id().and_then(|()| self.log.append_and_sync(&records));
+        let result = result.map(|()| highest_ticket).map_err(|error| error.to_string());
         if result.is_ok() {
             self.catalog_version = catalog_version;
             for index in cumulative_indexes {

@@ -16,10 +16,11 @@ use latchdb_command::{ReplicaId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_storage::DataDirectory;
 use latchdb_store::ColdJob;
-use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
+use latchdb_stream::{CopiedLog, Descriptor, Holder, LogHistory, LogId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::confirmed_removals::ConfirmedRemovals;
 use crate::encoding::encode_value;
 use crate::outbox::Outbox;
 use crate::state::{LOSS_WIRE_VERSION, PairStatus, ReplicatedState};
@@ -29,6 +30,10 @@ use crate::wire::PeerMessage;
 
 pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
 const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
+/// Stands for the log of a removed replica that still accepts updates, which no confirmation of a removal covers.
+const REMOVED_WRITER_LOG_BITS: u64 = u64::MAX;
+/// A replica remembers this many of its processes whose records a rollback has discarded.
+const MAX_ROLLBACK_COUNT: usize = 16;
 
 /// A replica, and one of the logs that it has had.
 type PeerLog = (ReplicaId, LogId);
@@ -49,6 +54,8 @@ pub(crate) struct PeerLogs {
     lost_pairs: Vec<[PeerLog; 2]>,
     /// The log of this replica, and what it has copied.
     copies: Option<(LogId, Vec<CopiedLog>)>,
+    confirmed_removals: Vec<ReplicaId>,
+    rolled_back_incarnations: Vec<u64>,
 }
 
 pub(crate) struct DiskLossTracker {
@@ -63,12 +70,17 @@ pub(crate) struct DiskLossTracker {
     /// The logs that were lost together, as far as this replica knows, and whose substitute is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
     next_close_request_at: Micros,
-    /// The last known process of each peer. That of a peer in `exposed_pairs` is replaced only once its successor has said
-    /// whether its disk has that process, since a rollback keeps the log ID.
+    pub confirmed_removals: ConfirmedRemovals,
+    /// The last known process of each peer. That of a probed peer, or of one in `exposed_pairs`, is replaced only once its
+    /// successor has said whether its disk has that process, since a rollback keeps the log ID.
     incarnations: BTreeMap<ReplicaId, u64>,
     next_query_at: Micros,
     /// The incarnations of the peers whose logs this process has copied.
     copied_processes: BTreeSet<Holder>,
+    /// The copies that this process has made. They follow every rollback of its disk.
+    own_history: LogHistory,
+    /// The processes of this replica that its disk lacks, and that every recorded copy follows. Oldest first.
+    rolled_back_incarnations: Vec<u64>,
 }
 
 /// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
@@ -96,7 +108,12 @@ impl DiskLossTracker {
         for pairs in [&mut contents.exposed_pairs, &mut contents.lost_pairs] {
             pairs.retain(|logs| logs.iter().all(|&(peer, _)| is_known(peer)));
         }
+        let mut confirmed_removals = ConfirmedRemovals::default();
+        confirmed_removals.replicas.extend(contents.confirmed_removals);
         Ok(DiskLossTracker {
+            confirmed_removals,
+            own_history: LogHistory::default(),
+            rolled_back_incarnations: contents.rolled_back_incarnations,
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
@@ -118,13 +135,17 @@ impl DiskLossTracker {
         self.record_copies(state);
         self.query_restarted_peers(state, outbox);
         self.update_pairs(state);
-        self.close_substitutes(state);
-        let is_active = state.get_wire_version() >= LOSS_WIRE_VERSION;
-        let pair = self.lost_pairs.first().or(self.exposed_pairs.keys().next()).filter(|_| is_active);
-        state.set_pair_status(PairStatus {
-            substitute: pair.map(|&logs| build_substitute(logs).stream),
-            is_lost: is_active && !self.lost_pairs.is_empty(),
-        });
+        self.close_substitutes(state, outbox);
+        if state.get_wire_version() >= LOSS_WIRE_VERSION {
+            state.set_pair_status(PairStatus {
+                substitute: self.lost_pairs.first().map(|&logs| build_substitute(logs).stream),
+                exposed_pairs: self
+                    .exposed_pairs
+                    .keys()
+                    .map(|logs| logs.map(|log| self.find_last_process(log)))
+                    .collect(),
+            });
+        }
         let copies = state.get_replicator().get_copied_logs();
         let contents = PeerLogs {
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
@@ -132,8 +153,16 @@ impl DiskLossTracker {
             exposed_pairs: self.exposed_pairs.keys().copied().collect(),
             lost_pairs: self.lost_pairs.clone(),
             copies: (!copies.is_empty()).then(|| (get_own_log_id(state), copies.to_vec())),
+            confirmed_removals: self.confirmed_removals.replicas.iter().copied().collect(),
+            rolled_back_incarnations: self.rolled_back_incarnations.clone(),
         };
         self.file.store_value(state.get_time(), contents);
+    }
+
+    /// Returns the last known process of a log, or one without a `ProcessTag` if this process has seen none.
+    fn find_last_process(&self, (replica, log_id): PeerLog) -> Holder {
+        let last = self.incarnations.get(&replica).filter(|&&last| LogId::from_incarnation(last) == log_id);
+        Holder { replica, incarnation: last.copied().unwrap_or(log_id.create_incarnation(0)) }
     }
 
     /// Notes that the removed `peer` accepts updates. It can commit them only with a removed replica of another group.
@@ -144,7 +173,7 @@ impl DiskLossTracker {
                 && !membership.is_same_failure_group(other, peer)
         };
         if let Some(mirror) = membership.list_removed().into_iter().rfind(is_mirror)
-            && let logs = [peer, mirror].map(|replica| (replica, LogId::UNKNOWN))
+            && let logs = [peer, mirror].map(|replica| (replica, LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)))
             && !self.lost_pairs.contains(&logs)
         {
             let name = state.get_member_name(peer);
@@ -163,6 +192,7 @@ impl DiskLossTracker {
             {
                 self.copied_processes.retain(|other| other.replica != replica);
                 self.copied_processes.insert(process);
+                self.own_history.add_copy(copy);
                 state.add_copied_log(copy);
             }
         }
@@ -174,10 +204,12 @@ impl DiskLossTracker {
             let Some(incarnation) = state.get_replicator().find_incarnation(peer) else { continue };
             let previous = self.incarnations.entry(peer).or_insert(incarnation);
             let log = (peer, LogId::from_incarnation(incarnation));
-            if *previous == incarnation
-                || state.get_wire_version() < LOSS_WIRE_VERSION
-                || !self.exposed_pairs.keys().any(|logs| logs.contains(&log))
-            {
+            // A peer that learns of its rollback at once can keep the copies that it makes afterwards.
+            let is_relevant = || {
+                state.get_replicator().is_reachable(peer) == Some(true)
+                    || self.exposed_pairs.keys().any(|logs| logs.contains(&log))
+            };
+            if *previous == incarnation || state.get_wire_version() < LOSS_WIRE_VERSION || !is_relevant() {
                 *previous = incarnation;
             } else if is_due {
                 self.next_query_at = state.get_time() + REQUEST_INTERVAL;
@@ -186,13 +218,16 @@ impl DiskLossTracker {
         }
     }
 
-    /// Returns whether this replica's disk is older than its process `incarnation`. What that disk records as copied has
-    /// then changed since.
+    /// Returns whether this replica's disk is older than its process `incarnation`. What that disk had recorded as copied
+    /// has then changed since.
     pub fn check_rollback(&mut self, state: &mut ReplicatedState, incarnation: u64) -> bool {
         let is_rolled_back = state.get_replicator().is_rolled_back(incarnation);
-        if is_rolled_back {
-            self.copied_processes.clear();
+        if is_rolled_back && !self.rolled_back_incarnations.contains(&incarnation) {
+            let incarnations = &mut self.rolled_back_incarnations;
+            incarnations.push(incarnation);
+            incarnations.drain(..incarnations.len().saturating_sub(MAX_ROLLBACK_COUNT));
             state.clear_copied_logs();
+            self.own_history.copies.iter().for_each(|&copy| state.add_copied_log(copy));
         }
         is_rolled_back
     }
@@ -206,7 +241,7 @@ impl DiskLossTracker {
         self.incarnations.remove(&peer);
         if is_rolled_back {
             let log = (peer, LogId::from_incarnation(incarnation));
-            let renamed = (peer, LogId::from_random_bits(xxh3_64(&incarnation.to_le_bytes())));
+            let renamed = (peer, LogId::from_rolled_back_process(incarnation));
             let rename = |logs: [PeerLog; 2]| logs.map(|other| if other == log { renamed } else { other });
             self.exposed_pairs = self.exposed_pairs.iter().map(|(&logs, &time)| (rename(logs), time)).collect();
         }
@@ -237,9 +272,14 @@ impl DiskLossTracker {
     }
 
     /// One lossy `Close` is enough to raise the alarm, so substitutes are closed one at a time, and only while there is none.
-    fn close_substitutes(&mut self, state: &mut ReplicatedState) {
+    fn close_substitutes(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let is_confirmed = |&(peer, log_id): &PeerLog| {
+            self.confirmed_removals.replicas.contains(&peer)
+                && log_id != LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)
+        };
+        self.lost_pairs.retain(|logs| !logs.iter().any(is_confirmed));
         if self.lost_pairs.is_empty() || !state.get_replicator().is_caught_up() {
-            return;
+            return self.confirmed_removals.clear_replies();
         }
         let table = state.get_table();
         let is_reported = |log: &PeerLog| {
@@ -255,6 +295,9 @@ impl DiskLossTracker {
         if let Some(&logs) = self.lost_pairs.first()
             && state.get_time() >= self.next_close_request_at
             && !state.has_unclosed_loss()
+            && logs.iter().all(|&(peer, _)| {
+                state.get_membership().is_member(peer) || self.confirmed_removals.poll_replies(state, outbox, peer)
+            })
         {
             self.next_close_request_at = state.get_time() + REQUEST_INTERVAL;
             state.request_close(build_substitute(logs));
@@ -302,8 +345,7 @@ impl DiskLossTracker {
         state.remove_members(replicas);
         self.observe_members(state);
         self.losses.retain(|loss, _| !replicas.contains(&loss.lost));
-        let is_confirmed = |logs: &[PeerLog; 2]| logs.iter().any(|(peer, _)| replicas.contains(peer));
-        self.exposed_pairs.retain(|logs, _| !is_confirmed(logs));
-        self.lost_pairs.retain(|logs| !is_confirmed(logs));
+        self.exposed_pairs.retain(|logs, _| !logs.iter().any(|(peer, _)| replicas.contains(peer)));
+        self.confirmed_removals.replicas.extend(replicas.iter().filter(|&&id| state.get_membership().is_known(id)));
     }
 }

@@ -57,6 +57,15 @@ pub enum Input {
     RemovedPeerAcceptsUpdates {
         peer: ReplicaId,
     },
+    /// `peer` has an empty disk, and its catalog of this `version` lacks this replica.
+    CatalogRequested {
+        peer: ReplicaId,
+        version: u32,
+    },
+    /// The result of a `CatalogRequested` at a replica of this cluster that is not in the catalog here.
+    UnknownPeerCatalog {
+        message: Bytes,
+    },
     Disk(DiskEvent),
     /// Hand over all streams that a peer can take, then output `ShutdownReady`.
     BeginShutdown,

@@ -11,6 +11,7 @@ use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
 use latchdb_store::{ColdJob, MemoryPressure};
+use latchdb_stream::LogId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -45,7 +46,7 @@ use crate::startup::{StartOptions, load_state};
 use crate::state::ReplicatedState;
 use crate::status::{ArrivalTimes, build_status, explain_key};
 use crate::updates::{UpdatePipeline, WriterRequester};
-use crate::wire::{Envelope, MessageHeader, PeerMessage};
+use crate::wire::{Envelope, MessageHeader, PairReport, PeerMessage};
 
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 const MAX_POSTPONED_BYTES: usize = 32 << 20;
@@ -144,7 +145,8 @@ impl Replica {
             outbox,
             alarms,
         };
-        Ok((replica, LogWorker::new(log), CheckpointWorker::new(directory)))
+        let log_id = LogId::from_incarnation(replica.get_replicator().get_incarnation());
+        Ok((replica, LogWorker::new(log, directory.clone(), log_id), CheckpointWorker::new(directory)))
     }
 
     pub fn get_id(&self) -> ReplicaId {
@@ -153,6 +155,12 @@ impl Replica {
 
     pub fn get_catalog_version(&self) -> u32 {
         self.state.get_catalog().get_version()
+    }
+
+    /// Returns the catalog version while this replica has no entry, and has not caught up with any peer.
+    pub fn get_empty_catalog_version(&self) -> Option<u32> {
+        let is_empty = self.state.get_table().get_region_bytes().iter().all(|&byte_count| byte_count == 0);
+        (is_empty && !self.state.get_replicator().is_caught_up()).then(|| self.get_catalog_version())
     }
 
     pub fn get_schema(&self) -> &Schema {
@@ -297,6 +305,20 @@ impl Replica {
             }
             Input::Message { .. } | Input::RoutedMessage { .. } | Input::PeerDisconnected { .. } => {}
             Input::RemovedPeerAcceptsUpdates { peer } => self.removals.loss_tracker.record_removed_writer(state, peer),
+            Input::CatalogRequested { peer, version } => {
+                if state.get_membership().is_member(peer) && version < state.get_catalog().get_version() {
+                    send_catalog(state, outbox, peer, version);
+                }
+            }
+            Input::UnknownPeerCatalog { message } => {
+                if let Ok(PeerMessage::Catalog { previous_version, changes }) =
+                    Envelope::decode(&message).and_then(|envelope| envelope.decode_body())
+                    && self.get_empty_catalog_version().is_some()
+                {
+                    self.state.extend_catalog(previous_version, changes);
+                    self.handle_catalog_changes();
+                }
+            }
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;
@@ -446,11 +468,7 @@ impl Replica {
                 state.extend_catalog(previous_version, changes);
                 self.handle_catalog_changes();
             }
-            PeerMessage::RequestCatalog => {
-                let previous_version = header.catalog_version;
-                let changes = state.get_catalog().list_page(previous_version);
-                outbox.send_message(state, source, PeerMessage::Catalog { previous_version, changes })
-            }
+            PeerMessage::RequestCatalog => send_catalog(state, outbox, source, header.catalog_version),
             PeerMessage::Replication(message) => state.handle_message(source, message),
             PeerMessage::Delta(message) => {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
@@ -488,6 +506,12 @@ impl Replica {
             PeerMessage::ReportProcess { incarnation, is_rolled_back } => {
                 self.removals.loss_tracker.handle_process_report(source, incarnation, is_rolled_back)
             }
+            PeerMessage::QueryRemoval(removed) => {
+                self.removals.loss_tracker.confirmed_removals.send_reply(state, outbox, source, removed)
+            }
+            PeerMessage::ReportRemoval { removed, is_confirmed } => {
+                self.removals.loss_tracker.confirmed_removals.handle_reply(source, removed, is_confirmed)
+            }
             PeerMessage::ConfirmRemoval(replicas) => self.removals.loss_tracker.confirm_removal(state, &replicas),
             PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);
@@ -497,15 +521,18 @@ impl Replica {
                 self.operations.handle_stream_request(state, outbox, &mut self.updates, source, id, old_event_check)
             }
             PeerMessage::ReportStreams { id, report } => {
-                self.operations.handle_stream_report(state, source, id, &report);
-                self.operations.relay.relay_report(state, outbox, source, id, report)
+                self.operations.handle_stream_report(state, source, id, &report, &PairReport::default())
+            }
+            PeerMessage::ReportStreams2 { id, report, pairs } => {
+                self.operations.handle_stream_report(state, source, id, &report, &pairs);
+                self.operations.relay.relay_report(state, outbox, source, id, report, pairs)
             }
             PeerMessage::RelayStreamRequest { id, old_event_check, destinations } => {
                 self.operations.relay.relay_request(state, outbox, source, id, old_event_check, destinations)
             }
-            PeerMessage::RelayedStreamReport { id, reporter, report } => {
+            PeerMessage::RelayedStreamReport { id, reporter, report, pairs } => {
                 if state.get_membership().is_member(reporter) {
-                    self.operations.handle_stream_report(state, reporter, id, &report)
+                    self.operations.handle_stream_report(state, reporter, id, &report, &pairs)
                 }
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
@@ -678,6 +705,11 @@ impl Replica {
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.state.get_time())
     }
+}
+
+fn send_catalog(state: &ReplicatedState, outbox: &mut Outbox, peer: ReplicaId, previous_version: u32) {
+    let changes = state.get_catalog().list_page(previous_version);
+    outbox.send_message(state, peer, PeerMessage::Catalog { previous_version, changes })
 }
 
 /// Returns whether `peer`, which sent `history_ids`, has this replica's history, which it may thereby select. Raises an

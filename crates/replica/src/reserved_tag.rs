@@ -1,23 +1,24 @@
-//! Stores the process tag of the incarnation that a stopping process reserves for its successor.
+//! Stores the process tag of an incarnation before its use: one that a stopping process reserves for its successor, or one
+//! that replaces the incarnation of this process.
 
 use std::sync::{Arc, OnceLock};
 
 use latchdb_storage::{DataDirectory, LOG_ID_FILE};
 use latchdb_store::{ColdJob, ColdLane};
 
-use crate::identity::write_log_id;
+use crate::identity::{LogIdFile, write_log_id};
 use crate::state::ReplicatedState;
 
 pub(crate) struct ReservedTagWriter {
-    /// `None` once the write has started.
-    directory: Option<Arc<DataDirectory>>,
-    is_stored: Arc<OnceLock<bool>>,
+    directory: Arc<DataDirectory>,
+    /// The contents of the running write, and whether it has succeeded.
+    running: Option<(LogIdFile, Arc<OnceLock<bool>>)>,
     job: Option<ColdJob>,
 }
 
 impl ReservedTagWriter {
     pub fn new(directory: Arc<DataDirectory>) -> ReservedTagWriter {
-        ReservedTagWriter { directory: Some(directory), is_stored: Arc::default(), job: None }
+        ReservedTagWriter { directory, running: None, job: None }
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
@@ -25,17 +26,22 @@ impl ReservedTagWriter {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState) {
-        let Some((log_id, tags)) = state.get_replicator().find_unstored_tags() else { return };
-        if let Some(directory) = self.directory.take() {
-            let is_stored = self.is_stored.clone();
+        if let Some((contents, is_stored)) = self.running.take_if(|(_, is_stored)| is_stored.get().is_some())
+            && state.get_replicator().find_unstored_tags() == Some(contents)
+        {
+            state.handle_tag_write(is_stored.get() == Some(&true));
+        }
+        if self.running.is_none()
+            && let Some((log_id, tags)) = state.get_replicator().find_unstored_tags()
+        {
+            let (directory, is_stored) = (self.directory.clone(), Arc::<OnceLock<bool>>::default());
+            self.running = Some(((log_id, tags.clone()), is_stored.clone()));
             // A merge of cold files can occupy the lane for writes until the shutdown has timed out.
             self.job = Some(ColdJob::new(ColdLane::Read, move || {
                 let result = write_log_id(&*directory, log_id, &tags)
                     .inspect_err(|error| tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}"));
                 is_stored.get_or_init(|| result.is_ok());
             }));
-        } else if let Some(&is_stored) = self.is_stored.get() {
-            state.handle_tag_write(is_stored);
         }
     }
 }

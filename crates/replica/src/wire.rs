@@ -6,7 +6,7 @@ use bytes::Bytes;
 use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, WriterId};
 use latchdb_repair::DeltaMessage;
 use latchdb_replication::{Lane, Message};
-use latchdb_stream::{Batch, Descriptor};
+use latchdb_stream::{Batch, Descriptor, Holder};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
@@ -64,6 +64,11 @@ impl Envelope<'_> {
         }
         PeerMessage::decode_body(&self.body)
     }
+}
+
+/// Whether `encoded` is a peer message with changes of the catalog.
+pub fn is_catalog_message(encoded: &Bytes) -> bool {
+    Envelope::decode(encoded).is_ok_and(|envelope| envelope.is_catalog())
 }
 
 /// The catalog exchange is the same in every wire version, so a replica of any age can learn which one is active.
@@ -147,6 +152,7 @@ pub(crate) enum PeerMessage {
         id: u64,
         reporter: ReplicaId,
         report: StreamReport,
+        pairs: PairReport,
     },
     /// Open streams whose logs two holders have lost. Since wire version 5.
     ReportUnclosedLosses(Vec<StreamId>),
@@ -157,6 +163,18 @@ pub(crate) enum PeerMessage {
     ReportProcess {
         incarnation: u64,
         is_rolled_back: bool,
+    },
+    /// Replaces `ReportStreams` from wire version 5 on.
+    ReportStreams2 {
+        id: u64,
+        report: StreamReport,
+        pairs: PairReport,
+    },
+    /// Asks whether the receiver has had a `ConfirmRemoval` of this replica. Since wire version 5.
+    QueryRemoval(ReplicaId),
+    ReportRemoval {
+        removed: ReplicaId,
+        is_confirmed: bool,
     },
 }
 
@@ -175,6 +193,15 @@ pub(crate) struct StreamReport {
     pub held_streams: Vec<StreamId>,
     /// The last batch of its own stream. It validates later ones under the catalog of this message, or a newer one.
     pub last_appended: Option<(StreamId, u64)>,
+}
+
+/// Shows whether two members may have lost the only logs of a stream, which no `StreamReport` then names.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PairReport {
+    /// See `PairStatus::exposed_pairs`.
+    pub exposed_pairs: Vec<[Holder; 2]>,
+    /// The running process of the member, and the last ones whose records its log has.
+    pub incarnations: Vec<u64>,
 }
 
 /// The state of a peer at some time after the first `RequestReport`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
-use latchdb_stream::{Batch, Close, Entry, HeldStreams, StreamMap};
+use latchdb_stream::{Batch, Close, Descriptor, Entry, HeldStreams, StreamMap};
 
 use crate::clock::Micros;
 use crate::view::ClusterView;
@@ -244,6 +244,14 @@ impl Inbox {
     pub fn list_batches(&self, stream: StreamId) -> impl Iterator<Item = &Batch> {
         self.queues.get(&stream).into_iter().flat_map(|queue| &queue.entries).filter_map(|entry| match entry {
             Entry::Batch(batch) => Some(batch),
+            Entry::Close(_) => None,
+        })
+    }
+
+    /// Returns the streams whose first batch is queued.
+    pub fn list_descriptors(&self) -> impl Iterator<Item = Descriptor> {
+        self.queues.values().filter_map(|queue| match queue.entries.front()? {
+            Entry::Batch(batch) => batch.control.as_ref()?.descriptor,
             Entry::Close(_) => None,
         })
     }

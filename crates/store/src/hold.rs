@@ -11,6 +11,7 @@
 //! ends only once the catalog has the timestamp of the final key.
 
 use latchdb_command::Timestamp;
+use latchdb_lattice::Value;
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use crate::Store;
@@ -31,6 +32,8 @@ pub struct LossWatermarks {
     pub global: Timestamp,
     /// Indexed by region.
     pub regional: Vec<Timestamp>,
+    /// Whether a `FinishSeal` that was proposed before the loss may still take effect.
+    pub may_finish_seals: bool,
 }
 
 impl FinalityHold {
@@ -108,6 +111,17 @@ impl Store {
         self.keyspaces[CATALOG_INDEX as usize].read_key(&target).get_close_timestamp()
     }
 
+    /// Returns every value of `key`, a key of the catalog keyspace, final or not.
+    pub fn list_catalog_values(&self, key: &[u8]) -> Vec<Vec<u8>> {
+        let Some(target) = self.keyspaces.locate_key(key, true) else { return Vec::new() };
+        match &self.keyspaces[CATALOG_INDEX as usize].read_key(&target).value {
+            Value::Slots(slots) => {
+                slots.list_candidates().into_iter().flat_map(|(_, values)| values).map(<[u8]>::to_vec).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Call it with `None` as soon as the store has the acceptance of every loss.
     pub fn set_loss_watermarks(&mut self, watermarks: Option<LossWatermarks>) {
         self.loss_watermarks = watermarks;
@@ -127,13 +141,18 @@ impl Store {
             && self.get_hold_end().is_none_or(|timestamp| timestamp == Timestamp::MAX)
     }
 
-    /// A keyspace that is being sealed is not reopened, since its `FinishSeal` may have been proposed before the loss.
     fn is_reopened_by_loss(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
-        let watermark = self.loss_watermarks.as_ref().and_then(|watermarks| match keyspace.home_region {
+        let Some(watermarks) = &self.loss_watermarks else { return false };
+        let watermark = match keyspace.home_region {
             Some(region) => watermarks.regional.get(usize::from(region.0)).copied(),
             None => Some(watermarks.global),
-        });
-        keyspace.definition.seal_state == SealState::Open && watermark.is_some_and(|limit| !cell.is_final(limit))
+        };
+        let is_open = match keyspace.definition.seal_state {
+            SealState::Open => true,
+            SealState::Sealing => !watermarks.may_finish_seals,
+            SealState::Sealed => false,
+        };
+        is_open && watermark.is_some_and(|limit| !cell.is_final(limit))
     }
 
     /// Whether the hold ends once global finality reaches `global_watermark`.

@@ -62,7 +62,8 @@ impl LogHistory {
     pub(crate) fn has_copied(&self, holder: Holder, generation: u64) -> bool {
         let is_source = |process: Holder| match ProcessTag::from_incarnation(holder.incarnation) {
             Some(_) => process == holder,
-            None => get_log(process) == get_log(holder),
+            None => [get_log(process), (process.replica, LogId::from_rolled_back_process(process.incarnation))]
+                .contains(&get_log(holder)),
         };
         self.copies.iter().any(|copy| is_source(copy.process) && copy.generation >= generation)
     }

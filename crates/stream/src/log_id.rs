@@ -35,6 +35,11 @@ impl LogId {
         LogId((incarnation >> PROCESS_BITS) as u32)
     }
 
+    /// Returns the ID that stands for the log of the process `incarnation`, once an older copy has replaced that log.
+    pub fn from_rolled_back_process(incarnation: u64) -> LogId {
+        LogId::from_random_bits(incarnation << (u64::BITS - PROCESS_BITS))
+    }
+
     /// Returns an incarnation without a `ProcessTag`. It is never 0.
     pub fn create_incarnation(self, random_bits: u64) -> u64 {
         let incarnation = u64::from(self.0) << PROCESS_BITS | (random_bits >> (u64::BITS - PROCESS_BITS)).max(1);

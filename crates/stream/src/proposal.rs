@@ -197,7 +197,11 @@ impl Proposal {
             return ProposalStep::Withdraw;
         }
         let mut accepted_values = std::mem::take(&mut self.accepted_values).into_values();
-        let Some(value) = accepted_values.rfind(|value| !merged.supersedes(&value.close)) else {
+        // The lost holders may have decided another value than one that a survivor has accepted before their loss. No member
+        // has a decided one, or it would not have promised.
+        let is_outdated = |close: &Close| self.has_forced_promise && merged.loss.is_some() && close.loss.is_none();
+        let Some(value) = accepted_values.rfind(|value| !merged.supersedes(&value.close) && !is_outdated(&value.close))
+        else {
             return ProposalStep::SelectSuccessor;
         };
         self.value = value;
@@ -250,6 +254,7 @@ mod tests {
     use latchdb_command::RegionId;
 
     use super::*;
+    use crate::entry::Holder;
 
     #[test]
     fn supersedes_a_close_exactly_if_no_member_has_its_batches() {
@@ -275,6 +280,36 @@ mod tests {
                 .map(|member| proposal.handle_reply(&membership, member, Reply::Promise(promise.clone().into())));
             assert_eq!(step, expected);
         }
+    }
+
+    #[test]
+    fn lossy_ballot_admits_the_surviving_streams_although_a_survivor_has_accepted_another_value() {
+        let mut membership = Membership::default();
+        let members = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
+        let holders = members.map(|replica| Holder { replica, incarnation: 1 });
+        let [descriptor, accepted_successor, decided_successor] = [1, 2, 3].map(|generation| Descriptor {
+            stream: StreamId::new(members[0], generation),
+            generation,
+            holders,
+        });
+        members[..2].iter().for_each(|&lost| assert!(membership.remove_member(lost)));
+        let close =
+            Close { descriptor, length: 0, successor: Some(accepted_successor), loss: None, admitted: Vec::new() };
+        let ballot = Ballot { round: 3, ..Ballot::default() };
+        let promise = Box::new(Promise {
+            stream: descriptor.stream,
+            ballot,
+            is_original_incarnation: true,
+            uncopied_holders: vec![],
+            length: 1,
+            tail: vec![],
+            accepted: Some((Ballot { round: 1, ..ballot }, CloseValue { close, tail: Vec::new() })),
+        });
+        let mut proposal = Proposal::new(ballot, Quorum::AllMembers, descriptor);
+        let reply = Reply::ForcedPromise { promise, surviving_streams: vec![decided_successor] };
+        assert_eq!(proposal.handle_reply(&membership, members[2], reply), ProposalStep::SelectSuccessor);
+        let Close { length, loss, admitted, .. } = proposal.value.close;
+        assert_eq!((length, loss, admitted), (1, Some(Loss::Destroyed), vec![decided_successor]));
     }
 
     #[test]

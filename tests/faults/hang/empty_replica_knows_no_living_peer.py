@@ -1,11 +1,10 @@
-"""K28: an empty replica cannot rejoin if its configuration names no living peer.
+"""K28: an empty replica rejoins although its configuration names no living peer.
 
 Steps: replace eu-2 and eu-3 by eu-4 and eu-5. Start eu-1 with an empty data directory, and with its first
 `join-catalog.bin`.
-Control: eu-1 has the current `join-catalog.bin`, as the runbook demands.
+Control: eu-1 has the current `join-catalog.bin`, which `replica add` has written.
 Promise: one replica that returns with an empty disk repairs itself from its peers.
 Expected: eu-1 serves within 10 s.
-Cause: the members dial eu-1, which rejects their unknown IDs, and has no address at which to request the catalog.
 """
 
 from harness import Cluster, Verdict, require_equal, run_checks, wait_until

@@ -6,22 +6,27 @@
 //!
 //! No stream is missed, even if one disk is lost: a stream carries updates only after a mirror has synced its empty first
 //! batch. That mirror either reports the stream, or has given the catalog to the origin with its reply.
+//!
+//! If both disks are lost, the members that found the two unreachable report that pair. The barrier then waits until one of the
+//! two has reported from the log that it had, or until the substitute of their stream is closed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
-use latchdb_stream::Holder;
+use latchdb_stream::{Holder, LogId, ProcessTag};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::report_requests::RequestSender;
 use crate::outbox::Outbox;
-use crate::state::ReplicatedState;
-use crate::wire::{OldEventCheck, PeerMessage, StreamReport};
+use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::wire::{OldEventCheck, PairReport, PeerMessage, StreamReport};
 
 /// How long a barrier that has every report waits for a reported stream to enter the stream table.
 const UNKNOWN_STREAM_TIMEOUT: Micros = 3_000 * MILLISECOND;
+/// The number of its earlier processes that a member reports.
+const MAX_REPORTED_PROCESS_COUNT: usize = 16;
 
 /// Covers the catalog version of this replica at its creation, and every update that was acknowledged before then.
 pub(super) struct Barrier {
@@ -33,6 +38,9 @@ pub(super) struct Barrier {
     frontier: Frontier,
     /// The last batch to wait for in each reported stream. It is `u64::MAX` until the origin reports.
     last_sequences: BTreeMap<StreamId, u64>,
+    exposed_pairs: BTreeSet<[Holder; 2]>,
+    /// The `PairReport::incarnations` of each reporter.
+    incarnations: BTreeMap<ReplicaId, Vec<u64>>,
     sender: RequestSender,
     /// When a poll first found the report of every member.
     all_reported_at: Option<Micros>,
@@ -48,6 +56,8 @@ impl Barrier {
             reporters: BTreeSet::new(),
             frontier: Frontier::default(),
             last_sequences: BTreeMap::new(),
+            exposed_pairs: BTreeSet::new(),
+            incarnations: BTreeMap::new(),
             sender: RequestSender::default(),
             all_reported_at: None,
         }
@@ -59,13 +69,26 @@ impl Barrier {
     }
 
     /// Whether a reported stream is still unknown `UNKNOWN_STREAM_TIMEOUT` after the last report. If only one disk had its
-    /// first batch, and is lost, no replica ever closes it. A new barrier gets no report of such a stream.
+    /// first batch, and is lost, no replica ever closes it. A new barrier gets no report of such a stream, nor of an exposed
+    /// pair that has been repaired.
     pub fn has_unknown_stream_timed_out(&self, state: &ReplicatedState) -> bool {
         let is_unknown = |(&stream, &sequence): (&StreamId, &u64)| {
             state.get_table().get_stream(stream).is_none() && !state.is_decided((stream, sequence))
         };
         self.all_reported_at.is_some_and(|time| state.get_time() >= time + UNKNOWN_STREAM_TIMEOUT)
-            && self.last_sequences.iter().any(is_unknown)
+            && (self.last_sequences.iter().any(is_unknown) || self.list_unreported_pairs().next().is_some())
+    }
+
+    /// Returns the exposed pairs of which neither member has reported from a log with the records of its named process.
+    fn list_unreported_pairs(&self) -> impl Iterator<Item = &[Holder; 2]> {
+        let has_reported = |process: &Holder| {
+            let is_match = |&incarnation: &u64| match ProcessTag::from_incarnation(process.incarnation) {
+                Some(_) => incarnation == process.incarnation,
+                None => LogId::from_incarnation(incarnation) == LogId::from_incarnation(process.incarnation),
+            };
+            self.incarnations.get(&process.replica).is_some_and(|incarnations| incarnations.iter().any(is_match))
+        };
+        self.exposed_pairs.iter().filter(move |pair| !pair.iter().any(has_reported))
     }
 
     /// Whether the reports of this barrier have passed a check of the same groups as `check`.
@@ -75,12 +98,14 @@ impl Barrier {
         get_groups(self.old_event_check.as_ref()) == get_groups(check)
     }
 
-    pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport) {
+    pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport, pairs: &PairReport) {
         if barrier_id != self.id {
             return;
         }
         if self.reporters.insert(source) {
             self.frontier.join(&report.frontier);
+            self.exposed_pairs.extend(&pairs.exposed_pairs);
+            self.incarnations.insert(source, pairs.incarnations.clone());
             for &stream in report.held_streams.iter().chain(report.last_appended.iter().map(|(stream, _)| stream)) {
                 self.last_sequences.entry(stream).or_insert(u64::MAX);
             }
@@ -95,7 +120,7 @@ impl Barrier {
     pub fn poll_awaited_replicas(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> BTreeSet<ReplicaId> {
         let (own_id, membership) = (state.get_id(), state.get_membership());
         if let Some(report) = build_report(state, outbox) {
-            self.handle_report(own_id, self.id, &report);
+            self.handle_report(own_id, self.id, &report, &build_pair_report(state));
         }
         if membership.list_members().all(|member| self.reporters.contains(&member)) {
             self.all_reported_at.get_or_insert(state.get_time());
@@ -103,7 +128,9 @@ impl Barrier {
         let last_positions = self.last_sequences.iter().map(|(&stream, &sequence)| (stream, sequence));
         let origins = (last_positions.chain(self.frontier.get_positions().iter().copied()))
             .filter(|&position| !state.is_decided(position))
-            .map(|(stream, _)| stream.get_origin());
+            .map(|(stream, _)| stream.get_origin())
+            .chain(self.list_unreported_pairs().flatten().map(|process| process.replica))
+            .filter(|&replica| membership.is_known(replica));
         let awaited: BTreeSet<_> =
             membership.list_members().filter(|member| !self.reporters.contains(member)).chain(origins).collect();
         let peers =
@@ -126,7 +153,7 @@ fn is_log_loss_recent(state: &ReplicatedState) -> bool {
 fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamReport> {
     (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state)).then(|| {
         let held_streams =
-            state.get_replicator().get_held_streams().list_streams().chain(state.get_pending_substitute());
+            state.get_replicator().get_held_streams().list_streams().chain(state.get_pair_status().substitute);
         StreamReport {
             frontier: state.get_visible_frontier(),
             held_streams: held_streams.filter(|&stream| !state.get_table().is_closed(stream)).collect(),
@@ -135,9 +162,21 @@ fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamRe
     })
 }
 
+fn build_pair_report(state: &ReplicatedState) -> PairReport {
+    PairReport {
+        exposed_pairs: state.get_pair_status().exposed_pairs.clone(),
+        incarnations: state.get_replicator().list_incarnations().take(1 + MAX_REPORTED_PROCESS_COUNT).collect(),
+    }
+}
+
 /// Answers a request of the barrier `id` if it can. The request is repeated otherwise.
 pub(super) fn send_stream_report(state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, id: u64) {
     if let Some(report) = build_report(state, outbox) {
-        outbox.send_message(state, requester, PeerMessage::ReportStreams { id, report });
+        let message = if state.get_wire_version() >= LOSS_WIRE_VERSION {
+            PeerMessage::ReportStreams2 { id, report, pairs: build_pair_report(state) }
+        } else {
+            PeerMessage::ReportStreams { id, report }
+        };
+        outbox.send_message(state, requester, message);
     }
 }

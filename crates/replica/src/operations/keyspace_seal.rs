@@ -11,11 +11,18 @@ use super::completion::Completion;
 use super::{CatalogOperation, Step, convert_schema_error};
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
-use crate::state::ReplicatedState;
+use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 
 /// Whether acknowledged updates may be missing, and can still be replayed.
 pub(super) fn is_finality_held(state: &ReplicatedState) -> bool {
     state.get_store().get_hold_release_key().is_some() || state.list_unaccepted_losses().next().is_some()
+}
+
+/// No member may hold such a stream, so a barrier does not wait to see whether it closes with a loss.
+fn has_open_stream_of_removed_origin(state: &ReplicatedState) -> bool {
+    let membership = state.get_membership();
+    let mut streams = membership.list_regions().flat_map(|region| state.get_table().list_open_streams(region));
+    streams.any(|open| !open.descriptor.is_genesis() && !membership.is_member(open.descriptor.stream.get_origin()))
 }
 
 impl CatalogOperation {
@@ -63,8 +70,19 @@ impl CatalogOperation {
 impl Completion<'_> {
     pub(super) fn plan_seals(&mut self) -> Option<CatalogChange> {
         let keyspaces = self.state.get_store().list_sealing_keyspaces();
-        if keyspaces.is_empty()
-            || is_finality_held(self.state)
+        if keyspaces.is_empty() {
+            return None;
+        }
+        let are_seals_held = self.state.get_catalog().are_seals_held();
+        if is_finality_held(self.state) {
+            let is_replay_refused = !are_seals_held && !self.state.list_unfilled_acceptance_keys().is_empty();
+            return (is_replay_refused && self.state.get_wire_version() >= LOSS_WIRE_VERSION)
+                .then_some(CatalogChange::HoldSeals);
+        }
+        if are_seals_held {
+            return Some(CatalogChange::Void);
+        }
+        if has_open_stream_of_removed_origin(self.state)
             || self.task.poll_barrier(self.state, self.outbox, None).is_some()
         {
             return None;
@@ -80,7 +98,7 @@ impl Completion<'_> {
 pub(crate) fn resolve_deferred_seals(change: &CatalogChange, schema: &Schema) -> CatalogChange {
     let is_applied = |change: &&SchemaChange| matches!(change, SchemaChange::FinishSeal { keyspace } if schema.find_seal_state(keyspace) == Ok(SealState::Sealed));
     match change {
-        CatalogChange::Activate { changes, .. } if matches!(changes[..], [SchemaChange::FinishSeal { .. }, ..]) => {
+        CatalogChange::Activate { changes, .. } if change.is_finishing_seals() => {
             CatalogChange::Schema(changes.iter().filter(is_applied).cloned().collect())
         }
         other => other.clone(),

@@ -37,7 +37,7 @@ use crate::peer_reports::ReportCollector;
 use crate::region_start::list_region_starters;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
-use crate::wire::{OldEventCheck, PeerReport, StreamReport};
+use crate::wire::{OldEventCheck, PairReport, PeerReport, StreamReport};
 
 const OPERATION_TIMEOUT: Micros = 4 * SECOND;
 /// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
@@ -173,11 +173,12 @@ impl Operations {
         source: ReplicaId,
         barrier_id: u64,
         report: &StreamReport,
+        pairs: &PairReport,
     ) {
         let positions = report.frontier.get_positions().iter().chain(&report.last_appended);
         let mut streams = positions.map(|(stream, _)| stream).chain(&report.held_streams);
         if streams.all(|stream| usize::from(stream.get_origin().0) < state.get_catalog().get_members().len()) {
-            self.iter_tasks().for_each(|task| task.handle_stream_report(source, barrier_id, report));
+            self.iter_tasks().for_each(|task| task.handle_stream_report(source, barrier_id, report, pairs));
             self.key_mover.handle_checkpoint_report(source, barrier_id);
         }
     }

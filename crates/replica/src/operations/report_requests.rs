@@ -12,7 +12,7 @@ use crate::outbox::Outbox;
 use crate::peer_reports::REQUEST_INTERVAL;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::wire::{OldEventCheck, PeerMessage, StreamReport};
+use crate::wire::{OldEventCheck, PairReport, PeerMessage, StreamReport};
 
 /// The wire version that introduces `PeerMessage::RelayStreamRequest`.
 const RELAY_WIRE_VERSION: u16 = 5;
@@ -86,9 +86,10 @@ impl RequestRelay {
         reporter: ReplicaId,
         id: u64,
         report: StreamReport,
+        pairs: PairReport,
     ) {
         if let Some(&(requester, _)) = self.requesters.get(&id) {
-            outbox.send_message(state, requester, PeerMessage::RelayedStreamReport { id, reporter, report });
+            outbox.send_message(state, requester, PeerMessage::RelayedStreamReport { id, reporter, report, pairs });
         }
     }
 }

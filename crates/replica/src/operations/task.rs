@@ -13,7 +13,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
 use crate::updates::UpdatePipeline;
-use crate::wire::{OldEventCheck, StreamReport};
+use crate::wire::{OldEventCheck, PairReport, StreamReport};
 
 const RETRY_DELAY: Micros = 150 * MILLISECOND;
 /// Two proposals conflict unless they are a trip between regions apart, which can exceed `RETRY_DELAY`.
@@ -134,9 +134,15 @@ impl Task {
         (!names.is_empty()).then(|| names.join(", "))
     }
 
-    pub fn handle_stream_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport) {
+    pub fn handle_stream_report(
+        &mut self,
+        source: ReplicaId,
+        barrier_id: u64,
+        report: &StreamReport,
+        pairs: &PairReport,
+    ) {
         if let Some(barrier) = &mut self.barrier {
-            barrier.handle_report(source, barrier_id, report);
+            barrier.handle_report(source, barrier_id, report, pairs);
         }
     }
 }

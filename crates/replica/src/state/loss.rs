@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::{CATALOG_KEYSPACE, LossWatermarks};
-use latchdb_stream::{BlockingStream, Close, Descriptor, Loss, Scope};
+use latchdb_stream::{BlockingStream, Close, Descriptor, Holder, Loss, Scope};
 
 use super::ReplicatedState;
 
@@ -22,12 +22,12 @@ pub(crate) const LOSS_WIRE_VERSION: u16 = 5;
 pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 
 /// What `DiskLossTracker` knows of two peers that may have had a stream which no other replica knows.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct PairStatus {
-    /// The substitute of a pair that is lost, or that was unreachable and has not reported two copies since.
+    /// The substitute of a pair whose logs are both gone, until it is closed.
     pub substitute: Option<StreamId>,
-    /// Both logs are gone, and their substitute is not closed yet.
-    pub is_lost: bool,
+    /// The last known processes of the pairs that were unreachable, and have not reported two copies since.
+    pub exposed_pairs: Vec<[Holder; 2]>,
 }
 
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {
@@ -55,12 +55,11 @@ impl ReplicatedState {
 
     /// Whether a stream may be about to close with a loss.
     pub fn is_loss_suspected(&self) -> bool {
-        self.pair_status.is_lost || self.has_unclosed_loss()
+        self.pair_status.substitute.is_some() || self.has_unclosed_loss()
     }
 
-    /// Returns a stream for which a barrier waits in place of one that may never be reported.
-    pub fn get_pending_substitute(&self) -> Option<StreamId> {
-        self.pair_status.substitute
+    pub fn get_pair_status(&self) -> &PairStatus {
+        &self.pair_status
     }
 
     pub fn set_pair_status(&mut self, status: PairStatus) {
@@ -133,6 +132,7 @@ impl ReplicatedState {
         (!streams.is_empty()).then(|| LossWatermarks {
             global: find_limit(Scope::Global, self.region),
             regional: self.get_membership().list_regions().map(|region| find_limit(Scope::Regional, region)).collect(),
+            may_finish_seals: self.catalog.may_finish_seals(&self.store),
         })
     }
 

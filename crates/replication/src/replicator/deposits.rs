@@ -38,14 +38,16 @@ impl Replicator {
         }
     }
 
-    /// Returns the contents for the file of the log ID, if a deposit waits for them. Then call `handle_tag_write`.
+    /// Returns the contents for the file of the log ID, if a deposit or a renewal waits for them. Then call `handle_tag_write`.
     pub fn find_unstored_tags(&self) -> Option<(LogId, Vec<ProcessTag>)> {
-        let tags = self.deposits.unstored_tag.map(|tag| [&self.disk.history.process_tags[..], &[tag]].concat());
+        let tag = self.deposits.unstored_tag.or(self.renewal.unstored_tag);
+        let tags = tag.map(|tag| [&self.disk.history.process_tags[..], &[tag]].concat());
         tags.map(|tags| (LogId::from_incarnation(self.view.status.incarnation), tags))
     }
 
     /// If the tag `is_stored`, the reserved incarnation has it, so that its streams reveal an older copy of this disk.
     pub fn handle_tag_write(&mut self, is_stored: bool) {
+        self.finish_renewal(is_stored && self.deposits.unstored_tag.is_none());
         let (Some(tag), Some((deposit, _))) = (self.deposits.unstored_tag.take(), &mut self.deposits.outgoing) else {
             return;
         };
@@ -101,6 +103,7 @@ impl Replicator {
         // A stream of this process names its present incarnation.
         if is_same_log && self.view.status.can_vote && self.origin.get_active_generation() == 0 {
             self.view.status.incarnation = deposit.reserved_incarnation;
+            self.renewal.reserved_incarnation = Some(deposit.reserved_incarnation);
             self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
         }
     }

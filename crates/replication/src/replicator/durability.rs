@@ -42,6 +42,14 @@ impl Replicator {
         self.disk.history.lacks_process(self.view.get_identity(), Holder { replica: self.view.replica, incarnation })
     }
 
+    /// Returns the incarnation of this process, and then those that have recorded their start in its log, newest first.
+    pub fn list_incarnations(&self) -> impl Iterator<Item = u64> {
+        let log_id = LogId::from_incarnation(self.view.status.incarnation);
+        let recorded =
+            self.disk.history.process_tags.iter().rev().map(move |&tag| log_id.create_tagged_incarnation(tag));
+        std::iter::once(self.view.status.incarnation).chain(recorded)
+    }
+
     pub fn get_copied_logs(&self) -> &[CopiedLog] {
         &self.disk.history.copies
     }

@@ -85,6 +85,15 @@ impl Replicator {
         let effect = self.held.handle_request(state, request);
         if is_ballot_granted(&effect) {
             self.closer.record_vote(self.view.now, stream);
+            // A forced ballot may replace an accepted value, so late votes must not complete an earlier ballot here.
+            if is_forced && source != self.view.replica {
+                self.closer.handle_rejected(
+                    &self.view,
+                    &mut self.random,
+                    stream,
+                    self.held.get_promised_ballot(stream),
+                );
+            }
         }
         match effect {
             Effect::None => {}
@@ -97,6 +106,12 @@ impl Replicator {
                     Reply::Promise(promise) if is_forced && self.can_report_surviving_streams => {
                         let mut surviving_streams =
                             self.held.list_surviving_streams(&self.view.table, &self.view.membership, stream);
+                        let membership = &self.view.membership;
+                        surviving_streams.extend(self.inbox.list_descriptors().filter(|queued| {
+                            queued.stream != stream
+                                && !queued.is_genesis()
+                                && membership.get_stream_region(queued.stream) == membership.get_stream_region(stream)
+                        }));
                         surviving_streams.extend(self.promise_marker(stream));
                         Reply::ForcedPromise { promise, surviving_streams }
                     }

@@ -14,6 +14,7 @@ mod holding;
 mod losses;
 mod merging;
 mod messages;
+mod renewal;
 #[cfg(test)]
 mod replay_tests;
 mod roles;
@@ -35,6 +36,7 @@ pub use self::append::Refusal;
 use self::deposits::DepositState;
 use self::losses::LossRecovery;
 use self::merging::MergeState;
+use self::renewal::IncarnationRenewal;
 pub use self::signals::Impairment;
 pub use self::voters::VoterChange;
 use crate::broadcast::Broadcaster;
@@ -103,6 +105,7 @@ pub struct Replicator {
     repairer: Repairer,
     catch_up: CatchUp,
     deposits: DepositState,
+    renewal: IncarnationRenewal,
     truncator: Truncator,
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
@@ -183,6 +186,7 @@ impl Replicator {
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
             deposits: DepositState::default(),
+            renewal: IncarnationRenewal::default(),
             truncator: Truncator::default(),
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),

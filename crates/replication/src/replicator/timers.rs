@@ -52,6 +52,7 @@ impl Replicator {
         self.disk.retry_log(now, &mut self.outbox);
         self.update_write_limits();
         self.begin_deposit();
+        self.begin_renewal();
         self.update_role();
         self.update_readiness();
         let relays = self.broadcaster.list_remote_peers(&self.view);

@@ -132,6 +132,7 @@ impl Driver {
         if now >= self.next_deadline_refresh_at {
             self.next_deadline_refresh_at = now + DEADLINE_REFRESH_INTERVAL;
             self.handle.commit_deadline.store(self.replica.get_replicator().get_commit_deadline(), Ordering::Relaxed);
+            self.peers.set_empty_catalog_version(self.replica.get_empty_catalog_version());
         }
         // Frames and commits leave before the joins of this turn, which take most of its time.
         if has_events {

@@ -5,18 +5,21 @@
 //! which is empty for an acceptance. A connection therefore carries messages after one round trip, or two with TLS.
 //!
 //! The two need a common wire version. The catalog selects the one in use, which can change while a connection is open.
+//!
+//! A replica with an empty disk may know none of the present members. Its rejection of an unknown dialer then asks for the
+//! catalog, which is the only message that it reads from that connection.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 use latchdb_command::{ClusterId, ReplicaId};
-use latchdb_replica::{Input, Lane, WireVersions};
+use latchdb_replica::{Input, Lane, WireVersions, is_catalog_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::acknowledgement::ACKNOWLEDGEMENT;
-use super::frame::build_error;
+use super::frame::{FrameReader, build_error};
 use super::{LANES, ROTATION_LENGTH, Transport};
 use crate::engine::Event;
 use crate::socket::Stream;
@@ -25,6 +28,8 @@ const PREAMBLE_MAGIC: &[u8; 4] = b"LTCH";
 const PREAMBLE_BYTES: usize = 24;
 /// The verdict for a dialer that is a removed member. It stops for good when it reads this.
 const REMOVED_VERDICT: &str = "the dialer has been removed from the cluster";
+/// Starts the verdict that asks for the catalog. The acceptor's catalog version follows, in decimal.
+const CATALOG_VERDICT_PREFIX: &str = "the acceptor has an empty disk, and the dialer is not in its catalog version ";
 const HELLO_MAGIC: &[u8; 4] = b"GNSS";
 
 #[derive(Clone, Copy)]
@@ -77,8 +82,8 @@ impl Preamble {
         })
     }
 
-    /// Returns the name of the member, removed or not, that the preamble claims as its source.
-    fn find_source(self, transport: &Transport) -> Result<String, String> {
+    /// Returns the name of the member, removed or not, that the preamble claims as its source, if that is known.
+    fn find_source(self, transport: &Transport) -> Result<Option<String>, String> {
         let Preamble { wire_versions, source, destination, cluster_id, .. } = self;
         if cluster_id != transport.cluster_id {
             Err(format!("cluster_id {:016x} belongs to another cluster", cluster_id.0))
@@ -88,7 +93,7 @@ impl Preamble {
         } else if destination != transport.local_id {
             Err(format!("the address of replica {} leads to replica {}", destination.0, transport.local_id.0))
         } else {
-            transport.find_member_name(source).ok_or_else(|| format!("replica {} is not a member", source.0))
+            Ok(transport.find_member_name(source))
         }
     }
 }
@@ -112,6 +117,10 @@ pub(super) async fn initiate_handshake(
 pub(super) async fn read_verdict(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
     let mut reason = vec![0; reader.read_u8().await?.into()];
     reader.read_exact(&mut reason).await?;
+    let version = str::from_utf8(&reason).ok().and_then(|text| text.strip_prefix(CATALOG_VERDICT_PREFIX)?.parse().ok());
+    if let Some(version) = version {
+        return Err(io::Error::other(CatalogRequested { version }));
+    }
     match reason.as_slice() {
         [] => Ok(()),
         reason if reason == REMOVED_VERDICT.as_bytes() => Err(io::Error::other(DialerRemoved)),
@@ -123,6 +132,12 @@ pub(super) async fn read_verdict(reader: &mut (impl AsyncRead + Unpin)) -> io::R
 #[error("{REMOVED_VERDICT}")]
 pub(super) struct DialerRemoved;
 
+#[derive(Debug, thiserror::Error)]
+#[error("{CATALOG_VERDICT_PREFIX}{version}")]
+pub(super) struct CatalogRequested {
+    pub version: u32,
+}
+
 /// Returns the stream only if its dialer is the member `source` of this cluster. Sets `names_member` once the preamble claims that.
 pub(super) async fn accept_handshake(
     mut socket: TcpStream,
@@ -132,21 +147,37 @@ pub(super) async fn accept_handshake(
     let mut bytes = [0; PREAMBLE_BYTES];
     socket.read_exact(&mut bytes).await?;
     let preamble = Preamble::decode(&bytes).ok_or_else(|| build_error("not a latchdb peer connection".to_owned()))?;
-    let mut verdict = preamble.find_source(transport);
-    names_member.store(verdict.is_ok() && !transport.is_removed(preamble.source), Ordering::Relaxed);
+    let empty_catalog_version =
+        transport.empty_catalog_version.lock().unwrap().filter(|_| preamble.lane == Lane::Control);
+    let mut verdict = preamble.find_source(transport).and_then(|name| match (&name, empty_catalog_version) {
+        (None, None) => Err(format!("replica {} is not a member", preamble.source.0)),
+        _ => Ok(name),
+    });
+    names_member.store(matches!(verdict, Ok(Some(_))) && !transport.is_removed(preamble.source), Ordering::Relaxed);
 
     let mut stream: Stream = match &transport.security.get_credentials().peer_tls {
         Some(tls) => match tls.accept_peer(socket).await {
             Ok((stream, certificate)) => {
-                verdict = verdict.and_then(|name| certificate.verify_name(&name).map(|()| name));
+                verdict = verdict.and_then(|name| {
+                    match &name {
+                        Some(name) => certificate.verify_name(name)?,
+                        None => certificate.verify_unknown_name(&transport.member_names.lock().unwrap().clone())?,
+                    }
+                    Ok(name)
+                });
                 Box::new(stream)
             }
             Err(error) => return Err(build_error(verdict.err().unwrap_or_else(|| format!("TLS failed: {error}")))),
         },
         None => Box::new(socket),
     };
+    let mut is_catalog_requested = false;
     let verdict = match verdict {
-        Ok(_) => match read_hello(&mut stream, transport).await? {
+        Ok(name) => match read_hello(&mut stream, transport).await? {
+            Ok(()) if let (None, Some(version)) = (name, empty_catalog_version) => {
+                is_catalog_requested = true;
+                Err(CatalogRequested { version }.to_string())
+            }
             // The preamble is not authenticated, so this verdict waits for the certificate and the genesis hash.
             Ok(()) if transport.is_removed(preamble.source) => {
                 if preamble.accepts_updates {
@@ -168,7 +199,22 @@ pub(super) async fn accept_handshake(
     stream.flush().await?;
     match verdict {
         Ok(()) => Ok((stream, preamble)),
-        Err(reason) => Err(build_error(reason)),
+        Err(reason) => {
+            if is_catalog_requested {
+                receive_catalog(stream, transport).await?;
+            }
+            Err(build_error(reason))
+        }
+    }
+}
+
+async fn receive_catalog(stream: Stream, transport: &Transport) -> io::Result<()> {
+    let mut reader = FrameReader::new(stream);
+    loop {
+        if let Some(message) = reader.read_messages().await?.into_iter().find(is_catalog_message) {
+            transport.engine.push_event(Event::Input(Input::UnknownPeerCatalog { message }));
+            return Ok(());
+        }
     }
 }
 

@@ -78,6 +78,8 @@ pub(crate) struct Transport {
     writers: TaskTracker,
     /// The newest wire version that each peer supports, by its last inbound connection.
     newest_peer_versions: Mutex<HashMap<ReplicaId, u16>>,
+    /// The catalog version of this replica while its disk is empty. Only unknown members may then be left to repair it.
+    empty_catalog_version: Mutex<Option<u32>>,
     /// The name of a member that has rejected this replica as removed.
     removal_informant: SetOnce<String>,
 }
@@ -107,6 +109,7 @@ impl Transport {
             shutdown: CancellationToken::new(),
             writers: TaskTracker::new(),
             newest_peer_versions: Mutex::default(),
+            empty_catalog_version: Mutex::default(),
             removal_informant: SetOnce::new(),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use latchdb_command::ReplicaId;
 use latchdb_dialer::Dialer;
 use latchdb_replica::{Input, Lane};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::acknowledgement::AcknowledgementMonitor;
 use super::buffers::enlarge_send_buffer;
 use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
-use super::handshake::{DialerRemoved, Preamble, initiate_handshake, read_verdict};
+use super::handshake::{CatalogRequested, DialerRemoved, Preamble, initiate_handshake, read_verdict};
 use super::{Transport, get_queue_limit};
 use crate::budget::ByteBudget;
 use crate::engine::Event;
@@ -197,7 +197,14 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let monitor = AcknowledgementMonitor::default();
     let mut wait_for_failure = std::pin::pin!(async {
-        timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await??;
+        if let Err(error) = timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await? {
+            if let Some(&CatalogRequested { version }) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                transport.engine.push_event(Event::Input(Input::CatalogRequested { peer: link.destination, version }));
+                // The acceptor closes the connection once it has read the catalog.
+                let _ = timeout(HANDSHAKE_TIMEOUT, reader.read_u8()).await;
+            }
+            return Err(error);
+        }
         link.is_connected.store(true, Ordering::Relaxed);
         tracing::debug!(peer = link.peer_name, lane = ?link.lane, "peer is connected");
         monitor.read_acknowledgements(&mut reader, || link.has_frames()).await

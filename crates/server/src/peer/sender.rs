@@ -71,6 +71,11 @@ impl PeerSender {
         *self.transport.member_names.lock().unwrap() = names;
     }
 
+    /// `version` is the result of `Replica::get_empty_catalog_version`.
+    pub fn set_empty_catalog_version(&self, version: Option<u32>) {
+        *self.transport.empty_catalog_version.lock().unwrap() = version;
+    }
+
     /// Never blocks. The message may stay queued until `wake_writers`.
     pub fn queue_message(&mut self, destinations: &[ReplicaId], lane: Lane, message: Bytes) {
         if message.len() > MAX_MESSAGE_BYTES {

@@ -247,6 +247,21 @@ async fn rejects_a_wrong_cluster_version_member_or_genesis() {
 }
 
 #[tokio::test]
+async fn empty_acceptor_requests_the_catalog_only_from_a_certificate_of_an_unknown_replica() {
+    let mut fixture = Fixture::new(true);
+    let genesis = fixture.deployment.directory.get_genesis().clone();
+    fixture.acceptor.sender.set_members(fixture.members[..2].to_vec(), &genesis.members);
+    fixture.start_acceptor();
+    let unknown_dialer = Endpoint::new(&genesis, &fixture.deployment.load_config(2), ReplicaId(2));
+    let preamble = Preamble { source: ReplicaId(2), ..fixture.get_preamble() };
+    fixture.assert_rejected(&unknown_dialer, preamble, "replica 2 is not a member").await;
+
+    fixture.acceptor.sender.set_empty_catalog_version(Some(7));
+    fixture.assert_rejected(&unknown_dialer, preamble, "not in its catalog version 7").await;
+    fixture.assert_rejected(&fixture.dialer, preamble, "the certificate belongs to replica").await;
+}
+
+#[tokio::test]
 async fn binds_each_certificate_to_one_replica_of_one_cluster() {
     let mut fixture = Fixture::new(true);
     fixture.start_acceptor();

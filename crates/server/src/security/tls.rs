@@ -14,6 +14,7 @@ use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use x509_parser::extensions::GeneralName;
 
 use super::expiry::Expiry;
 use crate::{ClientTlsConfig, PeerTlsConfig, ServerError, files};
@@ -101,6 +102,21 @@ impl PeerTls {
 }
 
 impl PeerCertificate {
+    /// Fails unless the certificate belongs to a replica, and to none of `known_names`.
+    pub fn verify_unknown_name(&self, known_names: &[String]) -> Result<(), String> {
+        let suffix = format_peer_name("");
+        let names_replica = x509_parser::parse_x509_certificate(&self.0).is_ok_and(|(_, parsed)| {
+            let extension = parsed.subject_alternative_name().ok().flatten();
+            let mut names = extension.iter().flat_map(|extension| &extension.value.general_names);
+            names.any(|name| matches!(name, GeneralName::DNSName(name) if name.ends_with(&suffix)))
+        });
+        match known_names.iter().find(|name| self.verify_name(name).is_ok()) {
+            Some(name) => Err(format!("the certificate belongs to replica {name:?}")),
+            None if names_replica => Ok(()),
+            None => Err(format!("the certificate has no name that ends in {suffix:?}")),
+        }
+    }
+
     pub fn verify_name(&self, replica_name: &str) -> Result<(), String> {
         match (ParsedCertificate::try_from(&self.0), build_server_name(replica_name)) {
             (Ok(certificate), Ok(name)) if verify_server_name(&certificate, &name).is_ok() => Ok(()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
-use super::two_copies::{start_nodes, stop_nodes, write_scores};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, write_scores};
 use crate::cluster::{NodeIndex, Notice, StopKind};
 use crate::time::SECOND;
 
@@ -77,6 +77,33 @@ fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
 
         script.heal(&[2], &[0, 1]);
         script.wait_for_keys();
+    });
+}
+
+#[test]
+fn rollback_to_copies_from_between_a_deposit_and_the_next_start_raises_the_alarm() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        stop_nodes(script, &[2]);
+        script.run_for(4 * SECOND);
+        let copies = [0, 1].map(|node| {
+            stop_gracefully(script, node);
+            let copy = script.cluster.get_node(node).disk.clone_disk();
+            start_nodes(script, &[node]);
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.time_seal(node);
+            copy
+        });
+        start_nodes(script, &[2]);
+        script.run_for(10 * SECOND);
+        stop_nodes(script, &[2]);
+        write_scores(script, 0, 1);
+        stop_nodes(script, &[0, 1]);
+        script.cluster.suspend_region_checks(0, true);
+        for (node, copy) in copies.into_iter().enumerate() {
+            script.cluster.damage_disk(node, |disk| *disk = Arc::new(copy));
+        }
+        start_nodes(script, &[0, 1, 2]);
+        script.wait_until(|script| count_loss_alarms(script) == 3);
     });
 }
 

@@ -190,6 +190,49 @@ fn two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream() {
 }
 
 #[test]
+fn keyspace_that_is_being_sealed_accepts_a_replay() {
+    // The lost streams of a cut-off pair are not counted, so that loss does not hold the catalog back.
+    for is_catalog_held in [true, false] {
+        run_scripts(if is_catalog_held { &[3, 3] } else { &[6] }, &Settings::default(), |script| {
+            let (lost_nodes, survivors): (&[NodeIndex], &[NodeIndex]) = if is_catalog_held {
+                script.cut(&[5], &[0, 1, 2, 3, 4]);
+                (&SECOND_REGION, &FIRST_REGION)
+            } else {
+                script.isolate_pair([1, 5], &[0, 2, 3, 4]);
+                (&[1, 5], &[0, 2, 3, 4])
+            };
+            let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+            assert!(script.run_admin_request(0, seal.clone()).is_err());
+            assert_eq!(script.run_update(0, "best:ada", Operation::Max(99)), Some(ErrorCode::Refused));
+            script.cluster.suspend_region_checks(script.cluster.get_region(lost_nodes[0]), true);
+            lost_nodes.iter().for_each(|&node| script.destroy_node(node));
+            script.run_for(3 * SECOND);
+            declare_destroyed(script, lost_nodes, 0);
+            script.wait_until(|script| count_loss_alarms(script) == survivors.len());
+
+            script.wait_until(|script| script.run_update(2, "best:ada", Operation::Max(99)).is_none());
+            let catalog_version = script.get_status(0).catalog_version;
+            script.run_for(10 * SECOND);
+            assert!(script.get_status(0).catalog_version <= catalog_version + 2);
+            accept_loss(script, 0);
+            script.wait_until(|script| script.run_admin_request(0, seal.clone()).is_ok());
+            script.wait_until(|script| survivors.iter().all(|&node| has_score(script, node)));
+            assert_eq!(script.run_update(2, "best:ada", Operation::Max(100)), Some(ErrorCode::Sealed));
+        });
+    }
+}
+
+#[test]
+fn seal_finishes_while_an_unreachable_pair_reports_through_another_region() {
+    run_scripts(&[6, 3], &Settings::default(), |script| {
+        script.cut(&[4, 5], &[0, 1, 2, 3]);
+        script.run_for(5 * SECOND);
+        let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+        script.wait_until(|script| script.run_admin_request(6, seal.clone()).is_ok());
+    });
+}
+
+#[test]
 fn empty_replica_copies_nothing_from_a_minority_that_was_declared_destroyed() {
     run_scripts(&[6], &Settings::default(), |script| {
         let (pair, majority) = ([0, 4], [1, 2, 3, 5]);

@@ -1,0 +1,59 @@
+//! Tells a `replica remove`, which has left two copies of every update, from a `declare-destroyed`.
+//!
+//! Only the members that are reachable at the end of a removal get its confirmation. Any other one asks them before it takes
+//! the removed log for lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use latchdb_command::ReplicaId;
+use latchdb_replication::Micros;
+
+use crate::outbox::Outbox;
+use crate::peer_reports::REQUEST_INTERVAL;
+use crate::state::ReplicatedState;
+use crate::wire::PeerMessage;
+
+#[derive(Default)]
+pub(crate) struct ConfirmedRemovals {
+    pub replicas: BTreeSet<ReplicaId>,
+    /// For each queried removal, the peers that have replied.
+    responders: BTreeMap<ReplicaId, BTreeSet<ReplicaId>>,
+    next_query_at: Micros,
+}
+
+impl ConfirmedRemovals {
+    /// Asks whether the removal of `removed` was confirmed. Returns whether every reachable member of this region has replied,
+    /// and over half of all.
+    pub fn poll_replies(&mut self, state: &ReplicatedState, outbox: &mut Outbox, removed: ReplicaId) -> bool {
+        let responders = self.responders.entry(removed).or_insert_with(|| BTreeSet::from([state.get_id()]));
+        let members = state.get_membership().get_region_members(state.get_region());
+        let mut missing = Vec::from_iter(members.iter().copied().filter(|member| !responders.contains(member)));
+        let has_majority = 2 * missing.len() < members.len();
+        missing.retain(|&peer| state.get_replicator().find_incarnation(peer).is_some());
+        if missing.is_empty() {
+            return has_majority;
+        }
+        if state.get_time() >= self.next_query_at {
+            self.next_query_at = state.get_time() + REQUEST_INTERVAL;
+            outbox.multicast_message(state, missing, &PeerMessage::QueryRemoval(removed));
+        }
+        false
+    }
+
+    pub fn send_reply(&self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, removed: ReplicaId) {
+        let is_confirmed = self.replicas.contains(&removed);
+        outbox.send_message(state, requester, PeerMessage::ReportRemoval { removed, is_confirmed });
+    }
+
+    pub fn handle_reply(&mut self, source: ReplicaId, removed: ReplicaId, is_confirmed: bool) {
+        if let Some(responders) = self.responders.get_mut(&removed) {
+            responders.insert(source);
+            self.replicas.extend(is_confirmed.then_some(removed));
+        }
+    }
+
+    /// Makes the next `poll_replies` ask again, since a repeated `replica remove` can confirm a removal at any time.
+    pub fn clear_replies(&mut self) {
+        self.responders.clear();
+    }
+}
