@@ -156,7 +156,8 @@ pub struct Status {
     pub is_serving: bool,
     /// Whether the replica serves, keeps up with the cluster, and can append or forward updates, sealable ones included.
     pub is_ready: bool,
-    /// Whether it refuses some updates although it may be ready: a home region is unreachable, or the memory limit is reached.
+    /// Whether it refuses some updates although it may be ready: a home region is unreachable, the memory limit is reached, or a
+    /// keyspace is being moved, sealed or retired.
     #[serde(default)]
     pub is_refusing_some_updates: bool,
     /// Whether a load balancer should send traffic here. An impaired replica stays routable unless others can replace it.

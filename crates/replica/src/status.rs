@@ -4,7 +4,7 @@ use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, Status
 use latchdb_command::explanation::Explanation;
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_schema::SealState;
+use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
 use crate::state::ReplicatedState;
@@ -91,6 +91,12 @@ fn is_home_region_unreachable(state: &ReplicatedState) -> bool {
     })
 }
 
+/// Whether `keyspace` refuses updates until its move, its seal or its retirement ends.
+fn is_changing(keyspace: &Keyspace) -> bool {
+    !keyspace.is_retired
+        && (keyspace.is_receiving_keys() || keyspace.is_retiring || keyspace.seal_state == SealState::Sealing)
+}
+
 fn list_member_statuses(state: &ReplicatedState, arrivals: &ArrivalTimes) -> Vec<MemberStatus> {
     let describe = |replica: ReplicaId| {
         let member = state.get_catalog().get_member(replica);
@@ -129,7 +135,9 @@ pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, dig
             && replicator.accepts_sealable_updates()
             && !replicator.is_backlogged()
             && !replicator.is_lagging(),
-        is_refusing_some_updates: replicator.has_reached_memory_limit() || is_home_region_unreachable(state),
+        is_refusing_some_updates: replicator.has_reached_memory_limit()
+            || is_home_region_unreachable(state)
+            || state.get_store().get_schema().get_keyspaces().iter().any(is_changing),
         is_routable: replicator.is_routable(),
         impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
             reason: impairment.get_name().to_owned(),

@@ -25,8 +25,10 @@ pub(super) struct Completion<'a> {
     pub updates: &'a mut UpdatePipeline,
 }
 
+/// A draining member refuses every update, so it could propose nothing.
 pub(super) fn is_completing_member(state: &ReplicatedState) -> bool {
-    state.get_membership().list_members().next() == Some(state.get_id())
+    state.get_membership().list_members().find(|&member| !state.get_catalog().is_draining(member))
+        == Some(state.get_id())
 }
 
 impl Completion<'_> {
