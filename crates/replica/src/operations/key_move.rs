@@ -107,6 +107,11 @@ pub(super) fn plan_move_cancellation(
     received_at: Micros,
 ) -> Result<Step, CommandError> {
     let schema = state.get_store().get_schema();
+    if schema.find_keyspace(source.as_bytes()).is_some_and(|keyspace| keyspace.is_receiving_keys()) {
+        return Err(CommandError::new_malformed(format!(
+            "keyspace {source:?} is the destination of a move: name its source"
+        )));
+    }
     if schema.find_keyspace(source.as_bytes()).is_some_and(|keyspace| keyspace.moved_to.is_none()) {
         if state.get_store().is_schema_current() || state.get_replicator().is_schema_confirmed_since(received_at) {
             return Ok(Step::Done);
