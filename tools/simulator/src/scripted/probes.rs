@@ -1,5 +1,6 @@
 //! Failure detection by probes and by an origin's reports, and the clocks that probes set. Node `index` is in failure group `index % 3`.
 
+use latchdb_command::RegionId;
 use latchdb_replica::{Lane, Settings};
 
 use super::script::{Script, run_scripts};
@@ -85,4 +86,33 @@ fn starting_replica_takes_the_time_of_its_serving_peers() {
 fn starting_region_takes_the_median_of_its_wall_clocks() {
     check_clocks_after_restart(&SECOND_REGION, WALL_CLOCK_ERROR);
     check_clocks_after_restart(&SECOND_REGION, -WALL_CLOCK_ERROR);
+}
+
+/// The sequence of seed 512234 at `297f2a2`. Reports replace the probes between two learners, but name no unreachable member.
+#[test]
+fn outdated_reply_of_another_mirror_does_not_block_the_restart_of_a_learner() {
+    run_scripts(&[REGION_SIZE], &Settings::default(), |script| {
+        let (origin, [observer, reporter]) = (0, [7, 8]);
+        let other_origins = [1, 2, 4, 5];
+        stop_nodes(script, &[origin]);
+        script.run_for(3 * SECOND);
+        // A new process probes every member.
+        script.restart_node(observer);
+        script.run_for(3 * SECOND);
+        script.cluster.start_process(origin, 0).unwrap();
+        script.run_for(3 * SECOND);
+        // That leaves a vacancy in its failure group.
+        script.restart_node(3);
+        script.run_for(3 * SECOND);
+        script.cut(&[origin], &other_origins);
+        script.wait_until(|script| {
+            let table = script.cluster.get_replica(observer).unwrap().get_replicator().get_table();
+            table.list_open_streams(RegionId(0)).any(|state| {
+                state.descriptor.holders.map(|holder| NodeIndex::from(holder.replica.0)) == [origin, observer, reporter]
+            })
+        });
+        script.heal(&[origin], &other_origins);
+
+        script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
+    });
 }

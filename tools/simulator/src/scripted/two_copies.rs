@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, Redundancy};
-use latchdb_command::{Answer, Condition, Path, Query, ResponseBody, Threshold};
+use latchdb_command::{Answer, Condition, Path, Query, ReplicaId, ResponseBody, Threshold};
 use latchdb_replica::Settings;
 use latchdb_storage::MemoryFileSystem;
+use latchdb_stream::Descriptor;
 
 use super::counters::{commit_increment, create_counter_dot, submit_increment};
-use super::script::{Script, run_scripts};
+use super::script::{Script, TIMEOUT, run_scripts};
 use crate::cluster::{NodeIndex, StopKind};
-use crate::time::SECOND;
+use crate::time::{MILLISECOND, SECOND};
 
 pub fn write_scores(script: &mut Script, node: NodeIndex, key_count: usize) {
     let update = script.submit_scores(node, key_count);
@@ -43,6 +44,40 @@ fn restart_with_disk_loss(script: &mut Script, nodes: &[NodeIndex], victim: Node
 /// Waits for what `replica check-restart` tests.
 fn wait_for_repair(script: &mut Script, node: NodeIndex) {
     script.wait_until(|script| script.get_status(node).is_ready && script.get_status(node).restart_blocker.is_none());
+}
+
+/// The sequence of seed 9301403 at `e46e094`: only a restarted origin has a stream whose mirror has lost its disk.
+#[test]
+fn wiped_mirror_is_not_repaired_while_only_the_log_of_its_restarted_origin_has_their_stream() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        let (origin, mirror, others) = (0, 2, Vec::from_iter(1..9));
+        // The origin replaces its stream, and is cut off before a mirror has the first batch.
+        script.restart_node(1);
+        let deadline = script.cluster.get_time() + TIMEOUT;
+        let stream = loop {
+            assert!(script.cluster.get_time() < deadline, "n{origin} opened no stream within {TIMEOUT} us");
+            script.run_for(20);
+            let replicator = script.cluster.get_replica(origin).unwrap().get_replicator();
+            let is_new = |descriptor: &Descriptor| {
+                descriptor.stream.get_origin() == ReplicaId(origin as u16)
+                    && replicator.get_table().get_sequence(descriptor.stream) == 0
+            };
+            if let Some(descriptor) = replicator.get_held_streams().list_descriptors().find(is_new) {
+                assert!(descriptor.find_holder(ReplicaId(mirror as u16)).is_some());
+                break descriptor.stream;
+            }
+        };
+        script.cut(&[origin], &others);
+        script.run_for(20 * MILLISECOND);
+        stop_nodes(script, &[origin]);
+        script.heal(&[origin], &others);
+        // It returns as a learner, which leaves the first proposal to others.
+        script.run_for(3 * SECOND);
+        restart_with_disk_loss(script, &[origin, mirror], mirror);
+
+        wait_for_repair(script, mirror);
+        assert!(script.cluster.get_replica(mirror).unwrap().get_replicator().get_table().is_closed(stream));
+    });
 }
 
 #[test]
