@@ -85,9 +85,9 @@ impl Loader<'_> {
             wall_clock: options.wall_clock,
         };
         let issuer = random.random_range(1..=u64::MAX);
-        let (cluster_id, wire_versions) = (options.genesis.cluster_id, options.settings.wire_versions);
+        let (genesis, wire_versions) = (options.genesis.clone(), options.settings.wire_versions);
         let mut state =
-            ReplicatedState::new(replicator_options, catalog, store, cluster_id, wire_versions, issuer, self.now);
+            ReplicatedState::new(replicator_options, catalog, store, genesis, wire_versions, issuer, self.now);
         self.directory.iter().for_each(|directory| state.enable_eviction(directory.clone(), &options.settings));
         Ok(state)
     }

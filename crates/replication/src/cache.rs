@@ -109,15 +109,20 @@ impl BatchCache {
         batches
     }
 
+    /// Returns the batches of `stream` up to `last_sequence`, newest first.
+    pub fn list_batches_backward(&self, stream: StreamId, last_sequence: u64) -> impl Iterator<Item = &Batch> {
+        let index = self.streams.get(&stream);
+        let get_cached = move |position: Option<Position>| self.queues[&index?.region].get_batch(position?);
+        let start = index.and_then(|index| {
+            let anchor = index.anchors.get(index.anchors.partition_point(|anchor| anchor.0 < last_sequence));
+            anchor.map(|anchor| anchor.1).or(index.newest)
+        });
+        let chain = std::iter::successors(get_cached(start), move |cached| get_cached(cached.previous));
+        chain.map(|cached| &cached.batch).skip_while(move |batch| batch.sequence > last_sequence)
+    }
+
     pub fn get_batch(&self, stream: StreamId, sequence: u64) -> Option<&Batch> {
-        let index = self.streams.get(&stream)?;
-        let queue = &self.queues[&index.region];
-        let anchor = index.anchors.get(index.anchors.partition_point(|anchor| anchor.0 < sequence));
-        let mut cached = queue.get_batch(anchor.map(|anchor| anchor.1).or(index.newest)?)?;
-        while cached.batch.sequence > sequence {
-            cached = queue.get_batch(cached.previous?)?;
-        }
-        (cached.batch.sequence == sequence).then_some(&cached.batch)
+        self.list_batches_backward(stream, sequence).next().filter(|batch| batch.sequence == sequence)
     }
 }
 

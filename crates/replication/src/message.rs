@@ -1,6 +1,6 @@
 //! Messages between replicas. Any of them may be lost, duplicated or reordered.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{
@@ -172,10 +172,14 @@ pub enum Message {
         region: RegionId,
         entries: Vec<(StreamId, u64)>,
         is_deadlocked: bool,
+        /// The batches that a merge needs.
+        ranges: Vec<(StreamId, RangeInclusive<u64>)>,
     },
     ReportRegion {
         survey_id: u64,
         report: Box<RegionReport>,
+        /// Some of the queried batches, unless the sender has none of them.
+        batches: Vec<Batch>,
     },
     /// Follows the `ProbeReply` of a stopping process to the process `incarnation`.
     StoreDeposit {
@@ -242,7 +246,9 @@ impl Message {
             Message::ReportDurableLengths(entries) | Message::QueryRegion { entries, .. } => {
                 entries.iter().all(|&(stream, _)| membership.is_valid_stream(stream))
             }
-            Message::ReportRegion { report, .. } => report.state.is_valid(),
+            Message::ReportRegion { report, batches, .. } => {
+                report.state.is_valid() && batches.iter().all(|batch| membership.is_valid_batch(batch))
+            }
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
             Message::StoreDeposit { deposit, .. } | Message::ReturnDeposit { deposit, .. } => {
                 membership.is_valid_frontier(&deposit.frontier)

@@ -91,7 +91,7 @@ impl Store {
         triggers.for_each(|trigger| self.maintenance.await_race(trigger.index));
     }
 
-    fn install_records(
+    pub(crate) fn install_records(
         &mut self,
         records: &[ChunkRecord<'_>],
         names: &NameDecoder,

@@ -33,7 +33,7 @@ impl Membership {
             && descriptor.generation < MAX_NUMBER
     }
 
-    fn is_valid_batch(&self, batch: &Batch) -> bool {
+    pub fn is_valid_batch(&self, batch: &Batch) -> bool {
         let descriptor = batch.control.as_ref().and_then(|control| control.descriptor);
         self.is_valid_stream(batch.stream)
             && are_in_range([batch.sequence.wrapping_sub(1), batch.timestamp])

@@ -14,6 +14,7 @@ impl ReplicatedState {
     /// Starts the installation of the snapshot at `position`.
     pub fn begin_install(&mut self, position: &SnapshotPosition) {
         assert!(!std::mem::replace(&mut self.is_installing, true), "two snapshots are being installed at once");
+        self.begin_merge(position);
         self.preview_install(position);
         self.cover_positions(&position.visible);
     }
@@ -37,6 +38,7 @@ impl ReplicatedState {
 
     pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
         assert!(self.is_installing || adopted.is_empty(), "counter columns were adopted before begin_install");
+        self.read_merged_chunk(chunk)?;
         self.store.install_chunk(chunk, adopted)
     }
 
@@ -49,6 +51,7 @@ impl ReplicatedState {
         adopted: RegionSet,
     ) -> Result<(), DecodeError> {
         assert!(self.is_installing, "chunks were installed before begin_install, so no token covers them");
+        chunks.iter().chain(keyspace_chunks).try_for_each(|chunk| self.read_merged_chunk(chunk))?;
         self.store.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)
     }
 
@@ -56,6 +59,7 @@ impl ReplicatedState {
     pub fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
         assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");
         assert!(!self.bulk.has_any_region(adopted), "an adopted region has queued increments, which would count twice");
+        self.finish_merge(adopted);
         self.store.finish_install(adopted);
         for region in self.replicator.adopt_streams(&position.streams, adopted).iter() {
             // Neither writer table has all dots of a merged region, so a retry could count twice.

@@ -13,6 +13,7 @@
 //! | `ruling_copies` | Logs a winning ruling again before its rival is refused |
 //! | `cold` | Eviction to disk |
 //! | `loss` | Holds finality back after a loss of logs |
+//! | `merge` | Keeps the increments of two states that are merged |
 //! | `orphans` | Spreads the keys that a state delta has brought of lost batches |
 //! | `read` | Session tokens, queries and scans |
 //! | `protocol` | The inputs of the replication protocol that do not move the frontier |
@@ -23,6 +24,7 @@ mod bulk_queue;
 mod claims;
 mod cold;
 mod loss;
+mod merge;
 mod orphans;
 mod protocol;
 mod read;
@@ -41,10 +43,12 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
 pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION, PairStatus};
+use self::merge::PendingMerge;
 use self::orphans::OrphanState;
 use self::ruling_copies::RulingCopies;
 use self::sections::DeferralState;
 use crate::catalog::Catalog;
+use crate::genesis::Genesis;
 use crate::wire_version::WireVersions;
 
 pub(crate) struct ReplicatedState {
@@ -53,7 +57,7 @@ pub(crate) struct ReplicatedState {
     wall_clock_offset: Timestamp,
     id: ReplicaId,
     region: RegionId,
-    cluster_id: ClusterId,
+    genesis: Genesis,
     wire_versions: WireVersions,
     issuer: u64,
     replicator: Replicator,
@@ -66,6 +70,7 @@ pub(crate) struct ReplicatedState {
     unapplied_positions: Frontier,
     orphans: OrphanState,
     is_installing: bool,
+    merges: Vec<PendingMerge>,
     /// The streams whose loss no longer holds finality back.
     accepted_losses: BTreeSet<StreamId>,
     /// The open streams whose logs are lost according to a peer, each with the time at which that report expires.
@@ -87,7 +92,7 @@ impl ReplicatedState {
         mut options: ReplicatorOptions,
         catalog: Catalog,
         mut store: Store,
-        cluster_id: ClusterId,
+        genesis: Genesis,
         wire_versions: WireVersions,
         issuer: u64,
         now: Micros,
@@ -101,7 +106,7 @@ impl ReplicatedState {
             wall_clock_offset: options.wall_clock.wrapping_sub(now),
             id: options.replica,
             region: options.membership.get_region(options.replica),
-            cluster_id,
+            genesis,
             wire_versions,
             issuer,
             replicator: {
@@ -118,6 +123,7 @@ impl ReplicatedState {
             unapplied_positions: Frontier::default(),
             orphans: OrphanState::default(),
             is_installing: false,
+            merges: Vec::new(),
             accepted_losses: BTreeSet::new(),
             reported_losses: BTreeMap::new(),
             rollback_evidence: None,
@@ -145,7 +151,7 @@ impl ReplicatedState {
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
-        self.cluster_id
+        self.genesis.cluster_id
     }
 
     pub fn get_supported_wire_versions(&self) -> WireVersions {

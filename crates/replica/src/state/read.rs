@@ -16,7 +16,7 @@ impl ReplicatedState {
             return token.clone();
         }
         let token = Arc::new(SessionToken {
-            cluster_id: self.cluster_id,
+            cluster_id: self.get_cluster_id(),
             // A state delta brings only a part of the unapplied batches, so this state does not cover such a token.
             issuer: if self.unapplied_positions.is_empty() { self.issuer } else { 0 },
             catalog_version: self.catalog.get_version(),

@@ -1,12 +1,14 @@
 //! Ends a deadlock in which every member lacks batches of a region that none can supply. `latchdb-stream` has the rules.
 //!
 //! The first member of the cluster surveys all members while it cannot catch up. Once they are deadlocked, the region
-//! refuses updates, so that their states come to rest. The first member then joins the state of another into its own.
+//! refuses updates, so that their states come to rest. The first member then collects what is left of the batches that
+//! only it or only its source has applied, and joins the state of that source into its own.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use latchdb_command::{RegionId, RegionSet, ReplicaId, StreamId};
-use latchdb_stream::{Close, Descriptor, Entry, RegionReport, RegionState, RegionSurvey, StreamState};
+use latchdb_stream::{Batch, Close, Descriptor, Entry, RegionReport, RegionState, RegionSurvey, StreamState};
 use rand::RngExt;
 
 use super::Replicator;
@@ -20,12 +22,45 @@ const SURVEY_INTERVAL: Micros = 500 * MILLISECOND;
 const SURVEY_TIMEOUT: Micros = 2 * SECOND;
 /// How long a deadlocked region refuses updates after a survey, and how long that survey permits a merge.
 const MERGE_TIMEOUT: Micros = 3 * SECOND;
+/// The batches of a `ReportRegion` exceed this by at most one batch.
+const PAGE_BYTES: usize = 1 << 20;
+
+type BatchRange = (StreamId, RangeInclusive<u64>);
 
 struct MergePlan {
     source: ReplicaId,
     /// The surveyed states of this replica and of `source`.
     states: [RegionState; 2],
     deadline: Micros,
+    /// Whether a survey has found no further batch that only one of `states` has applied.
+    has_all_batches: bool,
+}
+
+fn has_same_updates(left: &[RegionState; 2], right: &[RegionState; 2]) -> bool {
+    left.iter().zip(right).all(|(left, right)| left.has_same_updates(right))
+}
+
+/// The batches that the members have supplied for a merge.
+#[derive(Default)]
+struct CollectedBatches(BTreeMap<(StreamId, u64), Batch>);
+
+impl CollectedBatches {
+    fn list_batches(&self, (stream, sequences): &BatchRange) -> impl Iterator<Item = &Batch> + use<'_> {
+        self.0.range((*stream, *sequences.start())..=(*stream, *sequences.end())).map(|(_, batch)| batch)
+    }
+
+    /// Returns the batches that only one of `states` has applied, and that are not collected.
+    fn list_missing_ranges(&self, [own, source]: &[RegionState; 2]) -> Vec<BatchRange> {
+        let mut missing = Vec::new();
+        for range in own.list_excess_batches(source).chain(source.list_excess_batches(own)) {
+            let (stream, mut first, last) = (range.0, *range.1.start(), *range.1.end());
+            for sequence in self.list_batches(&range).map(|batch| batch.sequence).chain([last + 1]) {
+                missing.extend((first < sequence).then(|| (stream, first..=sequence - 1)));
+                first = sequence + 1;
+            }
+        }
+        missing
+    }
 }
 
 struct StalledRegion {
@@ -36,6 +71,8 @@ struct StalledRegion {
     survey: RegionSurvey,
     next_survey_at: Micros,
     is_deadlocked: bool,
+    /// Whether a report of this survey had a batch.
+    has_new_batches: bool,
     plan: Option<MergePlan>,
 }
 
@@ -43,6 +80,8 @@ struct StalledRegion {
 pub(super) struct MergeState {
     stalled: Option<StalledRegion>,
     refusal_end: Micros,
+    /// They outlast `stalled`, until the state delta is installed.
+    collected: BTreeMap<RegionId, CollectedBatches>,
 }
 
 impl Replicator {
@@ -57,6 +96,9 @@ impl Replicator {
         }
         let regions = self.find_evicted_regions().union(self.inbox.get_regions_awaiting_snapshot());
         self.merging.stalled.take_if(|stalled| now >= stalled.stalled_at + SURVEY_DELAY);
+        if self.merging.stalled.is_none() && self.inbox.get_paused_regions().is_empty() {
+            self.merging.collected.clear();
+        }
         let Some(region) = regions.iter().next() else { return };
         let stalled = self.merging.stalled.get_or_insert_with(|| StalledRegion {
             region,
@@ -65,6 +107,7 @@ impl Replicator {
             survey: RegionSurvey { queried: BTreeSet::new(), reports: BTreeMap::new() },
             next_survey_at: now + SURVEY_DELAY,
             is_deadlocked: false,
+            has_new_batches: false,
             plan: None,
         });
         if regions.contains(stalled.region) {
@@ -77,14 +120,34 @@ impl Replicator {
             (stalled.survey_id, stalled.next_survey_at) = (self.random.random(), now + SURVEY_TIMEOUT);
             stalled.survey.queried = stalled.survey.list_missing_entries();
             stalled.survey.reports.clear();
+            stalled.has_new_batches = false;
+            let collected = self.merging.collected.entry(stalled.region).or_default();
+            let ranges = stalled.plan.as_ref().map(|plan| collected.list_missing_ranges(&plan.states));
             let query = Message::QueryRegion {
                 survey_id: stalled.survey_id,
                 region: stalled.region,
                 entries: stalled.survey.queried.iter().copied().collect(),
                 is_deadlocked: stalled.is_deadlocked,
+                ranges: ranges.unwrap_or_default(),
             };
             self.outbox.multicast_message(view.membership.list_members().collect(), query);
         }
+    }
+
+    /// Returns a page of the batches in `ranges` that are in the log, the cache or the inbox.
+    fn read_batch_page(&self, ranges: &[BatchRange]) -> Vec<Batch> {
+        let batches = ranges.iter().flat_map(|(stream, sequences)| {
+            let is_in_range = |batch: &&Batch| sequences.contains(&batch.sequence);
+            (self.held.list_batches(*stream, sequences.clone()))
+                .chain(self.cache.list_batches_backward(*stream, *sequences.end()).take_while(is_in_range))
+                .chain(self.inbox.list_batches(*stream).filter(is_in_range))
+        });
+        let mut byte_count = 0;
+        let is_within_page = |batch: &&Batch| {
+            byte_count += batch.get_size();
+            byte_count - batch.get_size() < PAGE_BYTES
+        };
+        batches.take_while(is_within_page).cloned().collect()
     }
 
     pub(super) fn report_region(
@@ -94,6 +157,7 @@ impl Replicator {
         region: RegionId,
         mut entries: Vec<(StreamId, u64)>,
         is_deadlocked: bool,
+        ranges: &[BatchRange],
     ) {
         if is_deadlocked && region == self.view.region {
             self.merging.refusal_end = self.view.now + MERGE_TIMEOUT;
@@ -108,32 +172,50 @@ impl Replicator {
         let state = RegionState::select(self.view.table.get_streams(), region);
         let report =
             Box::new(RegionReport { state, available: entries, blocked: self.inbox.list_blocked_streams().collect() });
-        self.outbox.send_message(source, Message::ReportRegion { survey_id, report });
+        let batches = self.read_batch_page(ranges);
+        self.outbox.send_message(source, Message::ReportRegion { survey_id, report, batches });
     }
 
-    pub(super) fn handle_region_report(&mut self, source: ReplicaId, survey_id: u64, report: RegionReport) {
+    pub(super) fn handle_region_report(
+        &mut self,
+        source: ReplicaId,
+        survey_id: u64,
+        report: RegionReport,
+        batches: Vec<Batch>,
+    ) {
         let view = &self.view;
         let Some(stalled) = self.merging.stalled.as_mut().filter(|stalled| stalled.survey_id == survey_id) else {
             return;
         };
         let survey = &mut stalled.survey;
-        if survey.reports.insert(source, report).is_some()
-            || !view.membership.list_members().eq(survey.reports.keys().copied())
-        {
+        if survey.reports.insert(source, report).is_some() {
             return;
         }
-        stalled.next_survey_at = view.now + SURVEY_INTERVAL;
+        stalled.has_new_batches |= !batches.is_empty();
+        let collected = self.merging.collected.entry(stalled.region).or_default();
+        collected.0.extend(batches.into_iter().map(|batch| ((batch.stream, batch.sequence), batch)));
+        if !view.membership.list_members().eq(survey.reports.keys().copied()) {
+            return;
+        }
+        stalled.next_survey_at = view.now + if stalled.has_new_batches { 0 } else { SURVEY_INTERVAL };
         let was_deadlocked = std::mem::replace(&mut stalled.is_deadlocked, survey.is_deadlocked());
-        stalled.plan = survey.select_source(view.replica).filter(|_| was_deadlocked).map(|source| MergePlan {
-            source,
-            states: [view.replica, source].map(|member| survey.reports[&member].state.clone()),
-            deadline: view.now + MERGE_TIMEOUT,
+        let queried_plan = stalled.plan.take();
+        stalled.plan = survey.select_source(view.replica).filter(|_| was_deadlocked).map(|source| {
+            let states = [view.replica, source].map(|member| survey.reports[&member].state.clone());
+            // Heartbeats extend the states, so the collection ends only if it keeps the ranges of the first survey.
+            let queried_states = queried_plan.map(|plan| plan.states).filter(|old| has_same_updates(old, &states));
+            let has_all_batches = queried_states.is_some() && !stalled.has_new_batches;
+            let states = queried_states.unwrap_or(states);
+            MergePlan { source, states, deadline: view.now + MERGE_TIMEOUT, has_all_batches }
         });
     }
 
     fn find_merge_plan(&self) -> Option<(RegionId, &MergePlan)> {
         let stalled = self.merging.stalled.as_ref()?;
-        Some((stalled.region, stalled.plan.as_ref().filter(|plan| self.view.now < plan.deadline)?))
+        Some((
+            stalled.region,
+            stalled.plan.as_ref().filter(|plan| plan.has_all_batches && self.view.now < plan.deadline)?,
+        ))
     }
 
     /// Returns the state delta that ends a deadlock. Its frontier has the entries that both replicas have applied.
@@ -144,13 +226,33 @@ impl Replicator {
         Some(RecoveryRequest { source: plan.source, region, frontier })
     }
 
+    /// Returns the states of `region` in this table and in the table `streams` of a snapshot.
+    fn select_states(&self, streams: &[StreamState], region: RegionId) -> [RegionState; 2] {
+        [self.view.table.get_streams(), streams].map(|streams| RegionState::select(streams, region))
+    }
+
     /// Returns the region in which the table `streams` of a snapshot may be merged with this one, if there is one.
     pub(super) fn find_mergeable_regions(&self, streams: &[StreamState]) -> RegionSet {
         let is_surveyed = |&(region, plan): &(RegionId, &MergePlan)| {
-            let mut tables = [self.view.table.get_streams(), streams].into_iter().zip(&plan.states);
-            tables.all(|(streams, surveyed)| RegionState::select(streams, region).has_same_updates(surveyed))
+            has_same_updates(&self.select_states(streams, region), &plan.states)
         };
         self.find_merge_plan().filter(is_surveyed).map(|(region, _)| region).into_iter().collect()
+    }
+
+    /// Returns the regions in which the adoption of the table `streams` of a snapshot would be a merge. With each come the
+    /// collected batches that only this replica has applied, and those that only the snapshot has.
+    pub fn list_merged_batches(&self, streams: &[StreamState]) -> Vec<(RegionId, [Vec<Batch>; 2])> {
+        let is_merged = |region| !self.view.table.find_dominating_regions(streams).contains(region);
+        let regions =
+            self.merging.collected.iter().filter(|&(&region, batches)| !batches.0.is_empty() && is_merged(region));
+        let select_batches = |(&region, collected): (&RegionId, &CollectedBatches)| {
+            let [own, snapshot] = &self.select_states(streams, region);
+            let batches = [(own, snapshot), (snapshot, own)].map(|(state, other)| {
+                state.list_excess_batches(other).flat_map(|range| collected.list_batches(&range)).cloned().collect()
+            });
+            (region, batches)
+        };
+        regions.map(select_batches).collect()
     }
 
     /// Joins the table `streams` of a snapshot into this one in `region`, and reports that as a loss.

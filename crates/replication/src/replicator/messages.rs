@@ -144,10 +144,12 @@ impl Replicator {
             }
             Message::QueryDurableLengths(streams) => self.report_durable_lengths(source, streams),
             Message::ReportDurableLengths(lengths) => self.handle_durable_lengths(lengths),
-            Message::QueryRegion { survey_id, region, entries, is_deadlocked } => {
-                self.report_region(source, survey_id, region, entries, is_deadlocked)
+            Message::QueryRegion { survey_id, region, entries, is_deadlocked, ranges } => {
+                self.report_region(source, survey_id, region, entries, is_deadlocked, &ranges)
             }
-            Message::ReportRegion { survey_id, report } => self.handle_region_report(source, survey_id, *report),
+            Message::ReportRegion { survey_id, report, batches } => {
+                self.handle_region_report(source, survey_id, *report, batches)
+            }
         }
     }
 

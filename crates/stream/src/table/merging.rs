@@ -1,11 +1,12 @@
 //! Joins two states of a region of which neither can reach the other, because batches of both are in no log any more.
 //!
-//! That takes two lost disks. Every key without a counter is joined exactly. A counter column has no exact join, so it
-//! takes the greater value: no answer of either state is lowered, and nothing counts twice. That result depends on the two
-//! inputs, so one replica computes it, and every other one adopts it. An adopter keeps a column that is greater, so whatever
-//! it has of the two frontiers must be within one of them.
+//! That takes two lost disks. Every key without a counter is joined exactly. A counter column of each state gets the
+//! increments in those batches of the other that still exist, and the greater sum is taken: no answer of either state is
+//! lowered, and nothing counts twice. That result depends on the inputs, so one replica computes it, and every other one adopts
+//! it. An adopter keeps a column that is greater, so whatever it has of the two frontiers must be within one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
@@ -69,6 +70,15 @@ impl RegionState {
         list_streams(&states).into_iter().all(|stream| {
             let timestamps = list_update_timestamps(&states, stream);
             timestamps[0] == timestamps[1]
+        })
+    }
+
+    /// Returns the batches that this state has applied, and `other` has not, except those of forgotten streams.
+    pub fn list_excess_batches(&self, other: &RegionState) -> impl Iterator<Item = (StreamId, RangeInclusive<u64>)> {
+        self.states.iter().filter_map(|state| {
+            let stream = state.descriptor.stream;
+            let sequences = other.get_sequence(stream).checked_add(1)?..=state.get_batch_count().min(state.sequence);
+            (!sequences.is_empty()).then_some((stream, sequences))
         })
     }
 

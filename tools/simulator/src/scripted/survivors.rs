@@ -222,6 +222,43 @@ fn survivors_merge_states_that_differ_in_both_directions() {
     }
 }
 
+/// The sequence of seed 9302215 at `e46e094`. Each survivor has logged increments that the other cannot apply, because they
+/// follow a batch whose logs are lost. On one side, that batch has an increment too.
+#[test]
+fn merge_keeps_the_increments_that_a_survivor_has_logged() {
+    let mut settings = Settings::default();
+    settings.replication.cache_bytes_per_region = 0;
+    for lost_increment_counts in [[1, 0], [0, 1]] {
+        run_scripts(&[6], &settings, |script| {
+            create_counter_dot(script);
+            let sides = [[0, 1, 2], [3, 5, 4]];
+            script.cut(&sides[0], &sides[1]);
+            script.run_for(4 * SECOND);
+            for ([first, second, survivor], lost_count) in sides.into_iter().zip(lost_increment_counts) {
+                // The survivor is the second mirror of one of these streams, and logs it only while the first is slow.
+                let dots = [first, second].map(|node| (node, create_dot(script, node)));
+                for (node, dot) in dots {
+                    write_scores(script, node, 1);
+                    (0..lost_count).for_each(|_| commit_increment(script, node, dot));
+                }
+                script.cut(&[first], &[second]);
+                let ids = dots.map(|(node, dot)| submit_increment(script, node, Dot { sequence: 2, ..dot }));
+                ids.into_iter().for_each(|id| drop(script.wait_for_acknowledgement(id)));
+                script.heal(&[first], &[second]);
+                let dot = create_dot(script, survivor);
+                commit_increment(script, survivor, dot);
+            }
+            lose_disks(script, &[0, 1, 3, 5]);
+            script.heal(&sides[0], &sides[1]);
+            start_nodes(script, &[0, 1, 3, 5]);
+            script.run_for(10 * SECOND);
+
+            check_recovery(script);
+            assert!((0..6).all(|node| has_hits(script, node, 8) && !has_hits(script, node, 9)));
+        });
+    }
+}
+
 #[test]
 fn increment_of_a_merged_region_is_not_counted_again() {
     let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
