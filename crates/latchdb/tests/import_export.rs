@@ -133,7 +133,7 @@ async fn imports_its_export_of_every_type_but_tallies_in_every_state() {
         let error = import_file(&copy, &format!("rows.{format} --event-id copy"), &content).unwrap_err();
         assert_contains(&error, "a redelivered event would count twice");
         assert_eq!(export_sorted_rows(&copy), "");
-        let content = Vec::from_iter(content.lines().filter(has_no_tally)).join("\n");
+        let content = Vec::from_iter(content.lines().filter(has_no_tally)).join("\n") + "\n";
         let output = import_file(&copy, &format!("rows.{format}"), content).unwrap();
         assert_contains(&output, "Skipped 10 rows of keys without a value");
         wait_until_final(&copy).await;
@@ -163,7 +163,7 @@ async fn keeps_a_conflict_whose_rows_are_in_different_batches() {
 async fn reads_csv_as_spreadsheets_save_it() {
     let cluster = start_cluster().await;
     let utf16: Vec<u8> = "\u{feff}key\tvalue\r\nzoë\t3\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
-    for content in [&utf16[..], "\u{feff}Value ; Key\r\n120;ada\r\n;\r\n".as_bytes(), b"key;value\nada;5"] {
+    for content in [&utf16[..], "\u{feff}Value ; Key\r\n120;ada\r\n;\r\n".as_bytes(), b"key;value\rada;5\r"] {
         import_file(&cluster, "wins.csv --keyspace wins --event-id redis --deliver-events", content).unwrap();
     }
     let expected = r#"{"key":"wins:ada","value":"120","state":"open"}
@@ -436,6 +436,10 @@ async fn writes_nothing_from_file_with_one_bad_row() {
     }
     let error = import_file(&cluster, "bad.csv", "key, index, value\nrounds:1, 0, ada\n").unwrap_err();
     assert_contains(&error, "line 2: value \" ada\" starts or ends with white space");
+    for row in ["rounds:1,1,bob", "rounds:1,1,\"bob\""] {
+        let error = import_file(&cluster, "bad.csv", format!("key,index,value\nrounds:1,0,ada\n{row}")).unwrap_err();
+        assert_contains(&error, "line 3 has no line end");
+    }
     assert_contains(&import_file(&cluster, "bad.csv", "key,wins\n").unwrap_err(), "has the column \"wins\"");
     assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 0);
 }

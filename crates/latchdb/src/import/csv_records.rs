@@ -13,6 +13,8 @@ pub struct Record {
     /// The line on which the record starts. As in an editor, LF, CRLF and CR each end a line, inside quotes too.
     pub line_number: u64,
     pub cells: Vec<String>,
+    /// Only the last record of a text can lack one.
+    pub has_line_end: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +40,7 @@ impl<R: BufRead> RecordReader<R> {
 
     /// Returns `None` at the end of the text. An empty line is a record with one empty cell.
     pub fn read_record(&mut self) -> anyhow::Result<Option<Record>> {
-        let mut record = Record { line_number: self.line_number, cells: Vec::new() };
+        let mut record = Record { line_number: self.line_number, cells: Vec::new(), has_line_end: true };
         let (mut cell, mut cell_line_number, mut state) = (Vec::new(), self.line_number, CellState::Unquoted);
         for _ in 0..self.max_record_bytes {
             let byte = self.bytes.next().transpose()?;
@@ -60,7 +62,7 @@ impl<R: BufRead> RecordReader<R> {
                         .map_err(|_| anyhow!("{} is not UTF-8: save the file as CSV UTF-8", format_location()))?;
                     record.cells.push(text);
                     if ends_record {
-                        return Ok(Some(record));
+                        return Ok(Some(Record { has_line_end: byte.is_some(), ..record }));
                     }
                     (cell_line_number, state) = (self.line_number, CellState::Unquoted);
                 }

@@ -43,12 +43,12 @@ pub fn visit_csv_rows(
             result => return result,
         }
     };
-    let Some(Record { line_number, cells }) = read_nonblank_record()? else { return Ok(0) };
+    let Some(Record { line_number, cells, .. }) = read_nonblank_record()? else { return Ok(0) };
     let layout = mapping.resolve_layout(list_column_names(&cells).collect()).map_err(|error| {
         anyhow!("the header in line {line_number} {error}. If it is a title, remove every line above the header")
     })?;
     let mut repeated_header_count = 0;
-    while let Some(Record { line_number, cells }) = read_nonblank_record()? {
+    while let Some(Record { line_number, cells, has_line_end }) = read_nonblank_record()? {
         // Concatenated files repeat their header.
         if list_column_names(&cells).eq(layout.columns.iter().map(String::as_str)) {
             ensure!(
@@ -68,6 +68,11 @@ pub fn visit_csv_rows(
         let row =
             check_cell_count(&cells, &layout, mapping).and_then(|()| layout.build_row(&CsvCells { cells, is_export }));
         let row = row.with_context(|| format!("line {line_number}"))?;
+        ensure!(
+            has_line_end,
+            "line {line_number} has no line end, so its last cell may be truncated: check that the file is complete, and \
+             append one, as `echo >> FILE` does for UTF-8"
+        );
         visit(line_number, Row { may_have_padding: !row.has_export_state(), ..row })?;
     }
     Ok(repeated_header_count)
