@@ -213,6 +213,7 @@ impl Store {
                     keyspace.cold.requests.get_mut().remove_name(name);
                     let heap_bytes = record.as_ref().map(|(cell, _)| cell.value.get_heap_size());
                     keyspace.join_record(key, record, &mut self.observers);
+                    self.observers.decisions.cancel_reservations(&keyspace.triggers, name);
                     self.cold.counters.load_count += 1;
                     heap_bytes
                         .into_iter()

@@ -3,7 +3,7 @@
 //! The updates themselves carry no order. The origin of every counted stream logs a *claim* for each key
 //! that meets the condition and has none, until `first` keys have one. The keys with the lowest claims win.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -27,11 +27,29 @@ pub(super) struct Candidates {
     names: BTreeMap<u64, Arc<[u8]>>,
     sequences: BTreeMap<Arc<[u8]>, u64>,
     next_sequence: u64,
+    /// The sequence numbers of the cold keys that may have met the condition, until their loads decide that.
+    reservations: BTreeMap<Vec<u8>, u64>,
+    reserved_sequences: BTreeSet<u64>,
 }
 
 impl Candidates {
     pub fn iter_names(&self) -> impl Iterator<Item = &[u8]> {
         self.names.values().map(|name| &**name)
+    }
+
+    /// Yields the candidates that no cold key can precede.
+    fn iter_claimable_names(&self) -> impl Iterator<Item = &[u8]> {
+        let end_sequence = self.reserved_sequences.first().copied().unwrap_or(u64::MAX);
+        self.names.range(..end_sequence).map(|(_, name)| &**name)
+    }
+
+    fn allocate_sequence(&mut self) -> u64 {
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
+    fn take_reservation(&mut self, name: &[u8]) -> Option<u64> {
+        self.reservations.remove(name).inspect(|sequence| _ = self.reserved_sequences.remove(sequence))
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -44,7 +62,7 @@ impl Candidates {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.names.len() * CANDIDATE_BYTES
+        (self.names.len() + self.reservations.len()) * CANDIDATE_BYTES
     }
 
     /// Returns whether there was a candidate.
@@ -58,8 +76,16 @@ impl Contest {
         self.proposals.get_key_count() + self.candidates.names.len()
     }
 
+    /// Whether the key `name` would become a candidate if it met the condition now.
+    fn has_vacancy_for(&self, name: &[u8], winner_count: u32) -> bool {
+        self.count_entrants() < winner_count as usize
+            && self.proposals.find_proposal(name).is_none()
+            && !self.candidates.sequences.contains_key(name)
+    }
+
     /// Call it after a claim for `name` is joined.
     pub(super) fn remove_candidate(&mut self, name: &[u8], winner_count: u32) {
+        self.candidates.take_reservation(name);
         if let Some(sequence) = self.candidates.sequences.remove(name) {
             self.candidates.names.remove(&sequence);
         } else if self.count_entrants() > winner_count as usize {
@@ -77,17 +103,40 @@ impl Decisions {
     #[inline(never)]
     pub fn enter_race(&mut self, trigger: &Trigger, winner_count: u32, name: &[u8]) -> bool {
         let contest = self.contests.entry(get_subject(trigger)).or_default();
-        if contest.count_entrants() < winner_count as usize
-            && contest.proposals.find_proposal(name).is_none()
-            && !contest.candidates.sequences.contains_key(name)
-        {
-            let Candidates { names, sequences, next_sequence } = &mut contest.candidates;
-            let (sequence, name) = (*next_sequence, Arc::from(name));
-            *next_sequence += 1;
-            sequences.insert(Arc::clone(&name), sequence);
-            names.insert(sequence, name);
+        let sequence = contest
+            .candidates
+            .take_reservation(name)
+            .or_else(|| contest.has_vacancy_for(name, winner_count).then(|| contest.candidates.allocate_sequence()));
+        if let Some(sequence) = sequence {
+            let name = Arc::from(name);
+            contest.candidates.sequences.insert(Arc::clone(&name), sequence);
+            contest.candidates.names.insert(sequence, name);
+            if contest.count_entrants() > winner_count as usize {
+                contest.candidates.remove_last();
+            }
         }
         self.find_position(trigger, name).is_some()
+    }
+
+    /// Records that the cold key `name` may have met the condition of `trigger`. No later candidate gets a claim before
+    /// `enter_race` or `cancel_reservations` is called for it, so the caller must request its load.
+    pub fn reserve_candidacy(&mut self, trigger: &Trigger, name: &[u8]) {
+        let Some(winner_count) = trigger.winner_count else { return };
+        let contest = self.contests.entry(get_subject(trigger)).or_default();
+        if contest.has_vacancy_for(name, winner_count) && !contest.candidates.reservations.contains_key(name) {
+            let sequence = contest.candidates.allocate_sequence();
+            contest.candidates.reservations.insert(name.to_vec(), sequence);
+            contest.candidates.reserved_sequences.insert(sequence);
+        }
+    }
+
+    /// Call it after the key `name` is loaded and evaluated for `triggers`.
+    pub fn cancel_reservations(&mut self, triggers: &[Trigger], name: &[u8]) {
+        for trigger in triggers {
+            if let Some(contest) = self.contests.get_mut(&get_subject(trigger)) {
+                contest.candidates.take_reservation(name);
+            }
+        }
     }
 
     /// Returns the position of the key `name`, from 1, if it has won the race of `trigger`.
@@ -117,7 +166,7 @@ impl Store {
             .map(|(&(index, trigger_index), contest)| (&self.keyspaces[index as usize], trigger_index, contest))
             .filter(move |(keyspace, ..)| keyspace.accepts_claims() && is_counted(keyspace.home_region))
             .flat_map(|(keyspace, trigger_index, contest)| {
-                contest.candidates.iter_names().map(move |name| (keyspace, trigger_index, name))
+                contest.candidates.iter_claimable_names().map(move |name| (keyspace, trigger_index, name))
             })
     }
 

@@ -243,7 +243,13 @@ impl Keyspace {
             match self.evaluate_stub(trigger, key.name, cell, summary, &observers.decisions) {
                 Some(true) => observers.fire_trigger(trigger, *key),
                 Some(false) => {}
-                None => needs_value |= !observers.feeds.has_event(trigger.index, *key),
+                None if observers.feeds.has_event(trigger.index, *key) => {}
+                None => {
+                    if matches!(summary, Summary::Tally { .. }) {
+                        observers.decisions.reserve_candidacy(trigger, key.name);
+                    }
+                    needs_value = true;
+                }
             }
         }
         if needs_value {
