@@ -56,6 +56,8 @@ struct ShareProgress {
     scan_id: Option<(u64, u64)>,
     received_count: u32,
     has_last_group: bool,
+    /// Whether a missing group has arrived from another scan than `scan_id`. Its supplier would keep sending that one.
+    has_second_scan: bool,
     /// The owners that hold every chunk that this replica has requested from them, and those that were asked to say so.
     complete_owners: BTreeSet<ReplicaId>,
     queried_owners: BTreeSet<ReplicaId>,
@@ -68,7 +70,11 @@ impl ShareProgress {
     /// Returns `false` for a duplicate, and for a group of another scan than the earlier ones.
     fn accept_group(&mut self, index: u32, group: &ChunkGroup) -> bool {
         let scan_id = group.bounds.scan_id;
-        if *self.scan_id.get_or_insert(scan_id) != scan_id || self.outstanding.remove(&index).is_none() {
+        if *self.scan_id.get_or_insert(scan_id) != scan_id {
+            self.has_second_scan |= self.outstanding.contains_key(&index);
+            return false;
+        }
+        if self.outstanding.remove(&index).is_none() {
             return false;
         }
         self.discarded.retain(|pair| pair.0 != index);
@@ -288,6 +294,9 @@ impl Download {
             return self.plan_keepalives(now, requests);
         }
         self.unblocked_at = now;
+        for id in Vec::from_iter(self.shares.iter().filter(|(_, share)| share.has_second_scan).map(|(id, _)| *id)) {
+            self.fail_share(host, id, "a share was scanned twice");
+        }
         self.fail_stalled_shares(host);
         if self.failure_reason.is_some() {
             return;
@@ -460,7 +469,8 @@ mod tests {
         let outstanding = (0..4).map(|index| (index, ReplicaId(0))).collect();
         let mut share = ShareProgress { outstanding, next_index: 4, ..Default::default() };
         assert!(share.accept_group(0, &create_group(1, false)));
-        assert!(!share.accept_group(1, &create_group(2, true)));
+        assert!(!share.accept_group(0, &create_group(2, false)) && !share.has_second_scan);
+        assert!(!share.accept_group(1, &create_group(2, true)) && share.has_second_scan);
         assert!(share.accept_group(2, &create_group(1, true)));
         assert!(!share.is_complete());
         assert!(share.accept_group(1, &create_group(1, false)));
