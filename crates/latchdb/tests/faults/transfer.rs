@@ -1,7 +1,6 @@
 //! Imports, exports and the memory limit, on a cluster under load.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -45,6 +44,9 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     let run = Run::start_with_options(&options, |_| {}).await;
     // The names are long, so that the import overflows the queues toward the replica and cannot arrive by broadcast.
     let format_key = |index: u32| format!("all_wins:{index:x<400}");
+    let rows = (0..60_000).map(|index| format!("{},{}\n", format_key(index), index % 200));
+    std::fs::write(run.cluster.get_directory().join("wins.csv"), format!("key,value\n{}", String::from_iter(rows)))
+        .unwrap();
     let is_importing = AtomicBool::new(true);
     let watch_feed = async |name: &str| {
         let client = run.cluster.connect_pinned_client(name).await.unwrap();
@@ -52,9 +54,7 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
             assert_eq!(list_prizes(&client).await.len(), 0, "{name} delivered paid prizes");
         }
     };
-    let import_during_partition = async |indexes: Range<u32>| {
-        let rows = String::from_iter(indexes.clone().map(|index| format!("{},{}\n", format_key(index), index % 200)));
-        std::fs::write(run.cluster.get_directory().join("wins.csv"), format!("key,value\n{rows}")).unwrap();
+    let import_rows = async {
         let command = "import wins.csv --event-id redis --acknowledge-events";
         run.partition_network(&["us-1", "eu,us-2,us-3"]).await;
         for name in ["eu-1", "eu-2"] {
@@ -62,20 +62,12 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
         }
         run.heal_faults().await;
         let client = run.cluster.connect_client(&["us-1"]).await.unwrap();
-        assert_eq!(client.check_at_least(&format_key(indexes.end - 1), 199, WAIT_TIMEOUT).await.unwrap(), Verdict::Yes);
+        assert_eq!(client.check_at_least(&format_key(59_999), 199, WAIT_TIMEOUT).await.unwrap(), Verdict::Yes);
         run.apply_load(1).await;
-    };
-    // An offer that was queued during the partition fails, and a replay can then overtake the next state delta.
-    let mut import_count = 0;
-    let import_rows = async {
-        while import_count == 0 || run.cluster.get_status("us-1", false).await.unwrap().counters.state_deltas == 0 {
-            assert!(import_count < 4, "no import arrived as a state delta");
-            import_during_partition(import_count * 60_000..(import_count + 1) * 60_000).await;
-            import_count += 1;
-        }
         is_importing.store(false, Ordering::Relaxed);
     };
     tokio::join!(watch_feed("eu-1"), watch_feed("eu-3"), watch_feed("us-1"), import_rows);
+    assert!(run.cluster.get_status("us-1", false).await.unwrap().counters.state_deltas > 0);
 
     // Only the player who crosses the threshold after the import wins a prize.
     let client = run.cluster.connect_client(&["us-1"]).await.unwrap();
@@ -84,7 +76,7 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     }
     assert_eq!(list_prizes(&client).await, BTreeSet::from([format_key(99)]));
     let rows = run_operator_command(&run.cluster, "eu-1", "export --output-file wins.jsonl --keyspace all_wins").await;
-    assert!(rows.unwrap().contains(&format!("Exported {} rows", import_count * 59_700)));
+    assert!(rows.unwrap().contains("Exported 59700 rows"));
     let rows = std::fs::read_to_string(run.cluster.get_directory().join("wins.jsonl")).unwrap();
     assert!(rows.contains(&format!(r#"{{"key":"{}","value":"99","state":"open"}}"#, format_key(98))));
     run.check_history().await;

@@ -322,7 +322,7 @@ mod tests {
         let report = run_load(&LoadOptions::parse_from(arguments.split(' '))).unwrap();
         assert!(report.outcomes_by_second.iter().all(|outcomes| outcomes.refused_update_count == 0), "{report}");
         let after_heal = &report.outcomes_by_second[3];
-        assert!(after_heal.seal_latencies.iter().all(|&latency| latency < SECOND), "{report}");
+        assert!(after_heal.seal_latencies.iter().all(|&latency| latency < 250 * MILLISECOND), "{report}");
         assert!(after_heal.threshold_excesses.iter().all(|&excess| excess < 250 * MILLISECOND), "{report}");
         assert!(after_heal.bulk_threshold_excesses.iter().any(|&excess| excess > 250 * MILLISECOND), "{report}");
     }

@@ -57,14 +57,29 @@ fn assert_lagging(response: &Response) {
 fn seals_and_acknowledgements_do_not_wait_for_bulk_sections() {
     run_scripts(&[7, 3], &Settings::default(), |script| {
         (0..10).for_each(|node| script.cluster.pause_bulk_joins(node, true));
-        for node in 0..10 {
-            let id = script.submit_scores(node, 5);
+        let check_seals = |script: &mut Script, is_ready: bool| {
+            assert!((0..10).all(|node| script.time_seal(node) < SECOND));
+            for status in script.list_statuses() {
+                assert!(status.key_count < script.key_count as u64 && status.is_ready == is_ready, "{status:?}");
+            }
+        };
+        for id in Vec::from_iter((0..10).map(|node| script.submit_scores(node, 5))) {
             script.wait_for_acknowledgement(id);
         }
-        assert!((0..10).all(|node| script.time_seal(node) < SECOND));
-        assert!(script.list_statuses().all(|status| status.key_count < script.key_count as u64));
+        check_seals(script, true);
+        // Unlike one burst, a queue that keeps growing is overload.
+        for node in [0, 7].into_iter().cycle().take(20) {
+            let id = script.submit_scores(node, 5);
+            match script.wait_for_response(id).body {
+                ResponseBody::Failed(error) if error.code == ErrorCode::Overloaded => script.key_count -= 5,
+                body => assert_eq!(body, ResponseBody::Updates { failures: Vec::new() }),
+            }
+            script.run_for(50 * MILLISECOND);
+        }
+        check_seals(script, false);
         (0..10).for_each(|node| script.cluster.pause_bulk_joins(node, false));
         script.wait_for_keys();
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
     });
 }
 
