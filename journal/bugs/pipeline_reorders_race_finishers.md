@@ -14,7 +14,6 @@ Allowing one request in flight for each such keyspace was not built: a shared co
 
 **Cost.** During such a race, one member takes all that a replica forwards to that region.
 
-**What remains.** The order can still differ if the route changes during the pipeline, as in a failover, or if a finisher is
-[cold](move_with_race_exceeds_memory_limit.md).
+**What remains.** The order can still differ if the route changes during the pipeline, as in a [failover](failover_reorders_race_finishers.md).
 
 **Tests.** `wrong/pipeline_reorders_race_finishers` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
