@@ -33,6 +33,7 @@ def check_signals(cluster: Cluster) -> Verdict:
     metric = int(cluster.get_metric("eu-2", "latchdb_ready"))
     if IS_CONTROL:
         return Verdict(metric == 1, f"latchdb_ready is {metric} after the move, expected 1")
+    session = cluster.open_session("eu-2")
     require_equal(session.execute_command("TALLY", "wins:ada", "match-2"), Error("REFUSED"), "an update in the move")
     explanation = session.execute_command("EXPLAIN", "wins_v2:player-0")
     is_cancelled, _ = cluster.try_latchdb("schema", "cancel-move", "wins_v2", at="eu-2")

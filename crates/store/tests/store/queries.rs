@@ -167,7 +167,9 @@ fn nested_collection_that_exceeds_a_page_is_read_through_its_path() {
         create_update("season_statistics:a", Operation::Add { member: format!("{index:06}").leak().as_bytes() })
             .with_path(["ada", "items"])
     };
-    replica.commit_updates(&(0..100_001).map(create_item).collect::<Vec<_>>(), 1);
+    for updates in Vec::from_iter((0..100_001).map(create_item)).chunks(50_000) {
+        replica.commit_updates(updates, 1);
+    }
     replica.commit_update("season_statistics:a", Operation::Seal, 2);
     replica.finalize_keys(2);
     assert_eq!(replica.run_query(&create_final_query("season_statistics:a")), Err(ErrorCode::Malformed));
