@@ -41,7 +41,7 @@ fetch to a failed origin appeared only with four regions.
   unmodified code.
 - I expected replayed messages after a restart to expose the duplicate forward. A mutation that restores that bug
   survived 20,000 schedules: the target must fail between its commit and its reply, and every retry must be refused too.
-  The mutation is not in the list, and that fix rests on reasoning.
+  The two tests of `scripted/forwards.rs` build those sequences, and each detects a mutation of that fix.
 
 # Checking two copies, and drawing the operator's mistakes
 

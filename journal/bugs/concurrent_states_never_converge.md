@@ -7,7 +7,7 @@
   the region refuses updates until the states are at rest. That member then merges another's state into its own, and the others adopt
   the result. It raises `logs_lost`.
 - **No exact merge exists for counters.** Columns of 5 and 3 can stem from a common 0 or a common 3, and neither state tells which.
-  The merge takes 5, which lowers no survivor's answer and counts nothing twice. The region's writers expire, since no table has all their dots.
+  The merge takes 5, which lowers no survivor's answer and counts nothing twice. Increments whose batches survive [are added](merge_drops_logged_increments.md). The region's writers expire, since no table has all their dots.
 - **Cost:** it needs wire version 5, and every member. The region refuses updates for 3 s after the last survey.
 - **Not covered** (by reading): three states of which each has a part of both others, and none all that it shares with them. Whichever two are
   merged, the third may have a greater column than the result, so none are, and the region stays stuck. A member that applies a blocked

@@ -6,4 +6,5 @@
 - **Fix:** one catalog version must have been undecided for 3 s, and the output then says that the wait was skipped.
 - **Second cause:** the script then timed out, because an unbroken series of schema changes in a distant region voided every proposal of the voter change.
   While a removed replica has a vote, `schema apply` now starts 1 s late.
-- **Tests:** `removal_waits_for_the_voter_change_during_a_series_of_schema_changes` in the simulator. The script that found it holds too, but needs a quiet machine.
+- **Tests:** `removal_waits_for_the_voter_change_during_a_series_of_schema_changes` in the simulator. It lets a request time out during the
+  voter change, stops a replica as soon as the removal returns, and fails under the mutation `any_proposal_ends_the_wait_for_voters`. The script that found it holds too, but needs a quiet machine.
