@@ -24,6 +24,8 @@ from stock_clients import SCHEMA, StockSession, count_replies, read_converged_to
 
 RUN_SECONDS = 45
 WARMUP_SECONDS = 4
+# Between the faults of a scenario and the last cut, so that the clients also see a cluster that is whole.
+MIN_HEALED_SECONDS = 10
 STOCK_SESSION_COUNT = 12
 # What each tool prints to standard error at the end of its duration.
 END_LINES = {"recorder": "waiting for the end of standard input\n", "load": "the load has ended\n"}
@@ -53,7 +55,7 @@ def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int, base_p
     cluster.run_latchdb("bench", "preload", "--cluster=survivors.json", "--keys=60000")
     commands = {
         "recorder": f"check record --addresses={addresses} --output=history.jsonl --duration-seconds={RUN_SECONDS} --wait-for-stdin",
-        "load": f"bench run --json --cluster=survivors.json --keys=60000 --duration-s={RUN_SECONDS - 6}",
+        "load": f"bench run --json --cluster=survivors.json --keys=60000 --duration-s={RUN_SECONDS + LAST_CUT_SECONDS}",
     }
     regions, stop_event = scenario.regions.split(","), threading.Event()
     sessions = [
@@ -81,7 +83,7 @@ def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int, base_p
             time.sleep(WARMUP_SECONDS)
             scenario.inject_faults(cluster, random.Random(seed))
             cluster.replicas = survivors
-            time.sleep(max(0, deadline - LAST_CUT_SECONDS - time.monotonic()))
+            time.sleep(max(MIN_HEALED_SECONDS, deadline - time.monotonic()))
             begin_last_cut(cluster)
             # The recorder times G2 from its own last update. That must directly follow the heal, and every other update.
             for event in end_events.values():

@@ -1,6 +1,7 @@
 //! Fetches missing entries from whichever replica has them.
 
 mod lookahead;
+mod pace;
 mod range;
 mod tree;
 
@@ -10,6 +11,7 @@ use latchdb_command::{RegionId, RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{Descriptor, HeldStreams};
 
 use self::lookahead::Lookahead;
+use self::pace::Pace;
 pub(crate) use self::range::{CHUNK_BYTES, FetchRange};
 use self::tree::ReplayTree;
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -102,6 +104,9 @@ struct Gap {
     /// What remains of the fetch in flight.
     requested: Option<FetchRange>,
     lookahead: Lookahead,
+    pace: Pace,
+    /// Whether a fetch has timed out since the last progress.
+    has_timed_out: bool,
     attempt_count: usize,
     evictions: Evictions,
     is_relayed_here: bool,
@@ -261,6 +266,17 @@ impl Repairer {
             as u32
     }
 
+    /// The chunks of other fetches may be queued behind the full chunk `reply`.
+    fn extend_timeouts(&mut self, view: &ClusterView, reply: &FetchReply) {
+        let min_timeout = self.gaps.get(&reply.stream).map_or(0, |gap| gap.pace.get_min_timeout());
+        for gap in self.gaps.values_mut().filter(|gap| gap.stream == reply.stream || gap.last_supplier == reply.source)
+        {
+            if let Some(range) = gap.requested.filter(|_| may_answer(view, gap.last_supplier)) {
+                gap.fetch_at = gap.fetch_at.max(view.now + gap.get_timeout(view, range).max(min_timeout));
+            }
+        }
+    }
+
     /// Continues the repair of `stream` after a reply whose entries are already in the inbox.
     pub fn handle_fetched(
         &mut self,
@@ -271,7 +287,11 @@ impl Repairer {
         reply: FetchReply,
     ) {
         let max_bytes = self.get_fetch_size();
+        if reply.byte_count >= CHUNK_BYTES {
+            self.extend_timeouts(view, &reply);
+        }
         let Some(gap) = self.gaps.get_mut(&reply.stream) else { return };
+        gap.pace.handle_reply(view.now, &reply);
         gap.descriptor = gap.descriptor.or(reply.descriptor);
         gap.has_full_chunk |= reply.byte_count >= CHUNK_BYTES;
         gap.lookahead.handle_reply(&reply);
@@ -382,8 +402,14 @@ impl Gap {
         self.attempt_count >= 3 && self.evictions.is_decisive(view.now, self.has_unheard_holder(view))
     }
 
-    /// Returns how long the next chunk of `range` may take. A backlog gets the time in which it can have been written.
+    /// Returns how long the next chunk of `range` may take.
     fn get_timeout(&self, view: &ClusterView, range: FetchRange) -> Micros {
+        let min_timeout = if may_answer(view, self.last_supplier) { self.pace.get_min_timeout() } else { 0 };
+        self.get_base_timeout(view, range).max(min_timeout)
+    }
+
+    /// A backlog gets the time in which it can have been written.
+    fn get_base_timeout(&self, view: &ClusterView, range: FetchRange) -> Micros {
         // One retransmission between regions takes longer than `FETCH_TIMEOUT`, and a second fetch would repeat megabytes.
         if self.has_full_chunk && !view.is_local(self.stream.get_origin()) && may_answer(view, self.last_supplier) {
             return BACKLOG_FETCH_TIMEOUT;
@@ -419,7 +445,7 @@ impl Gap {
         }
         if received > std::mem::replace(&mut self.received, received) {
             self.progressed_at = view.now;
-            self.attempt_count = 0;
+            (self.attempt_count, self.has_timed_out) = (0, false);
             self.evictions = Evictions::default();
             if self.requested.take_if(|range| range.first <= received).is_some() {
                 self.fetch_at = view.now + get_grace(view);
@@ -436,6 +462,9 @@ impl Gap {
             self.fetch_at = view.now + get_grace(view);
         }
         if view.now < self.fetch_at || !inbox.accepts_fetches(view, view.membership.get_stream_region(stream)) {
+            return true;
+        }
+        if self.pace.is_late_fetch_arriving(view.now) {
             return true;
         }
         // Frames that are late but complete will bring the entry. A fetch would double the traffic of a slow machine.
@@ -466,10 +495,15 @@ impl Gap {
             self.fetch_at = view.now + get_grace(view);
             return true;
         };
+        if let Some(range) = self.requested {
+            self.pace.record_timeout(self.last_supplier, range);
+            self.has_timed_out = true;
+        }
         // A replica is the root of few streams, and each further fetch would cost it a round trip between regions.
         let max_bytes = if self.route == Route::Import { MAX_FETCH_BYTES as u32 } else { max_bytes };
         // The unanswered fetches of a cut wait for their connections, and are all answered at the heal.
         let is_repeated = self.attempt_count > 0 && self.route != Route::Direct;
+        let is_repeated = is_repeated || self.has_timed_out && self.route == Route::Direct;
         let max_bytes = if is_repeated { MIN_FETCH_BYTES as u32 } else { max_bytes };
         let last = last.min(self.target + MAX_LOST_ENTRY_COUNT);
         let last = if self.route == Route::Import { last.min(self.lookahead.find_part_end(first)) } else { last };
@@ -502,6 +536,7 @@ impl Gap {
         }
         (self.requested, self.last_supplier) = (Some(range), supplier);
         self.attempt_count += 1;
+        self.pace.record_fetch(view.now);
         self.fetch_at = view.now + self.get_timeout(view, range);
     }
 

@@ -1,6 +1,8 @@
 //! Fetches and the send window of a replica that lacks the backlog of another region.
 
-use latchdb_command::{RegionId, StreamId};
+use std::collections::VecDeque;
+
+use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Batch, Descriptor, Entry};
 
 use super::Replicator;
@@ -8,6 +10,7 @@ use super::testing::{build_batch, build_replicator};
 use crate::Output;
 use crate::clock::{MILLISECOND, SECOND};
 use crate::message::Message;
+use crate::outbox::Outbox;
 use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
 
 const BACKLOG_LENGTH: u64 = 10_000;
@@ -74,6 +77,17 @@ fn fetch_of_a_few_large_batches_is_not_repeated_during_a_retransmission() {
     assert_eq!(fetch_count, 1);
 }
 
+/// Returns each fetch with its addressee, without the entries after `length`.
+fn take_fetches(outbox: &mut Outbox, length: u64) -> Vec<(ReplicaId, FetchRange)> {
+    let fetches = std::iter::from_fn(|| outbox.pop_output()).filter_map(|output| match output {
+        Output::Send { destinations, message: Message::Fetch { stream, first, last, committed, max_bytes } } => {
+            Some((destinations[0], FetchRange { stream, first, last: last.min(length), committed, max_bytes }))
+        }
+        _ => None,
+    });
+    fetches.collect()
+}
+
 #[test]
 fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
     let Replicator { view, outbox, inbox, held, repairer, .. } = &mut build_replicator(&[3, 3]);
@@ -85,13 +99,7 @@ fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
         view.now += 10 * MILLISECOND;
         sources.iter().for_each(|&source| repairer.record_supplier(view, stream, length, source));
         repairer.run_timers(view, outbox, inbox, held);
-        let fetches = std::iter::from_fn(|| outbox.pop_output()).filter_map(|output| match output {
-            Output::Send { destinations, message: Message::Fetch { stream, first, last, committed, max_bytes } } => {
-                Some((destinations[0], FetchRange { stream, first, last: last.min(length), committed, max_bytes }))
-            }
-            _ => None,
-        });
-        let fetches = Vec::from_iter(fetches);
+        let fetches = take_fetches(outbox, length);
         round_trip_count += usize::from(fetches.iter().any(|fetch| sources.contains(&fetch.0)));
         for (source, range) in fetches {
             let (entry_count, applied) = if view.is_local(source) { (0, 0) } else { (1, length) };
@@ -110,6 +118,42 @@ fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
     }
     assert_eq!(fetched, Vec::from_iter(1..=length));
     assert!(round_trip_count <= 7, "75 MiB took {round_trip_count} round trips, and take 10 at one fetch each");
+}
+
+#[test]
+fn backlog_crosses_a_slow_link_about_once() {
+    let Replicator { view, outbox, inbox, held, repairer, .. } = &mut build_replicator(&[3, 3]);
+    let source = view.membership.get_region_members(RegionId(1))[0];
+    let (stream, length) = (StreamId::new(source, 1), 100);
+    let descriptor = Descriptor { stream, ..view.membership.get_genesis_descriptor(RegionId(1)) };
+    let (mut queue, mut chunk_count) = (VecDeque::new(), 0);
+    while inbox.get_received_sequence(view, held, stream) < length {
+        view.now += 20 * MILLISECOND;
+        repairer.record_supplier(view, stream, length, source);
+        repairer.run_timers(view, outbox, inbox, held);
+        for (supplier, range) in take_fetches(outbox, length) {
+            if supplier == source {
+                queue.extend(std::iter::successors(Some(range), |range| range.skip_chunk(1, CHUNK_BYTES)));
+            }
+        }
+        if view.now % (2 * SECOND) == 0
+            && let Some(FetchRange { first, .. }) = queue.pop_front()
+        {
+            inbox.insert_entry(view, Entry::Batch(build_batch(descriptor, first)));
+            let reply = FetchReply {
+                source,
+                stream,
+                first,
+                entry_count: 1,
+                byte_count: CHUNK_BYTES,
+                applied: length,
+                descriptor: None,
+            };
+            repairer.handle_fetched(view, outbox, inbox, held, reply);
+            chunk_count += 1;
+        }
+        assert!(chunk_count < length * 3 / 2 && view.now < 400 * SECOND, "{chunk_count} chunks have crossed");
+    }
 }
 
 #[test]
