@@ -3,6 +3,11 @@
 /// The value at which counters and tallies saturate: 2^63 - 1.
 pub const MAX_TOTAL: u64 = i64::MAX as u64;
 
+/// A time on the clock of a value's owner, which never runs backward. See [`Lattice::set_stamp`].
+pub type Stamp = u32;
+/// The stamp of the parts that were changed without one. It counts as later than any other.
+pub(crate) const UNKNOWN_STAMP: Stamp = Stamp::MAX;
+
 /// A join-semilattice whose `Default` value is bottom.
 pub trait Lattice: Clone + Default + Eq {
     /// What selects one lattice of a family, such as a tally's cap. It is passed in, so that values need not store it.
@@ -25,6 +30,11 @@ pub trait Lattice: Clone + Default + Eq {
 
     /// Returns the bytes allocated for this value, in time independent of its size. Clones share them until changed.
     fn get_heap_size(&self) -> usize;
+
+    /// Sets the time that the following changes record in the parts of a collection, so that a
+    /// [`Splitter`](crate::Splitter) can omit older parts. It is no part of the value, and takes constant time.
+    #[inline]
+    fn set_stamp(&mut self, _: Stamp) {}
 
     /// Returns the number by which a map ranks a member with this value.
     fn get_score(&self) -> i64 {

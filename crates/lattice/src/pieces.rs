@@ -2,6 +2,8 @@
 
 use latchdb_encoding::varint::iter_varint_bytes;
 
+use crate::lattice::Stamp;
+
 /// Locates an item of a list: by its index, or by its hash and its index among the items with that hash.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Position {
@@ -19,13 +21,15 @@ impl Position {
 /// the end of a value.
 pub type Cursor = Vec<Position>;
 
-/// The metadata that an encoding leaves out.
+/// What an encoding leaves out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Omissions {
     /// Writes each tally as if it were frozen.
     pub event_hashes: bool,
     /// Writes slots without timestamps. The output can be hashed but not decoded.
     pub slot_timestamps: bool,
+    /// Omits the leaves of sets, maps and tallies whose last change was before this time.
+    pub changed_before: Stamp,
 }
 
 pub struct PieceWriter<'a> {
@@ -113,11 +117,18 @@ pub struct Splitter<T = crate::Value> {
     value: T,
     cursor: Cursor,
     is_finished: bool,
+    omissions: Omissions,
 }
 
 impl<T: Split> Splitter<T> {
     pub fn new(value: T) -> Splitter<T> {
-        Splitter { value, cursor: Cursor::new(), is_finished: false }
+        Splitter::select_changes(value, 0)
+    }
+
+    /// The pieces omit most elements that were last changed before `since`, and none that was changed later.
+    pub fn select_changes(value: T, since: Stamp) -> Splitter<T> {
+        let omissions = Omissions { changed_before: since, ..Omissions::default() };
+        Splitter { value, cursor: Cursor::new(), is_finished: false, omissions }
     }
 
     /// Appends the next piece to `output`, or returns `false` if none is left. There is at least one piece.
@@ -127,7 +138,7 @@ impl<T: Split> Splitter<T> {
         if self.is_finished {
             return false;
         }
-        self.is_finished = append_piece(&self.value, output, &mut self.cursor, size_limit, Omissions::default());
+        self.is_finished = append_piece(&self.value, output, &mut self.cursor, size_limit, self.omissions);
         true
     }
 

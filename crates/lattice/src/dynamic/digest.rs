@@ -28,7 +28,10 @@ struct DigestState {
 impl DigestState {
     #[inline]
     fn new(as_frozen: bool) -> DigestState {
-        DigestState { omissions: Omissions { event_hashes: as_frozen, slot_timestamps: true }, ..Default::default() }
+        DigestState {
+            omissions: Omissions { event_hashes: as_frozen, slot_timestamps: true, changed_before: 0 },
+            ..Default::default()
+        }
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use latchdb_encoding::{Reader, put_varint};
 
 use super::lattice_type::Field;
 use crate::decode::{DecodeError, read_bounded, read_list};
-use crate::lattice::get_arc_size;
+use crate::lattice::{Stamp, get_arc_size};
 use crate::pieces::{PieceWriter, Split};
 use crate::{Counter, Lattice, Value};
 
@@ -77,6 +77,10 @@ impl Lattice for Record {
 
     fn is_bottom(&self) -> bool {
         self.values.is_empty()
+    }
+
+    fn set_stamp(&mut self, stamp: Stamp) {
+        Arc::make_mut(&mut self.values).iter_mut().for_each(|value| value.set_stamp(stamp));
     }
 
     fn get_heap_size(&self) -> usize {

@@ -1,5 +1,6 @@
 //! A value of any lattice type, and the operations that raise it.
 
+use crate::lattice::Stamp;
 use crate::{
     Counter, Lattice, LatticeType, MAX_TOTAL, Map, Max, Min, Record, Set, Slots, Tally, TopK, TypeError, Update,
 };
@@ -200,6 +201,17 @@ impl Lattice for Value {
     #[inline]
     fn get_heap_size(&self) -> usize {
         Value::get_heap_size(self)
+    }
+
+    #[inline]
+    fn set_stamp(&mut self, stamp: Stamp) {
+        match self {
+            Value::Tally(tally) => tally.set_stamp(stamp),
+            Value::Set(set) => set.set_stamp(stamp),
+            Value::Map(map) => map.set_stamp(stamp),
+            Value::Record(record) => record.set_stamp(stamp),
+            _ => {}
+        }
     }
 
     #[inline]

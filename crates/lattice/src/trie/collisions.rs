@@ -50,11 +50,12 @@ impl<E: Entry> Collisions<E> {
         };
         let collisions = Arc::make_mut(collisions);
         let index = collisions.find_leaf_index(key);
-        let entries = collisions.leaves[index].get_leaf_mut(key).get_entries_mut();
+        let leaf = collisions.leaves[index].get_leaf_mut(key);
+        let (stamp, entries) = (leaf.stamp, leaf.get_entries_mut());
         let (lower, upper) = entries.split_at_mut(entries.len() / 2);
         let separator = Box::<[u8]>::from(upper[0].get_key());
         let added_size = size_of::<Node<E>>() + size_of_val(&separator) + separator.len();
-        let halves = [lower, upper].map(|half| Node::Leaf(Leaf::take_entries(half, 0)));
+        let halves = [lower, upper].map(|half| Node::Leaf(Leaf::take_entries(half, 0, stamp)));
         collisions.leaves.splice(index..=index, halves);
         collisions.separators.insert(index, separator);
         added_size

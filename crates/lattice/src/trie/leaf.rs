@@ -5,22 +5,29 @@ use std::ops::{Deref, Range};
 
 use triomphe::Arc;
 
-use crate::lattice::get_address_range;
+use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range};
 
 /// A copy-on-write vector. Unlike `Arc<Vec<E>>`, it reaches its elements with one cache miss.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Leaf<E> {
     /// The entries, followed by default values as spare capacity. `None` has no capacity.
     elements: Option<Arc<[E]>>,
     length: u32,
+    pub stamp: Stamp,
+}
+
+impl<E> Default for Leaf<E> {
+    fn default() -> Leaf<E> {
+        Leaf { elements: None, length: 0, stamp: UNKNOWN_STAMP }
+    }
 }
 
 impl<E: Clone + Default> Leaf<E> {
     /// Moves `entries` to a new leaf that has space for `spare_count` more.
-    pub fn take_entries(entries: &mut [E], spare_count: usize) -> Leaf<E> {
+    pub fn take_entries(entries: &mut [E], spare_count: usize, stamp: Stamp) -> Leaf<E> {
         let (length, capacity) = (entries.len() as u32, entries.len() + spare_count);
         let elements = (0..capacity).map(|index| entries.get_mut(index).map(take).unwrap_or_default());
-        Leaf { elements: (capacity > 0).then(|| elements.collect()), length }
+        Leaf { elements: (capacity > 0).then(|| elements.collect()), length, stamp }
     }
 
     pub fn is_shared(&self) -> bool {
@@ -43,11 +50,16 @@ impl<E: Clone + Default> Leaf<E> {
         &mut self.get_elements_mut()[..length]
     }
 
+    fn reallocate_entries(&mut self, spare_count: usize) {
+        let stamp = self.stamp;
+        *self = Leaf::take_entries(self.get_entries_mut(), spare_count, stamp);
+    }
+
     /// A full leaf grows by an eighth.
     pub fn insert_entry(&mut self, index: usize, entry: E) {
         let length = self.len();
         if length == self.get_elements_mut().len() {
-            *self = Leaf::take_entries(self.get_entries_mut(), length / 8 + 1);
+            self.reallocate_entries(length / 8 + 1);
         }
         self.length += 1;
         let entries = self.get_entries_mut();
@@ -61,7 +73,7 @@ impl<E: Clone + Default> Leaf<E> {
         entries[index..].rotate_left(1);
         self.length -= 1;
         if self.len() + self.len() / 8 + 1 < self.get_elements_mut().len() {
-            *self = Leaf::take_entries(self.get_entries_mut(), 0);
+            self.reallocate_entries(0);
         }
         entry
     }

@@ -2,6 +2,8 @@
 //!
 //! Entries are ordered by hash and then by key, whatever the order of insertion. That order makes encodings canonical
 //! and lets a walk resume from a hash. A small trie is one leaf. See `journal/large-values.md` for the alternatives.
+//!
+//! Each node has the stamp of its last change. A change copies the stamp of the root to the nodes on its path.
 
 mod collisions;
 mod leaf;
@@ -12,7 +14,7 @@ use triomphe::Arc;
 
 use self::collisions::Collisions;
 use self::leaf::Leaf;
-use crate::lattice::{get_address_range, get_arc_size, preload_words};
+use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range, get_arc_size, preload_words};
 use crate::pieces::{PieceWriter, Position};
 
 const BRANCH_BITS: u32 = 4;
@@ -47,7 +49,7 @@ pub struct Trie<E> {
 #[derive(Clone)]
 enum Node<E> {
     Leaf(Leaf<E>),
-    Branch(Arc<Children<E>>),
+    Branch(Arc<Children<E>>, Stamp),
     /// Replaces a full leaf below the last bits of the hash.
     Collisions(Arc<Collisions<E>>),
 }
@@ -117,7 +119,7 @@ impl<E: Entry> Descent<'_, E> {
     #[inline]
     pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
         match self.node {
-            Node::Branch(children) => {
+            Node::Branch(children, _) => {
                 self.node = &children[get_child_index(self.hash, self.depth_bits)];
                 self.depth_bits += BRANCH_BITS;
                 // An update reads the reference count, which is next to the first child.
@@ -135,15 +137,29 @@ impl<E: Entry> Descent<'_, E> {
     }
 }
 
-impl<E: Entry> Node<E> {
-    /// Returns the leaf or the collisions for `hash`, and its `depth_bits`, copying the shared branches on the path to it.
+impl<E> Node<E> {
     #[inline]
-    fn find_leaf_mut(&mut self, hash: u64) -> (&mut Node<E>, u32) {
-        let (mut node, mut depth_bits) = (self, 0);
-        while let Node::Branch(children) = node {
+    fn get_stamp(&self) -> Stamp {
+        match self {
+            Node::Leaf(leaf) => leaf.stamp,
+            Node::Branch(_, stamp) => *stamp,
+            Node::Collisions(_) => UNKNOWN_STAMP,
+        }
+    }
+}
+
+impl<E: Entry> Node<E> {
+    /// Returns the leaf or the collisions for `hash`, and its `depth_bits`. Stamps the path to the leaf of `key`, and copies
+    /// the shared branches on it.
+    #[inline]
+    fn find_leaf_mut(&mut self, hash: u64, key: &[u8]) -> (&mut Node<E>, u32) {
+        let (stamp, mut node, mut depth_bits) = (self.get_stamp(), self, 0);
+        while let Node::Branch(children, branch_stamp) = node {
+            *branch_stamp = stamp;
             node = &mut Arc::make_mut(children)[get_child_index(hash, depth_bits)];
             depth_bits += BRANCH_BITS;
         }
+        node.get_leaf_mut(key).stamp = stamp;
         (node, depth_bits)
     }
 
@@ -152,7 +168,7 @@ impl<E: Entry> Node<E> {
         match self {
             Node::Leaf(leaf) => leaf,
             Node::Collisions(collisions) => collisions.get_leaf(key),
-            Node::Branch(_) => unreachable!("the search has passed every branch"),
+            Node::Branch(..) => unreachable!("the search has passed every branch"),
         }
     }
 
@@ -161,14 +177,14 @@ impl<E: Entry> Node<E> {
         match self {
             Node::Leaf(leaf) => leaf,
             Node::Collisions(collisions) => Arc::make_mut(collisions).get_leaf_mut(key),
-            Node::Branch(_) => unreachable!("the search has passed every branch"),
+            Node::Branch(..) => unreachable!("the search has passed every branch"),
         }
     }
 
     /// Detaches one leaf or exhausted branch that no clone shares, and drops the references to the shared nodes before
     /// it. Returns its entries, or `None` if there was no such node.
     fn release_leaf(&mut self) -> Option<Leaf<E>> {
-        if let Node::Branch(children) = self
+        if let Node::Branch(children, _) = self
             && let Some(leaf) =
                 Arc::get_mut(children).and_then(|children| children.iter_mut().find_map(Node::release_leaf))
         {
@@ -181,7 +197,7 @@ impl<E: Entry> Node<E> {
         }
         match std::mem::replace(self, Node::Leaf(Leaf::default())) {
             Node::Leaf(leaf) => (!leaf.is_empty() && !leaf.is_shared()).then_some(leaf),
-            Node::Branch(children) => children.is_unique().then(Leaf::default),
+            Node::Branch(children, _) => children.is_unique().then(Leaf::default),
             Node::Collisions(collisions) => collisions.is_unique().then(Leaf::default),
         }
     }
@@ -192,12 +208,17 @@ impl<E: Entry> Node<E> {
         if depth_bits == u64::BITS {
             return Collisions::split_leaf(self, key);
         }
-        let mut entries = self.get_leaf_mut(key).get_entries_mut();
-        *self = Node::Branch(Arc::new(std::array::from_fn(|child_index| {
+        let (stamp, mut entries) = (self.get_stamp(), self.get_leaf_mut(key).get_entries_mut());
+        let children = std::array::from_fn(|child_index| {
             let entry_count =
                 entries.partition_point(|entry| get_child_index(entry.get_hash(), depth_bits) == child_index);
-            Node::Leaf(Leaf::take_entries(entries.split_off_mut(..entry_count).expect("entry_count is in range"), 0))
-        })));
+            Node::Leaf(Leaf::take_entries(
+                entries.split_off_mut(..entry_count).expect("entry_count is in range"),
+                0,
+                stamp,
+            ))
+        });
+        *self = Node::Branch(Arc::new(children), stamp);
         get_arc_size::<Children<E>>()
     }
 }
@@ -216,13 +237,29 @@ impl<E: Entry> Trie<E> {
         self.heap_size
     }
 
+    /// Returns the stamp of the next change.
+    #[inline]
+    pub fn get_stamp(&self) -> Stamp {
+        self.root.get_stamp()
+    }
+
+    /// See `Lattice::set_stamp`.
+    #[inline]
+    pub fn set_stamp(&mut self, stamp: Stamp) {
+        match &mut self.root {
+            Node::Leaf(leaf) => leaf.stamp = stamp,
+            Node::Branch(_, root_stamp) => *root_stamp = stamp,
+            Node::Collisions(_) => unreachable!("collisions are below a branch"),
+        }
+    }
+
     /// Returns the entries of the leaf for `hash` and `key`, and its `depth_bits`.
     #[inline]
     fn find_leaf(&self, hash: u64, key: &[u8]) -> (&[E], u32) {
         let (mut node, mut depth_bits) = (&self.root, 0);
         loop {
             match node {
-                Node::Branch(children) => node = &children[get_child_index(hash, depth_bits)],
+                Node::Branch(children, _) => node = &children[get_child_index(hash, depth_bits)],
                 _ => return (node.get_leaf(key), depth_bits),
             }
             depth_bits += BRANCH_BITS;
@@ -261,7 +298,7 @@ impl<E: Entry> Trie<E> {
     /// Returns whether an entry was inserted.
     #[inline]
     pub fn upsert(&mut self, hash: u64, key: &[u8], update_entry: impl FnOnce(Option<&mut E>) -> Option<E>) -> bool {
-        let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
+        let (leaf, depth_bits) = self.root.find_leaf_mut(hash, key);
         let entries = leaf.get_leaf_mut(key);
         let index = match search_leaf(entries, depth_bits, hash, key) {
             Ok(index) => {
@@ -290,7 +327,7 @@ impl<E: Entry> Trie<E> {
     }
 
     pub fn remove(&mut self, hash: u64, key: &[u8]) -> Option<E> {
-        let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
+        let (leaf, depth_bits) = self.root.find_leaf_mut(hash, key);
         let entries = leaf.get_leaf_mut(key);
         let entry = entries.remove_entry(search_leaf(entries, depth_bits, hash, key).ok()?);
         self.entry_count -= 1;
@@ -304,10 +341,16 @@ impl<E: Entry> Trie<E> {
 
     /// Yields the entries whose hash is `hash` or greater.
     pub fn iter_from_hash(&self, hash: u64) -> Iter<'_, E> {
+        self.iter_changes_from_hash(hash, 0)
+    }
+
+    /// Like `iter_from_hash`, but skips the nodes whose stamp is before `since`.
+    pub fn iter_changes_from_hash(&self, hash: u64, since: Stamp) -> Iter<'_, E> {
         let (mut node, mut depth_bits, mut siblings) = (&self.root, 0, Vec::new());
         loop {
             match node {
-                Node::Branch(children) => {
+                _ if node.get_stamp() < since => return Iter { entries: [].iter(), siblings, since },
+                Node::Branch(children, _) => {
                     let index = get_child_index(hash, depth_bits);
                     siblings.push(children[index + 1..].iter());
                     node = &children[index];
@@ -315,11 +358,11 @@ impl<E: Entry> Trie<E> {
                 }
                 Node::Leaf(entries) => {
                     let start = entries.partition_point(|entry| entry.get_hash() < hash);
-                    return Iter { entries: entries[start..].iter(), siblings };
+                    return Iter { entries: entries[start..].iter(), siblings, since };
                 }
                 Node::Collisions(collisions) => {
                     siblings.push(collisions.iter_leaves());
-                    return Iter { entries: [].iter(), siblings };
+                    return Iter { entries: [].iter(), siblings, since };
                 }
             }
         }
@@ -327,6 +370,10 @@ impl<E: Entry> Trie<E> {
 
     /// Yields the entries from `start` on, each with the position that resumes at it.
     pub fn iter_from(&self, start: Position) -> impl Iterator<Item = (Position, &E)> {
+        self.iter_changes_from(start, 0)
+    }
+
+    fn iter_changes_from(&self, start: Position, since: Stamp) -> impl Iterator<Item = (Position, &E)> {
         let mut next = Position { hash: start.hash, index: 0 };
         let mut locate_entry = move |entry: &E| {
             let hash = entry.get_hash();
@@ -334,7 +381,7 @@ impl<E: Entry> Trie<E> {
             next = Position { hash, index: index + 1 };
             Position { hash, index }
         };
-        self.iter_from_hash(start.hash).map(move |entry| (locate_entry(entry), entry)).skip(start.index)
+        self.iter_changes_from_hash(start.hash, since).map(move |entry| (locate_entry(entry), entry)).skip(start.index)
     }
 
     /// Loads `entry_count` entries from `start` on into the cache. Unlike an iteration, it overlaps their cache misses.
@@ -353,7 +400,8 @@ impl<E: Entry> Trie<E> {
         writer: &mut PieceWriter<'a>,
         write_entry: impl FnMut(&mut PieceWriter<'a>, &E) -> bool,
     ) -> bool {
-        writer.write_list(|start| self.iter_from(start), write_entry)
+        let since = writer.omissions.changed_before;
+        writer.write_list(|start| self.iter_changes_from(start, since), write_entry)
     }
 }
 
@@ -361,6 +409,7 @@ pub struct Iter<'a, E> {
     entries: std::slice::Iter<'a, E>,
     /// The unvisited children of each branch above the current leaf.
     siblings: Vec<std::slice::Iter<'a, Node<E>>>,
+    since: Stamp,
 }
 
 impl<'a, E> Iterator for Iter<'a, E> {
@@ -373,8 +422,9 @@ impl<'a, E> Iterator for Iter<'a, E> {
                 return Some(entry);
             }
             match self.siblings.last_mut()?.next() {
+                Some(node) if node.get_stamp() < self.since => {}
                 Some(Node::Leaf(entries)) => self.entries = entries.iter(),
-                Some(Node::Branch(children)) => self.siblings.push(children.iter()),
+                Some(Node::Branch(children, _)) => self.siblings.push(children.iter()),
                 Some(Node::Collisions(collisions)) => self.siblings.push(collisions.iter_leaves()),
                 None => _ = self.siblings.pop(),
             }
@@ -435,6 +485,30 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn resumed_iteration_of_changes_has_every_later_entry(
+            operations in prop::collection::vec((0..6u64, 0..64u32, 0..20u8), 0..400),
+            unstamped_count in 0..100usize,
+            since in 0..40u32,
+        ) {
+            let (mut trie, mut changed) = (Trie::default(), BTreeSet::new());
+            for (index, (bits, shift, key)) in operations.into_iter().enumerate() {
+                let (entry, stamp) = ((bits.rotate_right(shift / 16), [key]), index as u32 / 10);
+                if index >= unstamped_count {
+                    trie.set_stamp(stamp);
+                }
+                if trie.insert_with(entry.0, &entry.1, || entry) && stamp >= since {
+                    changed.insert(entry);
+                }
+            }
+            let selected = Vec::from_iter(trie.iter_changes_from(Position::default(), since));
+            assert!(changed.is_subset(&selected.iter().map(|(_, entry)| **entry).collect()));
+            for (index, &(position, _)) in selected.iter().enumerate() {
+                let resumed = trie.iter_changes_from(position, since).map(|(_, entry)| entry);
+                assert!(resumed.eq(selected[index..].iter().map(|(_, entry)| *entry)));
+            }
+        }
+
         #[test]
         fn matches_sorted_set_isolates_clones_and_resumes_among_colliding_hashes(
             operations in prop::collection::vec((0..6u64, 0..64u32, 0..20u8, prop::bool::weighted(0.8)), 0..400),

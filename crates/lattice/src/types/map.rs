@@ -3,7 +3,7 @@
 use latchdb_encoding::put_bytes;
 use triomphe::Arc;
 
-use crate::lattice::get_arc_size;
+use crate::lattice::{Stamp, get_arc_size};
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::score_index::ScoreIndex;
@@ -88,9 +88,11 @@ impl<V: Lattice> Map<V> {
         let hash = hash_member(member);
         let mut is_changed = false;
         let Contents { entries, score_index } = Arc::make_mut(&mut self.contents);
+        let stamp = entries.get_stamp();
         entries.upsert(hash, member, |entry| match entry {
             Some(entry) => {
                 let indexed = score_index.as_mut().map(|index| (index, entry.value.get_score()));
+                entry.value.set_stamp(stamp);
                 is_changed = raise_value(&mut entry.value);
                 if let Some((index, _)) = indexed.filter(|&(_, old_score)| entry.value.get_score() != old_score) {
                     index.raise_score(&entry.member, entry.value.get_score());
@@ -171,6 +173,13 @@ impl<V: Lattice> Lattice for Map<V> {
 
     fn is_bottom(&self) -> bool {
         self.is_empty()
+    }
+
+    #[inline]
+    fn set_stamp(&mut self, stamp: Stamp) {
+        if self.contents.entries.get_stamp() != stamp {
+            Arc::make_mut(&mut self.contents).entries.set_stamp(stamp);
+        }
     }
 
     fn get_heap_size(&self) -> usize {

@@ -4,6 +4,7 @@ use latchdb_encoding::Reader;
 
 use super::map::MapEntry;
 use crate::decode::{DecodeError, read_list};
+use crate::lattice::Stamp;
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::Descent;
 use crate::{Lattice, Map, Member};
@@ -103,6 +104,11 @@ impl Lattice for Set {
 
     fn is_bottom(&self) -> bool {
         self.is_empty()
+    }
+
+    #[inline]
+    fn set_stamp(&mut self, stamp: Stamp) {
+        self.0.set_stamp(stamp);
     }
 
     fn get_heap_size(&self) -> usize {

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::counter::add_amount;
 use super::event_list::{EventList, read_event};
 use crate::decode::{DecodeError, read_bounded, read_list};
-use crate::lattice::{get_address_range, get_arc_size};
+use crate::lattice::{Stamp, get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::{Entry, Trie};
 use crate::{Lattice, MAX_TOTAL};
@@ -99,10 +99,11 @@ impl Events {
         });
     }
 
-    /// Yields the events whose hash is `start` or greater, as `(hash, amount)` in hash order.
-    fn iter_from_hash(&self, start: u64) -> impl Iterator<Item = (u64, u64)> {
-        let mut unit = self.unit.iter_from_hash(start).peekable();
-        let mut weighted = self.weighted.iter_from_hash(start).peekable();
+    /// Yields the events whose hash is `start` or greater, as `(hash, amount)` in hash order. Skips the leaves whose stamp
+    /// is before `since`.
+    fn iter_from_hash(&self, start: u64, since: Stamp) -> impl Iterator<Item = (u64, u64)> {
+        let mut unit = self.unit.iter_changes_from_hash(start, since).peekable();
+        let mut weighted = self.weighted.iter_changes_from_hash(start, since).peekable();
         std::iter::from_fn(move || {
             match unit.next_if(|event| weighted.peek().is_none_or(|other| event.0 < other.hash)) {
                 Some(event) => Some((event.0, 1)),
@@ -277,7 +278,8 @@ impl Split for Tally {
                 })
             }
             State::Large(events) if !is_written_frozen => {
-                write_events(writer, !events.weighted.is_empty(), |start| events.iter_from_hash(start))
+                let since = writer.omissions.changed_before;
+                write_events(writer, !events.weighted.is_empty(), |start| events.iter_from_hash(start, since))
             }
             State::Capped(_) => {
                 writer.output.push(CAPPED_TAG);
@@ -311,7 +313,7 @@ impl Lattice for Tally {
                 .iter_events_from(0)
                 .fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed),
             (_, State::Large(events)) if !self.is_bottom() => events
-                .iter_from_hash(0)
+                .iter_from_hash(0, 0)
                 .fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed),
             _ => {
                 self.clone_from(other);
@@ -323,6 +325,17 @@ impl Lattice for Tally {
     #[inline]
     fn is_bottom(&self) -> bool {
         matches!(&self.0, State::Small(list) if list.get_length() == 0)
+    }
+
+    #[inline]
+    fn set_stamp(&mut self, stamp: Stamp) {
+        if let State::Large(events) = &mut self.0
+            && events.unit.get_stamp() != stamp
+        {
+            let events = Arc::make_mut(events);
+            events.unit.set_stamp(stamp);
+            events.weighted.set_stamp(stamp);
+        }
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use latchdb_command::{Path, RegionId, RegionSet, Timestamp};
 use latchdb_encoding::Reader;
-use latchdb_lattice::{Counter, LatticeType, Update, inline_counter};
+use latchdb_lattice::{Counter, Lattice, LatticeType, Update, inline_counter};
 use latchdb_schema::Keyspace as Definition;
 
 use super::{Keyspace, Layout, Residency, Target, get_cell_index, get_inline_number};
@@ -335,6 +335,7 @@ impl Keyspace {
         let cell = &mut self.cells[cell_index];
         let (old_heap_bytes, old_close_timestamp) = (cell.value.get_heap_size(), cell.get_close_timestamp());
         let standings = self.definition.progress_top.map(|top_count| (top_count, cell.value.count_members()));
+        cell.value.set_stamp(observers.epoch);
         if !raise_cell(cell, &self.definition) || cell.is_bottom() {
             if found_id.is_none() {
                 self.cold.cell_indexes.free_index(cell_index as usize);

@@ -35,6 +35,8 @@ pub struct Selection {
     keyspace_indexes: Vec<u32>,
     pub section: SnapshotSection,
     shard: Shard,
+    /// The parts of a large value that have not changed since this epoch are omitted.
+    pub since: Epoch,
 }
 
 impl Selection {
@@ -64,7 +66,8 @@ fn classify_keyspace(Keyspace { definition, triggers, .. }: &Keyspace) -> Snapsh
 
 impl Store {
     /// Starts one snapshot for each section of `share`, all at one point in time. The sections of `Everything`, or those
-    /// of `Counters` and of every shard of `Lattices`, together have what `begin_snapshot(since)` has.
+    /// of `Counters` and of every shard of `Lattices`, together have the keys of `begin_snapshot(since)`. Of a large
+    /// value, they have the parts that changed.
     pub fn begin_snapshot_sections(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
         use SnapshotSection::{Acknowledgements, BulkLattices, Counters, UrgentLattices};
         let (sections, shard): (&[_], _) = match share {
@@ -80,7 +83,7 @@ impl Store {
             let selected = self.keyspaces.iter_resident().filter(is_selected);
             let mut keyspace_indexes = Vec::from_iter(selected.map(|keyspace| keyspace.index));
             keyspace_indexes.sort_unstable();
-            (section, self.add_snapshot(since, None, Some(Selection { keyspace_indexes, section, shard })))
+            (section, self.add_snapshot(since, None, Some(Selection { keyspace_indexes, section, shard, since })))
         };
         sections.iter().map(begin_section).collect()
     }

@@ -207,7 +207,8 @@ impl Sink for SnapshotSink {
     fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize {
         let (table, close_timestamp) = (keyspace.get_table_id(), cell.get_close_timestamp());
         if cell.value.get_heap_size() > PIECE_BYTES {
-            let pieces = Splitter::new(cell.value.clone());
+            let since = self.selection.as_ref().map_or(0, |selection| selection.since);
+            let pieces = Splitter::select_changes(cell.value.clone(), since);
             self.large_values.push(LargeValue::Cell {
                 table,
                 name: name.to_vec(),

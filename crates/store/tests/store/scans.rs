@@ -1,7 +1,7 @@
 //! Snapshots and digests that span many steps while writes continue.
 
 use latchdb_command::{Condition, Operation, Path, Query, RegionId, RegionSet, Threshold};
-use latchdb_store::{Shard, SnapshotSection, SnapshotShare, Store};
+use latchdb_store::{Epoch, Shard, SnapshotSection, SnapshotShare, Store};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -79,6 +79,39 @@ fn sections_of_all_shares_have_each_key_once_although_writes_continue() {
     }
     assert_eq!((copy.compute_digest(), key_count), expected);
     assert!(copy.read_feed("prize", "auditor").contains(&"wins:a".to_owned()));
+}
+
+fn take_delta(replica: &mut Replica, since: Epoch) -> Vec<Vec<u8>> {
+    let mut chunks = Vec::new();
+    for (_, scan) in replica.begin_snapshot_sections(since, SnapshotShare::Everything) {
+        replica.finish_snapshot(scan, &mut chunks);
+    }
+    chunks
+}
+
+#[test]
+fn delta_has_only_the_changed_parts_of_large_values() {
+    let mut writer = Writer::new(6);
+    let mut source = writer.create_loaded_replica();
+    let initial_chunks = source.take_snapshot(0);
+    let mut relay = Replica::from_snapshot(1, &initial_chunks);
+    let epochs = [source.advance_epoch(), relay.advance_epoch()];
+    writer.write_batch(&mut source, 100);
+    relay.install_snapshot(&take_delta(&mut source, epochs[0]), RegionSet::ALL);
+    for (replica, since) in [&mut source, &mut relay].into_iter().zip(epochs) {
+        let (chunks, mut copy) = (take_delta(replica, since), Replica::from_snapshot(2, &initial_chunks));
+        let (delta_bytes, whole_bytes) = (chunks.concat().len(), replica.take_snapshot(since).concat().len());
+        // Every snapshot has the writer tables.
+        let epoch = replica.advance_epoch();
+        let fixed_bytes = take_delta(replica, epoch).concat().len();
+        assert!(
+            delta_bytes - fixed_bytes < (whole_bytes - fixed_bytes) / 10,
+            "the delta has {delta_bytes} of {whole_bytes} bytes, and {fixed_bytes} are fixed"
+        );
+        copy.install_snapshot(&chunks, RegionSet::ALL);
+        assert_eq!(copy.compute_digest(), replica.compute_digest());
+    }
+    assert_eq!(relay.compute_digest(), source.compute_digest());
 }
 
 #[test]
