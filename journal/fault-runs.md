@@ -20,7 +20,7 @@ commands. `scripts/fault_runs` adds stock clients that misuse dots, and sequence
 
 - **Three runs of `98925af` reported a miss of G2.** The load generator was up to 23 s behind its schedule, at a load average of 160,
   and went on writing after the recorder's last update. The digests agreed several times meanwhile, each time on a new value.
-  The script now suspends the generator until the recorder has finished. The seed, the faults and the 10 s are unchanged.
+  The recorder now [goes on until the generator has finished](bugs/fault_runs_time_no_heal.md).
 - **Thresholds seemed to stay unanswered until the load ended,** 38,999 of 57,570 in one run. The generator's observer slept for a timer
   tick before each overdue query. A run without that sleep showed no such backlog, but its build had other changes too.
 

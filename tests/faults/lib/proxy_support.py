@@ -5,6 +5,7 @@ import threading
 import time
 
 from harness import DEFAULT_SCHEMA, EU_NAMES, Cluster
+from heal_support import IS_CONTROL, fill_rounds, measure_convergence
 from resp import parse_address
 
 # The preamble of a peer connection has its lane at `LANE_OFFSET`.
@@ -91,3 +92,17 @@ def start_behind_proxies(cluster: Cluster) -> dict[str, Proxy]:
     cluster.start_replicas(*EU_NAMES)
     cluster.require_readiness(*EU_NAMES)
     return proxies
+
+
+def measure_limited_heal(cluster: Cluster, changed_mib: int, mib_per_second: float) -> tuple[float, int]:
+    """Heals eu-3 with a limited bandwidth. Returns the seconds until equal digests, and the MiB that it has received."""
+    proxy = start_behind_proxies(cluster)["eu-3"]
+    proxy.begin_partition()
+    time.sleep(2)
+    fill_rounds(cluster, "eu-1", changed_mib << 20, 2000)
+    if not IS_CONTROL:
+        proxy.bytes_per_second = mib_per_second * (1 << 20)
+    initial_count = proxy.byte_count
+    proxy.end_partition(closes_connections=True)
+    seconds = measure_convergence(cluster, EU_NAMES, time.monotonic(), 60)
+    return seconds, (proxy.byte_count - initial_count) >> 20
