@@ -92,7 +92,10 @@ impl Replicator {
     }
 
     /// A witness returns a deposit to one incarnation, so no second process takes the reserved one, and none takes it twice.
-    pub(super) fn receive_deposit(&mut self, witness: ReplicaId, deposit: Deposit) {
+    pub(super) fn receive_deposit(&mut self, witness: ReplicaId, incarnation: u64, deposit: Deposit) {
+        if incarnation != self.view.status.incarnation {
+            return;
+        }
         let Some(deposit) = self.deposits.returned.insert_deposit(witness, deposit) else { return };
         self.catch_up.predecessor_frontier = Some(deposit.frontier);
         let [own_log, reserved_log] =

@@ -121,11 +121,7 @@ impl Replicator {
                     self.store_deposit(source, probed_at, deposit);
                 }
             }
-            Message::ReturnDeposit { incarnation, deposit } => {
-                if incarnation == view.status.incarnation {
-                    self.receive_deposit(source, deposit);
-                }
-            }
+            Message::ReturnDeposit { incarnation, deposit } => self.receive_deposit(source, incarnation, deposit),
             Message::RequestCopy(copy) => self.write_copy(copy),
             Message::ReadLog { .. } if self.catch_up.is_suspended => {}
             Message::ReadLog { descriptor, sequences } => {
