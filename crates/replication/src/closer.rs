@@ -50,6 +50,7 @@ struct Candidate {
     suspected_at: Option<Micros>,
     proposal: Option<Proposal>,
     next_attempt_at: Micros,
+    next_report_at: Micros,
     /// The proposer of a higher ballot, and until when no attempt follows while that process runs.
     backoff: Option<(Holder, Micros)>,
     highest_round: u64,
@@ -186,6 +187,7 @@ impl Closer {
                     suspected_at: None,
                     proposal: None,
                     next_attempt_at: 0,
+                    next_report_at: 0,
                     backoff: None,
                     highest_round: 0,
                     is_loss_detected: false,
@@ -228,6 +230,8 @@ impl Closer {
                 let voted_at = self.voted_at.get(&candidate.descriptor.stream).copied().unwrap_or(0);
                 if let Some(proposal) = candidate.attempt_close(view, random, held, voted_at, reason) {
                     send_request(view, outbox, proposal);
+                } else {
+                    candidate.report_appended_batches(view, outbox, held);
                 }
             }
         }
@@ -452,6 +456,19 @@ impl Candidate {
         let are_survivors_live =
             holders.iter().all(|holder| votes.contains_key(&holder.replica) || !is_member(holder.replica));
         are_survivors_live.then_some(Quorum::AllMembers)
+    }
+
+    /// While the `Close` lacks a quorum, lets the origin's replica commit the last batches, which may have been acknowledged.
+    fn report_appended_batches(&mut self, view: &ClusterView, outbox: &mut Outbox, held: &HeldStreams) {
+        let stream = self.descriptor.stream;
+        if view.now >= self.next_report_at
+            && view.status.can_vote
+            && self.find_reachable_quorum(view).is_none()
+            && let Some(reply) = held.repeat_append_reply(stream)
+        {
+            self.next_report_at = view.now + RESPONSE_TIMEOUT;
+            outbox.send_after_sync(stream.get_origin(), Message::Reply(reply));
+        }
     }
 
     /// Gives the proposer of `ballot` at least `timeout` to finish, and longer in a late round for as long as it runs.

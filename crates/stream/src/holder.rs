@@ -55,6 +55,11 @@ struct HeldStream {
     batches: BTreeMap<u64, Batch>,
     /// The number of batches that are known to be committed.
     committed: u64,
+    /// The last batch that was stored before any vote, or as a committed copy. The tail of an accepted value does not count,
+    /// since a later ballot can discard that.
+    appended: u64,
+    /// At the origin's replica, the sequences that it and either mirror have reported to `record_sync`.
+    synced: [u64; 2],
     promised: Ballot,
 
     accepted: Option<(Ballot, CloseValue)>,
@@ -247,6 +252,26 @@ impl HeldStreams {
         }
     }
 
+    /// Returns the last `Reply::Appended` for `stream` again, unless its batches are known to be committed. Only a holder whose
+    /// log works may send it, once every record so far is synced.
+    pub fn repeat_append_reply(&self, stream: StreamId) -> Option<Reply> {
+        let held = self.streams.get(&stream).filter(|held| held.appended > held.committed)?;
+        let is_logged = self.find_unlogged_batch(stream, &(held.committed + 1..held.appended + 1)).is_none();
+        is_logged.then_some(Reply::Appended { stream, sequence: held.appended })
+    }
+
+    /// Records a `Reply::Appended` for a stream that this replica has abandoned, or that an earlier process of it had.
+    ///
+    /// The commit rule needs no running origin. A batch that the origin and a mirror have appended is in every later promise of
+    /// both, so the `Close` has it. Without this, it would stay unreadable for as long as that `Close` lacks a quorum.
+    pub fn record_sync(&mut self, stream: StreamId, source: ReplicaId, sequence: u64) {
+        if let Some(held) = self.streams.get_mut(&stream).filter(|held| held.close.is_none()) {
+            let synced = &mut held.synced[usize::from(source != stream.get_origin())];
+            *synced = sequence.max(*synced);
+            held.raise_committed(held.synced[0].min(held.synced[1]));
+        }
+    }
+
     /// Updates memory from a record that is being written or replayed.
     pub fn apply_record(&mut self, record: Record) {
         if matches!(record, Record::Removed(_) | Record::Probe) {
@@ -256,6 +281,7 @@ impl HeldStreams {
         match record {
             Record::Batch { batch, committed, descriptor } => {
                 held.descriptor = held.descriptor.or(descriptor.as_deref().copied());
+                held.appended = held.appended.max(batch.sequence);
                 held.insert_batch(batch);
                 held.raise_committed(committed);
             }

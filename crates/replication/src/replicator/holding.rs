@@ -128,6 +128,10 @@ impl Replicator {
 
     pub(super) fn handle_reply(&mut self, source: ReplicaId, reply: Reply) {
         match reply {
+            Reply::Appended { stream, sequence } if self.get_own_stream() != Some(stream) => {
+                self.held.record_sync(stream, source, sequence);
+                self.inbox.schedule_stream(stream);
+            }
             Reply::Appended { stream, sequence } => {
                 for batch in self.origin.handle_appended(&self.view, &mut self.outbox, source, stream, sequence) {
                     self.publish_own_batch(batch);

@@ -6,8 +6,8 @@
 use hashbrown::HashMap;
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_stream::{
-    Ballot, BatchContent, Close, Descriptor, Effect, Entry, HeldStreams, Holder, HolderState, Membership, OwnStream,
-    Proposal, ProposalStep, Quorum, Record, Reply, Request, StreamTable,
+    Ballot, BatchContent, Close, CloseValue, Descriptor, Effect, Entry, HeldStreams, Holder, HolderState, Membership,
+    OwnStream, Proposal, ProposalStep, Quorum, Record, Reply, Request, StreamTable,
 };
 
 use crate::explorer::{Id, Interner, Model, assert_safe, assert_violation};
@@ -34,6 +34,7 @@ enum Mutant {
     KeepIncarnation,
     IgnoreAcceptedValue,
     ApplyWhileFrozen,
+    LateCommitWithoutMirror,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -56,9 +57,21 @@ struct Process {
 enum Input {
     Append,
     Commit,
-    Propose { round: u8, removed: u8 },
+    RepeatAppendReply,
+    /// The origin's replica receives a repeated reply, after its stream has ended.
+    LateCommit {
+        source: usize,
+        reply: Id,
+    },
+    Propose {
+        round: u8,
+        removed: u8,
+    },
     Request(Id),
-    Reply { source: usize, reply: Id },
+    Reply {
+        source: usize,
+        reply: Id,
+    },
     Apply,
     Checkpoint,
     Restart,
@@ -101,6 +114,7 @@ struct ClosingModel {
     mutant: Option<Mutant>,
     /// Whether the region has two failure groups, so that the third process takes no part.
     has_two_holders: bool,
+    has_late_commits: bool,
     processes: Interner<Process>,
     /// Each with its sender.
     requests: Interner<(usize, Request)>,
@@ -163,6 +177,22 @@ impl ClosingModel {
                     process.held.raise_committed(last.stream, last.sequence);
                     return Output::Committed(last.sequence as u8);
                 }
+            }
+            Input::RepeatAppendReply => {
+                let reply =
+                    process.held.repeat_append_reply(process.descriptor.stream).filter(|_| process.is_log_working);
+                return reply.map_or(Output::None, |reply| Output::Reply(self.replies.intern_value(reply)));
+            }
+            Input::LateCommit { source, reply } => {
+                let Reply::Appended { stream, sequence } = self.replies[reply] else {
+                    unreachable!("no other is repeated")
+                };
+                process.held.record_sync(stream, to_replica(source), sequence);
+                if self.mutant == Some(Mutant::LateCommitWithoutMirror) {
+                    process.held.record_sync(stream, to_replica(1), sequence);
+                }
+                let is_committed = |&sequence: &u64| process.held.get_committed_entry(stream, sequence).is_some();
+                return (1..=sequence).rfind(is_committed).map_or(Output::None, |last| Output::Committed(last as u8));
             }
             Input::Propose { round, removed } => {
                 process.removed = list_bits(removed).map(to_replica).collect();
@@ -262,7 +292,7 @@ impl ClosingModel {
                 state.network = self.networks.intern_value(network);
             }
             Output::Reply(reply) => return Some(reply),
-            Output::Committed(sequence) => state.committed = sequence,
+            Output::Committed(sequence) => state.committed = state.committed.max(sequence),
             Output::Decided(close) => state.has_second_decision |= *state.decided.get_or_insert(close) != close,
         }
         None
@@ -351,6 +381,16 @@ impl Model for ClosingModel {
                 self.apply_input(&mut next, destination, input);
                 successors.push((Action::Local(destination, input), next));
             }
+            let mut next = *state;
+            if self.has_late_commits
+                && state.destroyed & 1 == 0
+                && self.processes[state.processes[0]].own.is_none()
+                && let Some(reply) = self.apply_input(&mut next, destination, Input::RepeatAppendReply)
+            {
+                let input = Input::LateCommit { source: destination, reply };
+                self.apply_input(&mut next, 0, input);
+                successors.push((Action::Local(0, input), next));
+            }
             for index in 0..self.networks[state.network].len() {
                 let (request, mut next) = (self.networks[state.network][index], *state);
                 let reply = self.apply_input(&mut next, destination, Input::Request(request));
@@ -426,6 +466,34 @@ fn close_by_two_holders_is_safe() {
     ] {
         assert_safe(ClosingModel { has_two_holders: true, ..ClosingModel::new(budget, None) });
     }
+}
+
+#[test]
+fn commit_after_the_end_of_the_origin_is_safe() {
+    let build_model = |budget, mutant| ClosingModel { has_late_commits: true, ..ClosingModel::new(budget, mutant) };
+    for budget in [Budget { restarts: 2, ..OLD_DISK }, FAILED_LOG, Budget { restarts: 1, removals: 1, ..NO_FAULT }] {
+        assert_safe(build_model(budget, None));
+    }
+    assert_violation(
+        build_model(Budget { restarts: 1, ..NO_FAULT }, Some(Mutant::LateCommitWithoutMirror)),
+        "two_logs",
+    );
+}
+
+#[test]
+fn tail_of_an_accepted_value_commits_no_batch() {
+    let (descriptor, membership) = (build_descriptor(1, [0, 1, 2]), build_membership(&[3]));
+    let (stream, table) = (descriptor.stream, StreamTable::new(&membership, 1));
+    let mut own = OwnStream::new(descriptor, &membership);
+    let [batch, accepted] = [(); 2].map(|()| own.append_batch(&table, BatchContent::default()).clone());
+    let close = Close { descriptor, length: 2, successor: None, loss: None, admitted: Vec::new() };
+    let mut held = HeldStreams::new(true);
+    held.apply_record(Record::Batch { batch, committed: 0, descriptor: None });
+    let value = Box::new(CloseValue { close, tail: vec![accepted] });
+    held.apply_record(Record::Accept { ballot: Ballot { round: 1, ..Ballot::default() }, value });
+    assert_eq!(held.repeat_append_reply(stream), Some(Reply::Appended { stream, sequence: 1 }));
+    held.handle_log_recovery();
+    assert_eq!(held.repeat_append_reply(stream), None);
 }
 
 #[test]

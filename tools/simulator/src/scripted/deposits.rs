@@ -1,7 +1,8 @@
-//! Graceful restarts while another replica of the region is down.
+//! Restarts while another replica of the region is down.
 
 use std::sync::Arc;
 
+use latchdb_command::ResponseBody;
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
@@ -131,4 +132,26 @@ fn seals_resume_after_a_second_failure_group_has_stopped_member_by_member() {
         script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
         script.time_seal(0);
     });
+}
+
+#[test]
+fn acknowledged_update_is_readable_after_crashes_with_a_replica_down() {
+    for crashed_nodes in [&[0][..], &[0, 1]] {
+        run_scripts(&[3], &build_settings(), |script| {
+            stop_nodes(script, &[2]);
+            script.run_for(4 * SECOND);
+            let update = script.submit_scores(0, 1);
+            let token = script.wait_for_acknowledgement(update);
+            stop_nodes(script, crashed_nodes);
+            start_nodes(script, crashed_nodes);
+            script.run_for(6 * SECOND);
+            for node in [0, 1] {
+                let query = script.submit_query(node, token.clone());
+                let body = script.wait_for_response(query).body;
+                assert!(matches!(body, ResponseBody::Queries(_)), "node {node} replies {body:?}");
+            }
+            start_nodes(script, &[2]);
+            script.wait_for_keys();
+        });
+    }
 }
