@@ -91,13 +91,13 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
     let _pollers = Vec::from_iter(monitors.iter().map(|monitor| monitor.start_polling(end_us)));
     let consumers = feeds::assign_consumers(&context, &deployment);
     let observers = start_observers(&context, &deployment);
-    tokio::join!(generate_load(&context, &deployment, &consumers), show_progress(&context)).0?;
+    let checks = tokio::join!(generate_load(&context, &deployment, &consumers), show_progress(&context)).0?;
     eprintln!("the load has ended");
 
     // From here on an error is part of the result, so that it does not cost the run's measurements.
     let mut errors = Vec::new();
     let convergence = deployment.wait_for_convergence(end_us).await.map_err(|error| errors.push(error)).ok().flatten();
-    try_join_all(observers).await?;
+    try_join_all(checks.into_iter().chain(observers)).await.context("a generator task panicked")?;
     let replicas = monitors.iter().map(|monitor| monitor.get_usage()).collect();
     if convergence.is_some() {
         errors.extend(read_back::read_final_values(&context, &monitors, &mut read_back).await.err());
@@ -152,18 +152,21 @@ fn start_observers(context: &Arc<Context>, deployment: &Deployment) -> Vec<JoinH
     deployment.targets.iter().flat_map(observe_target).collect()
 }
 
-/// Returns when every scheduled request has completed.
+/// Returns when every scheduled update has completed, with the tasks that model them and check the answers. Those can
+/// be minutes behind on a busy machine, which must not count as time to converge.
 async fn generate_load(
     context: &Arc<Context>,
     deployment: &Deployment,
     consumers: &[Arc<feeds::Consumer>],
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<JoinHandle<()>>> {
     let model_context = context.clone();
-    let mut tasks = vec![spawn_blocking(move || model_context.advance_model())];
+    let model = spawn_blocking(move || model_context.advance_model());
     let drive_lane = |target: &Arc<Target>| tokio::spawn(sender::drive_lane(context.clone(), target.clone()));
-    tasks.extend(deployment.targets.iter().map(drive_lane));
-    tasks.extend(consumers.iter().map(|consumer| tokio::spawn(consumer.clone().consume_feed())));
-    try_join_all(tasks).await.map(drop).context("a generator task panicked")
+    let lanes = try_join_all(deployment.targets.iter().map(drive_lane));
+    let feeds = try_join_all(consumers.iter().map(|consumer| tokio::spawn(consumer.clone().consume_feed())));
+    let (mut checks, _) = tokio::try_join!(lanes, feeds).context("a generator task panicked")?;
+    checks.push(model);
+    Ok(checks)
 }
 
 async fn show_progress(context: &Context) {

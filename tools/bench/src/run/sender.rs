@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
 
 use super::context::Context;
 use super::queries::QueryBatch;
@@ -30,16 +31,16 @@ pub(super) struct Sender {
     query_permits: Arc<Semaphore>,
 }
 
-pub(super) async fn drive_lane(context: Arc<Context>, target: Arc<Target>) {
+/// Returns once every update has completed. The result waits for the queries, whose check can wait for the model.
+pub(super) async fn drive_lane(context: Arc<Context>, target: Arc<Target>) -> JoinHandle<()> {
     let permit_count = (MAX_BACKLOG_US / context.send_interval_us) as u32;
     let [update_permits, query_permits] = [(); 2].map(|()| Arc::new(Semaphore::new(permit_count as usize)));
     let sender = Arc::new(Sender { context, target, acknowledged_score: None.into(), update_permits, query_permits });
     // The runtime's timers have a resolution of 1 ms, which would add to every latency.
     let (paced_sender, runtime) = (sender.clone(), Handle::current());
     tokio::task::spawn_blocking(move || paced_sender.pace_requests(&runtime)).await.expect("a sender panicked");
-    for permits in [&sender.update_permits, &sender.query_permits] {
-        drop(permits.acquire_many(permit_count).await);
-    }
+    drop(sender.update_permits.acquire_many(permit_count).await);
+    tokio::spawn(async move { drop(sender.query_permits.acquire_many(permit_count).await) })
 }
 
 /// The earliest scheduled time and the number of items of each group of a request.
