@@ -13,9 +13,7 @@ unless every region is reachable and peers in two failure groups have confirmed 
 
 **Cost.** Two checkpoints per region for each partition between regions. Stopping a whole region takes a checkpoint, within `shutdown_timeout_ms`.
 
-**Open.** If every survivor that has a batch crashes before that checkpoint is complete, the batch is lost. Avoiding that takes a log
-write of every remote batch at two replicas before their region applies it: a sync in the latency of every seal and threshold, and the
-traffic of all regions in two logs of each. That was not built. `double/crashed_survivors_forget_lost_region` is expected to fail.
+A crash before that checkpoint is complete is [a bug of its own](crashed_survivors_forget_lost_region.md).
 
 **Tests.** `double/survivor_forgets_yes_of_lost_region`, `two_survivors_checkpoint_as_soon_as_a_region_is_unreachable`,
 `survivors_keep_the_updates_of_a_region_that_is_lost_after_their_shutdown_or_before_their_crash`.

@@ -120,6 +120,7 @@ pub(crate) struct Checkpointer {
     has_seen_hold: bool,
     /// Whether an installation has cancelled a checkpoint since the last complete one.
     was_cancelled: bool,
+    started_count: u64,
     checkpoint_count: u64,
     checkpoint_interval_ms: u64,
     checkpoint_log_bytes: u64,
@@ -141,11 +142,16 @@ impl Checkpointer {
             is_awaited: false,
             has_seen_hold: false,
             was_cancelled: false,
+            started_count: 0,
             checkpoint_count: 0,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
             checkpoint_log_bytes: settings.checkpoint_log_bytes,
             random,
         }
+    }
+
+    pub fn get_started_count(&self) -> u64 {
+        self.started_count
     }
 
     pub fn get_checkpoint_count(&self) -> u64 {
@@ -228,6 +234,7 @@ impl Checkpointer {
 
     fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
         self.due_at = None;
+        self.started_count += 1;
         self.log_growth = 0;
         self.checkpointed_flush_bytes = state.get_store().get_cold_statistics().flushed_bytes;
         let retirement_version = state.get_store().get_retirement_version();

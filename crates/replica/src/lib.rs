@@ -36,6 +36,7 @@ mod peer_reports;
 mod quarantine_cleaner;
 mod queries;
 mod region_start;
+mod remote_log;
 mod removal;
 mod removal_marker;
 mod repair_host;

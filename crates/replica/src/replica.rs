@@ -37,6 +37,7 @@ use crate::outbox::Outbox;
 use crate::quarantine_cleaner::QuarantineCleaner;
 use crate::queries::QueryPipeline;
 use crate::region_start::{check_region_start, start_region};
+use crate::remote_log::RemoteLog;
 use crate::removal::Removals;
 use crate::repair_host::RepairHost;
 use crate::replication_alarms::check_replication;
@@ -73,6 +74,7 @@ pub struct Replica {
     loss_reporter: LossReporter,
     backups: BackupSource,
     checkpointer: Checkpointer,
+    remote_log: RemoteLog,
     cold_monitor: ColdMonitor,
     quarantine_cleaner: QuarantineCleaner,
     genesis_confirmation: GenesisConfirmation,
@@ -128,6 +130,7 @@ impl Replica {
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
             ),
+            remote_log: RemoteLog::replay(directory.clone(), &mut state)?,
             loss_reporter: LossReporter::default(),
             arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),
@@ -652,6 +655,7 @@ impl Replica {
         if self.genesis_confirmation.is_confirmed() {
             self.checkpointer.run_timers(state, outbox, &self.deltas);
         }
+        self.remote_log.run_timers(state, outbox, &mut self.checkpointer);
         self.loss_reporter.run_timers(state, outbox);
         check_lost_logs(state, alarms);
         check_rollback(state, alarms);
@@ -685,6 +689,7 @@ impl Replica {
             self.quarantine_cleaner.take_job(),
             self.genesis_confirmation.take_job(),
             self.reserved_tag.take_job(),
+            self.remote_log.take_job(),
             self.auditor.divergence.take_job(),
             self.removals.loss_tracker.take_job(),
         ];

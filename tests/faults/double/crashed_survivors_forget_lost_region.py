@@ -1,12 +1,10 @@
-"""K5, K49: survivors that crash within a second of the loss of a region forget its last updates.
+"""K5, K49: survivors that crash within a second of the loss of a region keep its last updates.
 
 Steps: with `first = 1`, ada gets one of two wins in us and the last in eu, and fires. Destroy us, kill and start region
 eu, and declare us destroyed. Then bob gets two wins.
 Control: region eu is not restarted.
 Promise: Q18, B12.
 Expected: the race has exactly one event.
-Cause: the claim is in the logs of eu, and the first win was only in its memory. A key fires only if it also meets the
-threshold, so ada keeps the position without an event until that win is replayed.
 """
 
 import time

@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_replication::{Impairment, Message, Micros, Output, Pause, SyncTicket};
-use latchdb_stream::{Batch, CopiedLog, Descriptor, ProcessTag, Record};
+use latchdb_stream::{Batch, CopiedLog, Descriptor, Entry, ProcessTag, Record};
 
 use super::ReplicatedState;
 
@@ -122,6 +122,14 @@ impl ReplicatedState {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.replicator.poll_output()
+    }
+
+    pub fn take_remote_entries(&mut self, is_enabled: bool) -> Vec<Entry> {
+        self.replicator.take_remote_entries(is_enabled)
+    }
+
+    pub fn load_remote_entry(&mut self, entry: Entry) {
+        self.replicator.load_remote_entry(entry);
     }
 
     pub fn load_recent_batches(&mut self, batches: &[Batch]) {

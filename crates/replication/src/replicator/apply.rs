@@ -118,12 +118,27 @@ impl Replicator {
                 }
                 Entry::Close(_) => self.counters.closed_streams += 1,
             }
+            if let Some(entries) = self.remote_entries.as_mut().filter(|_| region != self.view.region) {
+                entries.push(entry.clone());
+            }
             byte_count -= visit(region, entry);
         }
         self.view.table.refresh_watermarks();
         self.inbox.update_growth(&self.view, &self.held, BACKLOG_ENTRY_COUNT);
         self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.view.now));
         self.origin.set_behind(!self.inbox.get_paused_regions().is_empty() || self.is_falling_behind());
+    }
+
+    /// Returns the entries of other regions that were applied since the last call, if that had `is_enabled`.
+    pub fn take_remote_entries(&mut self, is_enabled: bool) -> Vec<Entry> {
+        std::mem::replace(&mut self.remote_entries, is_enabled.then(Vec::new)).unwrap_or_default()
+    }
+
+    /// Queues an entry that an earlier process has applied, unless it follows a gap.
+    pub fn load_remote_entry(&mut self, entry: Entry) {
+        if entry.get_sequence() == self.inbox.get_received_sequence(&self.view, &self.held, entry.get_stream()) + 1 {
+            self.inbox.insert_entry(&self.view, entry);
+        }
     }
 
     /// Returns the batches that were applied last, up to `limit_bytes` for each region.

@@ -28,7 +28,7 @@ mod voters;
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{RegionId, ReplicaId, Timestamp};
-use latchdb_stream::{Descriptor, HeldStreams, LogId, Membership, StreamTable};
+use latchdb_stream::{Descriptor, Entry, HeldStreams, LogId, Membership, StreamTable};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -101,6 +101,8 @@ pub struct Replicator {
     broadcaster: Broadcaster,
     inbox: Inbox,
     cache: BatchCache,
+    /// See `take_remote_entries`.
+    remote_entries: Option<Vec<Entry>>,
     gossiper: Gossiper,
     repairer: Repairer,
     catch_up: CatchUp,
@@ -182,6 +184,7 @@ impl Replicator {
             broadcaster,
             inbox: Inbox::default(),
             cache: BatchCache::default(),
+            remote_entries: None,
             gossiper: Gossiper::default(),
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),

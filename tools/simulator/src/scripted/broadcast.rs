@@ -95,6 +95,8 @@ fn frames_use_substitutes_after_the_loss_of_both_replicas_with_a_role() {
             let end = script.cluster.get_time() + 800 * MILLISECOND;
             let is_delayed = time_broadcast(script, &lost_nodes) > expected + DELAY_TOLERANCE;
             delayed_count.update(|count| count + usize::from(is_delayed));
+            // Only a second update reveals the heartbeats that were lost after the first, and it waits for their repair.
+            time_broadcast(script, &lost_nodes);
             while script.cluster.get_time() < end {
                 time_broadcast(script, &lost_nodes);
             }

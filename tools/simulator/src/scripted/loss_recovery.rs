@@ -89,6 +89,7 @@ fn repetition_of_a_lost_update_does_not_change_a_final_value() {
         destroy_second_region(script);
         assert_eq!(fill_round(script, 6, "rounds:1", b"bob"), None);
         stop_nodes(script, &survivors);
+        survivors.into_iter().for_each(|node| script.delete_remote_log(node));
         script.heal(&FIRST_REGION, &[6, 7, 8]);
         // The stream with the repetition cannot be closed, and no mirror knows that its last batch is committed.
         script.cut(&[6], &[7, 8]);
@@ -122,10 +123,25 @@ fn survivors_keep_the_updates_of_a_region_that_is_lost_after_their_shutdown_or_b
                 script.run_for(3 * SECOND);
                 stop_nodes(script, &FIRST_REGION);
             }
+            FIRST_REGION.into_iter().for_each(|node| script.delete_remote_log(node));
             start_nodes(script, &FIRST_REGION);
             script.wait_until(|script| FIRST_REGION.into_iter().all(|node| has_score(script, node)));
         });
     }
+}
+
+#[test]
+fn survivors_keep_the_updates_of_a_region_that_is_lost_together_with_their_power() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        wait_for_checkpoints(script);
+        assert_eq!(script.run_update(3, "best:ada", Operation::Max(99)), None);
+        script.wait_until(|script| FIRST_REGION.into_iter().all(|node| has_score(script, node)));
+        script.run_for(SECOND / 4);
+        destroy_second_region(script);
+        FIRST_REGION.into_iter().for_each(|node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+        start_nodes(script, &FIRST_REGION);
+        script.wait_until(|script| FIRST_REGION.into_iter().all(|node| has_score(script, node)));
+    });
 }
 
 #[test]
@@ -284,6 +300,7 @@ fn refused_ruling_does_not_win_after_the_loss_of_the_winner() {
 
         destroy_second_region(script);
         stop_nodes(script, &FIRST_REGION);
+        FIRST_REGION.into_iter().for_each(|node| script.delete_remote_log(node));
         start_nodes(script, &FIRST_REGION);
         declare_destroyed(script, &SECOND_REGION, 0);
         accept_loss(script, 0);

@@ -190,6 +190,7 @@ fn replica_that_restarts_after_its_region_during_a_cut_accepts_rounds_of_its_hom
         script.cut(&[0, 1, 2], &[3, 4, 5]);
         script.run_for(SECOND);
         kill_nodes(script, 0..3);
+        (0..3).for_each(|node| script.delete_remote_log(node));
         (0..3).for_each(|node| script.cluster.start_process(node, 0).unwrap());
         script.run_for(5 * SECOND);
         for node in 0..3 {

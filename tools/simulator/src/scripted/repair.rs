@@ -281,7 +281,7 @@ fn replica_stops_waiting_for_batches_that_their_last_supplier_has_lost() {
         script.restart_node(2);
         script.heal(&[0], &[2]);
         script.run_for(SECOND);
-        (0..2).for_each(|node| script.restart_node(node));
+        (0..2).for_each(|node| script.restart_without_remote_log(node));
         script.heal(&[1], &[0, 2]);
         script.wait_until(|script| script.list_statuses().all(|status| status.is_serving && !status.is_repairing));
         assert_eq!(script.get_status(2).key_count, 0, "the batch was not lost");

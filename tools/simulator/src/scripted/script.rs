@@ -9,6 +9,7 @@ use latchdb_command::{
     SessionToken, Update, UpdatePacker,
 };
 use latchdb_replica::{Genesis, Replica, RequestId, Settings};
+use latchdb_storage::FileSystem;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{Cluster, NodeIndex, Notice, Reply, StopKind, list_two_way_links};
@@ -127,6 +128,21 @@ impl Script {
 
     pub fn restart_node(&mut self, node: NodeIndex) {
         self.cluster.stop_process(node, StopKind::Kill).unwrap();
+        self.cluster.start_process(node, 0).unwrap();
+    }
+
+    /// Makes the stopped `node` forget the entries of other regions since its checkpoint, as if it had crashed before it
+    /// wrote them.
+    pub fn delete_remote_log(&mut self, node: NodeIndex) {
+        let disk = &self.cluster.get_node(node).disk;
+        let names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("remote-"));
+        names.for_each(|name| disk.remove_file(&name).unwrap());
+        disk.sync_directory().unwrap();
+    }
+
+    pub fn restart_without_remote_log(&mut self, node: NodeIndex) {
+        self.cluster.stop_process(node, StopKind::Kill).unwrap();
+        self.delete_remote_log(node);
         self.cluster.start_process(node, 0).unwrap();
     }
 

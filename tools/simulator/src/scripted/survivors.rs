@@ -152,6 +152,7 @@ fn keyspace_seal_that_names_a_lost_stream_takes_effect() {
         script.run_for(300 * MILLISECOND);
         // The logs of the first region have the catalog, and no disk there has the newest stream of node 3.
         stop_nodes(script, &[0, 1, 2]);
+        (0..3).for_each(|node| script.delete_remote_log(node));
         let declaration = destroy_region(script, 1);
         start_nodes(script, &[0, 1, 2]);
         script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());

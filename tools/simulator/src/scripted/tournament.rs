@@ -159,7 +159,7 @@ fn region_that_restarts_in_a_partition_ranks_its_finishers_without_admission() {
         script.time_seal(0);
         script.run_for(2 * SECOND);
         script.cut(&FIRST_REGION, &SECOND_REGION);
-        SECOND_REGION.into_iter().for_each(|node| script.restart_node(node));
+        SECOND_REGION.into_iter().for_each(|node| script.restart_without_remote_log(node));
         script.run_for(5 * SECOND);
         let replicator = script.cluster.get_replica(4).unwrap().get_replicator();
         assert!(replicator.is_counted(Scope::Global) && !replicator.is_admitted(Scope::Global));
