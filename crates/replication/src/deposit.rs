@@ -2,15 +2,17 @@
 //!
 //! A restarted replica may have an old disk. It therefore votes on truncation only after it has caught up with a majority
 //! of its peers, and is no part of a quorum of two on the `Close` of an older stream. A process that stops while its peers
-//! are no majority leaves a *deposit* with all that it reaches, its *witnesses*:
+//! are no majority leaves a *deposit* with those that it reaches, its *witnesses*:
 //!
 //! - It reports no further checkpoint, and deposits its frontier. A successor that has reached it has forgotten nothing,
-//!   unless another process has voted in between. The witnesses are a majority with the replica, so such a process has
-//!   asked one of them for its frontier.
+//!   unless another process has voted in between. The witnesses must be a majority with the replica, so that such a process
+//!   has asked one of them for its frontier. Otherwise the deposit passes no vote on.
 //! - It reserves an unused incarnation. The witnesses replace their streams by ones that name it, while the stopping process
 //!   can still vote on the `Close`. Whatever its disk lacks, a successor has lost no record of that incarnation.
 //!
-//! Each witness returns the deposit only to the first process that asks, and the successor needs it from all of them.
+//! Each witness returns the deposit only to the first process that asks, and the successor needs it from all of them to vote.
+//! Any fixed set of witnesses gives the incarnation to one process only. Those of other failure groups suffice for it, since
+//! the replica's own group may be restarting too.
 
 use std::collections::BTreeMap;
 
@@ -31,15 +33,18 @@ const RESERVATION_TIMEOUT: Micros = 3 * SECOND;
 pub struct Deposit {
     /// Covers every checkpoint that the stopping process or an earlier one has reported.
     pub frontier: Frontier,
+    /// Whether the witnesses are a majority with the depositor, so that `frontier` passes its vote on.
+    pub has_vote: bool,
     pub reserved_incarnation: u64,
     pub witnesses: Vec<ReplicaId>,
 }
 
 impl Deposit {
-    /// Returns the deposit of this process, if the reachable peers that are not stopping are a majority only with it.
+    /// Returns the deposit of this process, if the reachable peers that are not stopping are no majority without it.
     pub(crate) fn create_if_needed(view: &ClusterView, random_bits: u64) -> Option<Deposit> {
-        let deposit = Deposit {
+        let mut deposit = Deposit {
             frontier: view.table.get_frontier(),
+            has_vote: false,
             reserved_incarnation: LogId::from_incarnation(view.status.incarnation).create_incarnation(random_bits),
             witnesses: view
                 .list_local_peers()
@@ -47,7 +52,13 @@ impl Deposit {
                 .collect(),
         };
         let is_needed = !view.membership.is_majority(view.region, |member| deposit.witnesses.contains(&member));
-        (is_needed && deposit.has_majority(view, view.replica)).then_some(deposit)
+        deposit.has_vote = deposit.has_majority(view, view.replica);
+        // A witness in the own failure group is kept only for the majority, because its restart would erase the vote.
+        let mut reduced = deposit.clone();
+        reduced.witnesses.retain(|&witness| !view.membership.is_same_failure_group(witness, view.replica));
+        let has_other_group = !reduced.witnesses.is_empty();
+        let deposit = if reduced.has_majority(view, view.replica) == deposit.has_vote { reduced } else { deposit };
+        (is_needed && (deposit.has_vote || has_other_group)).then_some(deposit)
     }
 
     pub(crate) fn has_majority(&self, view: &ClusterView, depositor: ReplicaId) -> bool {
@@ -118,10 +129,14 @@ impl HeldDeposits {
 pub(crate) struct ReturnedDeposits(BTreeMap<ReplicaId, Deposit>);
 
 impl ReturnedDeposits {
-    /// Returns `deposit` once all of its witnesses have returned it.
-    pub fn insert_deposit(&mut self, witness: ReplicaId, deposit: Deposit) -> Option<Deposit> {
-        self.0.insert(witness, deposit.clone());
-        deposit.witnesses.iter().all(|witness| self.0.get(witness) == Some(&deposit)).then_some(deposit)
+    pub fn insert_deposit(&mut self, witness: ReplicaId, deposit: Deposit) {
+        self.0.insert(witness, deposit);
+    }
+
+    /// Whether `deposit` has a witness that `is_required`, and each of those has returned it.
+    pub fn is_returned(&self, deposit: &Deposit, is_required: impl Fn(ReplicaId) -> bool) -> bool {
+        let mut required = deposit.witnesses.iter().filter(|&&witness| is_required(witness)).peekable();
+        required.peek().is_some() && required.all(|witness| self.0.get(witness) == Some(deposit))
     }
 }
 
@@ -132,7 +147,12 @@ mod tests {
     const DEPOSITOR: ReplicaId = ReplicaId(1);
 
     fn build_deposit(reserved_incarnation: u64) -> Deposit {
-        Deposit { frontier: Frontier::default(), reserved_incarnation, witnesses: vec![ReplicaId(0), ReplicaId(2)] }
+        Deposit {
+            frontier: Frontier::default(),
+            has_vote: true,
+            reserved_incarnation,
+            witnesses: vec![ReplicaId(0), ReplicaId(2)],
+        }
     }
 
     #[test]
@@ -149,8 +169,10 @@ mod tests {
     #[test]
     fn successor_needs_the_same_deposit_from_every_witness() {
         let mut returned = ReturnedDeposits::default();
-        assert_eq!(returned.insert_deposit(ReplicaId(0), build_deposit(7)), None);
-        assert_eq!(returned.insert_deposit(ReplicaId(2), build_deposit(8)), None);
-        assert_eq!(returned.insert_deposit(ReplicaId(2), build_deposit(7)), Some(build_deposit(7)));
+        for (witness, incarnation, is_returned) in [(0, 7, false), (2, 8, false), (2, 7, true)] {
+            returned.insert_deposit(ReplicaId(witness), build_deposit(incarnation));
+            assert_eq!(returned.is_returned(&build_deposit(incarnation), |_| true), is_returned);
+        }
+        assert!(!returned.is_returned(&build_deposit(7), |_| false));
     }
 }

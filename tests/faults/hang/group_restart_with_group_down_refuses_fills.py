@@ -1,10 +1,9 @@
-"""While one failure group is down, the graceful restart of another makes the region refuse round results.
+"""While one failure group is down, the region accepts round results after the graceful restart of another.
 
 Steps: in a region of six, stop eu-3 and eu-6, and wait until seals work. Restart the group of eu-1 and eu-4 gracefully
 with one command. Fill a round for 10 s. CONTROL=1 restarts the two one after the other.
 Promise: B1, G7.
 Expected: the round is acknowledged, and becomes final.
-Cause: a stopping replica leaves a deposit only with peers that keep running, and only if those are a majority with it.
 """
 
 import time

@@ -7,22 +7,30 @@ use rand::RngExt;
 use super::Replicator;
 use crate::clock::Micros;
 use crate::deposit::{Deposit, ReturnedDeposits};
+use crate::health::RESPONSE_TIMEOUT;
 use crate::message::Message;
 
 #[derive(Default)]
 pub(super) struct DepositState {
     /// Whether the active wire version has deposits.
     pub is_enabled: bool,
+    /// When this process began to stop.
+    leaving_since: Option<Micros>,
     /// The deposit of this process, which is stopping, and the witnesses that have not been sent it.
     outgoing: Option<(Deposit, Vec<ReplicaId>)>,
     /// The tag for the reserved incarnation, until the caller has tried to store it. The deposit is not sent before.
     unstored_tag: Option<ProcessTag>,
     returned: ReturnedDeposits,
+    /// The incarnation that this process had before it took the reserved one. Further witnesses still answer that.
+    initial_incarnation: Option<u64>,
 }
 
 impl Replicator {
     /// Call it at each timer run, since a peer may fail or begin to stop during the handover.
     pub(super) fn begin_deposit(&mut self) {
+        if self.view.status.is_leaving {
+            self.deposits.leaving_since.get_or_insert(self.view.now);
+        }
         if self.view.status.is_leaving
             && self.deposits.is_enabled
             && self.catch_up.is_voter()
@@ -59,9 +67,12 @@ impl Replicator {
         self.outbox.multicast_message(deposit.witnesses.clone(), Message::RequestProbe);
     }
 
-    /// Whether a reachable witness has not been sent the deposit of this process.
+    /// Whether a reachable witness has not been sent the deposit of this process, or one may yet be needed: while a member is
+    /// down, an origin whose mirror has just stopped may name this process before it learns that this is stopping too.
     pub(super) fn is_deposit_pending(&self) -> bool {
-        self.deposits.outgoing.iter().flat_map(|(_, unsent)| unsent).any(|&witness| self.view.is_live(witness))
+        let is_recent = self.deposits.leaving_since.is_some_and(|since| self.view.now < since + RESPONSE_TIMEOUT);
+        (self.deposits.is_enabled && is_recent && self.find_unreachable_peer().is_some())
+            || self.deposits.outgoing.iter().flat_map(|(_, unsent)| unsent).any(|&witness| self.view.is_live(witness))
     }
 
     /// Answers the probe that the process `prober` has sent at `probed_at`.
@@ -78,7 +89,7 @@ impl Replicator {
     }
 
     pub(super) fn store_deposit(&mut self, depositor: ReplicaId, probed_at: Micros, deposit: Deposit) {
-        if self.view.is_local(depositor) && deposit.has_majority(&self.view, depositor) {
+        if self.view.is_local(depositor) && (!deposit.has_vote || deposit.has_majority(&self.view, depositor)) {
             self.view.deposits.store_deposit(depositor, probed_at, deposit);
         }
     }
@@ -93,11 +104,20 @@ impl Replicator {
 
     /// A witness returns a deposit to one incarnation, so no second process takes the reserved one, and none takes it twice.
     pub(super) fn receive_deposit(&mut self, witness: ReplicaId, incarnation: u64, deposit: Deposit) {
-        if incarnation != self.view.status.incarnation {
+        if incarnation != self.view.status.incarnation && Some(incarnation) != self.deposits.initial_incarnation {
             return;
         }
-        let Some(deposit) = self.deposits.returned.insert_deposit(witness, deposit) else { return };
-        self.catch_up.predecessor_frontier = Some(deposit.frontier);
+        let (returned, view) = (&mut self.deposits.returned, &self.view);
+        returned.insert_deposit(witness, deposit.clone());
+        if deposit.has_vote && returned.is_returned(&deposit, |_| true) {
+            self.catch_up.predecessor_frontier = Some(deposit.frontier.clone());
+        }
+        let is_in_other_group = |witness| {
+            !(view.membership.is_member(witness) && view.membership.is_same_failure_group(witness, view.replica))
+        };
+        if self.deposits.initial_incarnation.is_some() || !returned.is_returned(&deposit, is_in_other_group) {
+            return;
+        }
         let [own_log, reserved_log] =
             [self.view.status.incarnation, deposit.reserved_incarnation].map(LogId::from_incarnation);
         let is_same_log = own_log == reserved_log
@@ -105,6 +125,7 @@ impl Replicator {
                 .is_none_or(|tag| self.disk.history.process_tags.contains(&tag));
         // A stream of this process names its present incarnation.
         if is_same_log && self.view.status.can_vote && self.origin.get_active_generation() == 0 {
+            self.deposits.initial_incarnation = Some(incarnation);
             self.view.status.incarnation = deposit.reserved_incarnation;
             self.renewal.reserved_incarnation = Some(deposit.reserved_incarnation);
             self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);

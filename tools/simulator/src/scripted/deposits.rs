@@ -18,11 +18,20 @@ fn build_settings() -> Settings {
 }
 
 fn stop_gracefully(script: &mut Script, node: NodeIndex) {
-    script.cluster.begin_shutdown(node);
-    let deadline = script.cluster.get_time() + 2 * SECOND;
-    let mut notices = std::iter::from_fn(|| script.cluster.advance_to_notice(deadline).unwrap());
-    assert!(notices.any(|notice| matches!(notice, Notice::ShutdownReady { .. })), "node {node} did not stop");
-    script.cluster.stop_process(node, StopKind::Kill).unwrap();
+    stop_together(script, &[node]);
+}
+
+fn stop_together(script: &mut Script, nodes: &[NodeIndex]) {
+    nodes.iter().for_each(|&node| script.cluster.begin_shutdown(node));
+    let (deadline, mut running_count) = (script.cluster.get_time() + 2 * SECOND, nodes.len());
+    while running_count > 0 {
+        let notice = script.cluster.advance_to_notice(deadline).unwrap();
+        if let Notice::ShutdownReady { node } = notice.unwrap_or_else(|| panic!("one of nodes {nodes:?} did not stop"))
+        {
+            script.cluster.stop_process(node, StopKind::Kill).unwrap();
+            running_count -= 1;
+        }
+    }
 }
 
 /// Writes at `node`, and waits for as long as a truncation takes. Returns whether its log has then lost the batch.
@@ -132,6 +141,22 @@ fn seals_resume_after_a_second_failure_group_has_stopped_member_by_member() {
         script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
         script.time_seal(0);
     });
+}
+
+#[test]
+fn seals_resume_after_a_second_failure_group_has_restarted_at_once() {
+    for (region_size, group) in [(6, 0), (6, 1), (9, 0), (9, 1)] {
+        let [nodes, failed_nodes] = [group, 2].map(|first| Vec::from_iter((first..region_size).step_by(3)));
+        run_scripts(&[region_size], &build_settings(), |script| {
+            stop_nodes(script, &failed_nodes);
+            script.run_for(4 * SECOND);
+            stop_together(script, &nodes);
+            start_nodes(script, &nodes);
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.time_seal(0);
+            assert!(write_and_truncate(script, 0), "after the restart of nodes {nodes:?}");
+        });
+    }
 }
 
 #[test]
