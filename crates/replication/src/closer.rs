@@ -401,7 +401,7 @@ impl Candidate {
         // The second mirror may have been unreachable when the stream opened, so it judges the origin's silence only once
         // it has heard from it. Otherwise a replica that is cut off from the origin alone would close each of its streams.
         let is_confirmed = view.detector.is_confirmed_since(stream_origin.replica, self.first_seen_at);
-        let may_judge = descriptor.holders.contains(&view.get_identity()) && (rank == 1 || is_confirmed);
+        let may_judge = view.is_own_process(descriptor.holders[rank]) && (rank == 1 || is_confirmed);
         match view.get_live_status(stream_origin.replica) {
             None if may_judge => {
                 return Some((
@@ -445,7 +445,8 @@ impl Candidate {
         let holders = self.descriptor.holders;
         let voters =
             holders.iter().filter(|holder| view.get_live_status(holder.replica).is_some_and(|status| status.can_vote));
-        let votes = voters.map(|&holder| (holder.replica, view.is_running(holder))).collect();
+        let votes =
+            voters.map(|&holder| (holder.replica, view.is_running(holder) || view.is_own_process(holder))).collect();
         // One of three holders may vote without a working log.
         let are_all_live = holders.iter().all(|holder| view.is_live(holder.replica));
         if Quorum::Holders.is_reached(&view.membership, &self.descriptor, &votes) || (are_all_live && votes.len() == 2)

@@ -30,6 +30,8 @@ pub(crate) struct ClusterView {
     pub region: RegionId,
     /// What this replica reports about itself.
     pub status: PeerStatus,
+    /// The incarnations of this process before and after its last renewal.
+    pub last_renewal: Option<[u64; 2]>,
     pub settings: ReplicationSettings,
     pub membership: Membership,
     /// Indexed by region.
@@ -45,6 +47,17 @@ pub(crate) struct ClusterView {
 impl ClusterView {
     pub fn get_identity(&self) -> Holder {
         Holder { replica: self.replica, incarnation: self.status.incarnation }
+    }
+
+    /// Returns the identity that a renewal has replaced, unless a failed write has since ended the new one.
+    pub fn find_previous_identity(&self) -> Option<Holder> {
+        let [previous, renewed] = self.last_renewal?;
+        (renewed == self.status.incarnation).then_some(Holder { replica: self.replica, incarnation: previous })
+    }
+
+    /// Whether `holder` is this process, now or before a renewal.
+    pub fn is_own_process(&self, holder: Holder) -> bool {
+        holder == self.get_identity() || Some(holder) == self.find_previous_identity()
     }
 
     pub fn is_local(&self, replica: ReplicaId) -> bool {

@@ -21,6 +21,8 @@ use crate::table::StreamTable;
 #[derive(Clone, Copy)]
 pub struct HolderState<'a> {
     pub identity: Holder,
+    /// An identity that this process has replaced by choice, and of which it has lost no record.
+    pub previous_identity: Option<Holder>,
     pub is_log_working: bool,
     /// Whether it stores no more batches of other origins.
     pub is_log_full: bool,
@@ -28,6 +30,13 @@ pub struct HolderState<'a> {
     /// The frontier of its synced checkpoint.
     pub checkpoint: &'a Frontier,
     pub history: &'a LogHistory,
+}
+
+impl HolderState<'_> {
+    /// Whether this process has every record that it has made as one of `holders`.
+    fn is_original_holder(&self, holders: &[Holder]) -> bool {
+        holders.iter().any(|&holder| holder == self.identity || Some(holder) == self.previous_identity)
+    }
 }
 
 /// What the caller must do for a request. A reply goes to the sender of the request.
@@ -481,7 +490,7 @@ impl HeldStreams {
         } else {
             (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
         };
-        let is_original_incarnation = descriptor.holders.contains(&state.identity);
+        let is_original_incarnation = state.is_original_holder(&descriptor.holders);
         let uncopied_holders = list_uncopied_holders(state.identity, &descriptor, state.history);
         let promise = Promise {
             stream,
@@ -501,7 +510,7 @@ impl HeldStreams {
         build_vote(
             state,
             record,
-            Reply::Accepted { stream, ballot, is_original_incarnation: holders.contains(&state.identity) },
+            Reply::Accepted { stream, ballot, is_original_incarnation: state.is_original_holder(&holders) },
         )
     }
 

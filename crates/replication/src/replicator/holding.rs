@@ -75,6 +75,7 @@ impl Replicator {
         let stream = request.get_descriptor().stream;
         let state = HolderState {
             identity: self.view.get_identity(),
+            previous_identity: self.view.find_previous_identity(),
             is_log_working: self.disk.is_log_working(),
             is_log_full: self.get_held_bytes() > self.view.settings.log_limit_bytes,
             table: &self.view.table,

@@ -167,6 +167,7 @@ impl Replicator {
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),
             deposits: HeldDeposits::default(),
+            last_renewal: None,
         };
         view.update_grids();
         let mut broadcaster = Broadcaster::default();

@@ -1,8 +1,8 @@
 //! Replaces an incarnation whose streams could not reveal a rollback of the disk.
 //!
 //! That takes a `ProcessTag` which no earlier copy of the disk has. An incarnation has none if it follows a failed write, and
-//! that of a deposit is in every copy from after the stop. A new incarnation counts as a restart, so it is taken only while the
-//! streams of the old one can be closed.
+//! that of a deposit is in every copy from after the stop. A new incarnation ends the streams of the old one, so it is taken only
+//! while their holders work. One may have failed unnoticed, so the process still counts in a quorum of two on their `Close`.
 
 use latchdb_command::ReplicaId;
 use latchdb_stream::{LogId, ProcessTag};
@@ -53,8 +53,9 @@ impl Replicator {
         if let Some(tag) = self.renewal.unstored_tag.take().filter(|_| is_tag_stored && self.is_renewal_due()) {
             self.disk.history.add_process(tag);
             self.origin.abandon_stream();
-            let log_id = LogId::from_incarnation(self.view.status.incarnation);
-            self.view.status.incarnation = log_id.create_tagged_incarnation(tag);
+            let previous = self.view.status.incarnation;
+            self.view.status.incarnation = LogId::from_incarnation(previous).create_tagged_incarnation(tag);
+            self.view.last_renewal = Some([previous, self.view.status.incarnation]);
             self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
         }
     }

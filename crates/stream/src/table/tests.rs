@@ -278,6 +278,7 @@ fn forgotten_stream_gets_no_vote_and_needs_two_checkpoints() {
     let old_checkpoint = Frontier::from(vec![(genesis.stream, 1)]);
     let state = HolderState {
         identity,
+        previous_identity: None,
         is_log_working: true,
         is_log_full: false,
         table,

@@ -226,6 +226,7 @@ impl ClosingModel {
     fn handle_request(&mut self, process: &mut Process, request: Request) -> Output {
         let state = HolderState {
             identity: process.identity,
+            previous_identity: None,
             is_log_working: process.is_log_working,
             is_log_full: false,
             table: &process.build_table(),

@@ -22,6 +22,7 @@ mod outages;
 mod probes;
 mod region_removal;
 mod removal;
+mod renewal;
 mod repair;
 mod roles;
 mod script;
