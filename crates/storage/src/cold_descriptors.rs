@@ -50,11 +50,17 @@ impl ReopenableFile {
         }
     }
 
+    /// Write access only serves to release the blocks in steps, so a file system that has become read-only fails no read.
+    fn reopen_file(&self) -> io::Result<DiskFile> {
+        DiskFile::open(self.path.clone(), &mut std::fs::OpenOptions::new())
+            .or_else(|_| DiskFile::open_read_only(&self.path))
+    }
+
     fn run_operation<T>(&self, operation: impl FnOnce(&DiskFile) -> io::Result<T>) -> io::Result<T> {
         if let Some(HeldFile(file)) = self.held.get() {
             return operation(file);
         }
-        let file = retry_read(|| DiskFile::open(self.path.clone(), &mut std::fs::OpenOptions::new()))?;
+        let file = retry_read(|| self.reopen_file())?;
         let result = operation(&file);
         self.keep_or_close(file);
         result

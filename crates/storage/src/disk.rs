@@ -55,8 +55,7 @@ impl DiskFileSystem {
 }
 
 pub(crate) fn open_read_only(path: &Path) -> io::Result<Box<dyn File>> {
-    let file = fs::File::open(path).map_err(|error| add_context(error, "open", path))?;
-    Ok(Box::new(DiskFile { file, path: path.to_owned() }))
+    Ok(Box::new(DiskFile::open_read_only(path)?))
 }
 
 /// Creates `path` and its missing ancestors with the permissions `mode`, and makes their names durable.
@@ -171,6 +170,11 @@ impl DiskFile {
     pub fn open(path: PathBuf, options: &mut fs::OpenOptions) -> io::Result<DiskFile> {
         let file = options.read(true).write(true).open(&path).map_err(|error| add_context(error, "open", &path))?;
         Ok(DiskFile { file, path })
+    }
+
+    pub fn open_read_only(path: &Path) -> io::Result<DiskFile> {
+        let file = fs::File::open(path).map_err(|error| add_context(error, "open", path))?;
+        Ok(DiskFile { file, path: path.to_owned() })
     }
 }
 

@@ -118,11 +118,9 @@ impl ColdFile {
 
     pub fn remove_file(self, file_system: &dyn FileSystem) -> io::Result<()> {
         file_system.remove_file(&format_file_name(self.id.number))?;
-        match self.reader.release_blocks() {
-            // The file had no open descriptor, so its removal has released the blocks.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        // This fails without a writable descriptor. The blocks are then released at once.
+        let _ = self.reader.release_blocks();
+        Ok(())
     }
 }
 
