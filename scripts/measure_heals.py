@@ -41,11 +41,12 @@ MIB = 1 << 20
 
 def fetch_digest(cluster: Cluster, replica: JsonObject) -> str:
     status = run_command(cluster.options.binary, "status", "--json", f"--address={replica['resp_address']}")
-    return json.loads(status).get("digest") or replica["name"]
+    return str(json.loads(status).get("digest") or replica["name"])
 
 
 def measure_convergence(cluster: Cluster) -> float:
     """Returns when the first equal digests were requested. A digest is that of the state at its request."""
+    request_time = 0.0
 
     def are_repaired() -> bool:
         return all(is_serving(replica) and not fetch_status(replica)["is_repairing"] for replica in cluster.replicas)
@@ -57,7 +58,6 @@ def measure_convergence(cluster: Cluster) -> float:
         request_time = time.monotonic()
         return len(set(executor.map(lambda replica: fetch_digest(cluster, replica), cluster.replicas))) == 1
 
-    request_time = 0.0
     with ThreadPoolExecutor(len(cluster.replicas)) as executor:
         wait_until(are_digests_equal)
     return request_time
