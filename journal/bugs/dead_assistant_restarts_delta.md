@@ -14,4 +14,7 @@ new request leaves out only the replicas whose shares have failed. Release 0.2.0
 **Cost.** The part of the shard that had arrived is sent again, since two scans have different groups. The failure of the source before its own
 share is complete still restarts the delta: its counters belong to one point in time, which every other share must dominate.
 
-**Tests.** `promise/dead_assistant_restarts_delta` (443 MiB for 400) and `unreachable_assistant_costs_only_its_own_share`.
+The script's excess over 400 MiB is that part, plus about 5 MiB of key names. It kills the assistant after 60 MiB of two shares, and the kill itself takes longer on a busy
+machine, so runs had 437 to 463 MiB. Resuming a shard would need both replicas to scan in one order, and each walks its own table in the order of insertion.
+
+**Tests.** `promise/dead_assistant_restarts_delta` and `unreachable_assistant_costs_only_its_own_share`.

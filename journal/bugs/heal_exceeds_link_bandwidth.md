@@ -16,6 +16,19 @@ One replica behind a link of limited bandwidth, on one machine at a load average
 
 The link of these runs is a Python proxy, which delivered about nine tenths of its nominal rate.
 
+Without a limit on the bandwidth, on 2 regions of 3 replicas, at a load average of 100 to 220 on 32 cores. Each row is one run of
+`scripts/measure_heals.py --keys 6000000 --fault-s 40 --distribution=uniform --mix=tally=25,counter=50,slots=3`, with 32 to 33 million updates during the fault:
+
+| Fault | Equal digests after | Received | Rate | Where the time went |
+|---|---|---|---|---|
+| A cut region | 2.8 s | 62 MiB | 22 MiB/s | |
+| A cut replica | 3.3 s | 153 MiB | 46 MiB/s | 1.6 s to scan and download, 1.4 s to install |
+| A restarted replica | 6.6 s | 178 MiB | 27 MiB/s | 3.7 s to load its checkpoint, 1.7 s to scan and download, 0.7 s to install |
+| An empty replica | 3.3 s | 214 MiB | 65 MiB/s | 1.3 s to scan and download, 1.5 s to install |
+| A cut region, with every cold key on disk | 4.1 s | 64 MiB | 16 MiB/s | |
+
+Each took one state delta. The only timer in the three traced rows is the 0.25 s for which a starting replica lets its own region answer first.
+
 **Waits that were removed.** [Repeated fetches on a slow link](slow_link_repeats_fetches.md), [an idle link between fetches](replay_is_slower_than_delta.md), and
 [whole keys for one member](one_member_ships_whole_key.md).
 

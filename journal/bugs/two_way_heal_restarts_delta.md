@@ -11,4 +11,8 @@
 
 **Cost.** None beyond that.
 
+**Why its script can take over 10 s.** In one traced run of 13.9 s, at a load average of about 120, the offer took 0.2 s and the download 2.9 s, with no repetition.
+The installation took 9.2 to 10.0 s. Its 250 MiB exceed the memory limit of 128 MiB, so it runs at the rate of eviction, which writes and syncs one batch of 2.8 MiB at a time, on
+low-priority threads.
+
 **Tests.** `hang/two_way_heal_restarts_delta` (254 MiB for 250).
