@@ -9,7 +9,10 @@
 - **No exact merge exists for counters.** Columns of 5 and 3 can stem from a common 0 or a common 3, and neither state tells which.
   The merge takes 5, which lowers no survivor's answer and counts nothing twice. Increments whose batches survive [are added](merge_drops_logged_increments.md). The region's writers expire, since no table has all their dots.
 - **Cost:** it needs wire version 5, and every member. The region refuses updates for 3 s after the last survey.
-- **Not covered** (by reading): three states of which each has a part of both others, and none all that it shares with them. Whichever two are
-  merged, the third may have a greater column than the result, so none are, and the region stays stuck. A member that applies a blocked
+- **Three states** of which each has a part of both others stalled at first: whichever two are merged, the third may have a greater column than the result. That member now
+  adds a pin, a stream that none can supply, so it cannot adopt the result before it is merged too. That merge takes its whole region, since a first attempt
+  with the changed keys alone missed its greater column. Many such members take one merge each.
+- **Not covered** (by reading): a member that applies a blocked
   increment between the survey and its adoption can end with a greater column too, which the comparison of digests reports.
-- **Tests:** `double/concurrent_states_never_converge`, `survivors_merge_states_that_differ_in_both_directions`, `increment_of_a_merged_region_is_not_counted_again`.
+- **Tests:** `double/concurrent_states_never_converge`, `survivors_merge_states_that_differ_in_both_directions`, `increment_of_a_merged_region_is_not_counted_again`,
+  `three_survivors_merge_states_that_each_have_a_part_of_both_others`.

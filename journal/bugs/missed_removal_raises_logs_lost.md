@@ -9,7 +9,7 @@ After the heal, `logs_lost` was raised, and `schema seal` was refused until `acc
 once, so the cut-off replica took the removed one's log for lost, and paired it with the lost disk.
 
 **Fix.** Each replica stores the confirmed removals in `peer_logs`. Before one closes the substitute of a pair with a removed replica, it asks
-every reachable member of its region, and over half of all.
+every member of its region, or after 3.5 s every reachable one, and over half of all. One that is checking that removal replies only afterwards.
 
 **Rejected.** Recording the kind of the removal with it. A removal takes effect before its second check, which can still fail.
 

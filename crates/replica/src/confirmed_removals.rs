@@ -16,22 +16,27 @@ use crate::wire::PeerMessage;
 #[derive(Default)]
 pub(crate) struct ConfirmedRemovals {
     pub replicas: BTreeSet<ReplicaId>,
+    /// The removals that this replica is checking. It answers no query about them meanwhile.
+    pub pending: BTreeSet<ReplicaId>,
+    /// Until then, an unreachable member may confirm a recent removal.
+    pub confirmation_deadline: Micros,
     /// For each queried removal, the peers that have replied.
     responders: BTreeMap<ReplicaId, BTreeSet<ReplicaId>>,
     next_query_at: Micros,
 }
 
 impl ConfirmedRemovals {
-    /// Asks whether the removal of `removed` was confirmed. Returns whether every reachable member of this region has replied,
-    /// and over half of all.
+    /// Asks whether the removal of `removed` was confirmed. Returns whether every member of this region has replied, or after
+    /// `confirmation_deadline`, every reachable one and over half of all.
     pub fn poll_replies(&mut self, state: &ReplicatedState, outbox: &mut Outbox, removed: ReplicaId) -> bool {
         let responders = self.responders.entry(removed).or_insert_with(|| BTreeSet::from([state.get_id()]));
         let members = state.get_membership().get_region_members(state.get_region());
         let mut missing = Vec::from_iter(members.iter().copied().filter(|member| !responders.contains(member)));
-        let has_majority = 2 * missing.len() < members.len();
+        let has_majority = 2 * missing.len() < members.len() && state.get_time() >= self.confirmation_deadline;
+        let is_sufficient = (missing.is_empty() || has_majority) && !self.pending.contains(&removed);
         missing.retain(|&peer| state.get_replicator().find_incarnation(peer).is_some());
         if missing.is_empty() {
-            return has_majority;
+            return is_sufficient;
         }
         if state.get_time() >= self.next_query_at {
             self.next_query_at = state.get_time() + REQUEST_INTERVAL;
@@ -41,8 +46,10 @@ impl ConfirmedRemovals {
     }
 
     pub fn send_reply(&self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, removed: ReplicaId) {
-        let is_confirmed = self.replicas.contains(&removed);
-        outbox.send_message(state, requester, PeerMessage::ReportRemoval { removed, is_confirmed });
+        if !self.pending.contains(&removed) {
+            let is_confirmed = self.replicas.contains(&removed);
+            outbox.send_message(state, requester, PeerMessage::ReportRemoval { removed, is_confirmed });
+        }
     }
 
     pub fn handle_reply(&mut self, source: ReplicaId, removed: ReplicaId, is_confirmed: bool) {

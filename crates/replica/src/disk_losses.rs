@@ -321,8 +321,7 @@ impl DiskLossTracker {
             // the survivors learn of a new removal.
             if replicator.is_serving() || log_id.is_some() {
                 record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
-                // `confirm_removal` may follow within this time.
-                self.next_close_request_at = state.get_time() + REQUEST_TIMEOUT;
+                self.confirmed_removals.confirmation_deadline = state.get_time() + REQUEST_TIMEOUT;
             }
         }
         for peer in peers.clone() {

@@ -209,6 +209,8 @@ impl Removals {
             outbox.send_admin_response(removal.id, response);
             false
         });
+        let checked = self.pending.iter().filter(|removal| removal.phase == Phase::SecondCheck);
+        self.loss_tracker.confirmed_removals.pending = checked.flat_map(|removal| removal.replicas.clone()).collect();
     }
 }
 

@@ -192,6 +192,8 @@ pub enum Message {
         incarnation: u64,
         deposit: Deposit,
     },
+    /// Makes the receiver add this stream as a pin, before a merge.
+    AddPin(StreamId),
 }
 
 impl Message {
@@ -255,6 +257,7 @@ impl Message {
                     && deposit.reserved_incarnation != 0
                     && !deposit.witnesses.is_empty()
             }
+            Message::AddPin(stream) => membership.is_valid_stream(*stream),
             Message::RequestCopy(copy) => membership.is_valid_copy(copy),
             Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),
             Message::LogChunk(LogChunk { descriptor, batches, .. }) => {

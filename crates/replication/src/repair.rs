@@ -388,7 +388,7 @@ impl Gap {
     }
 
     fn is_marker(&self) -> bool {
-        self.descriptor.is_some_and(|descriptor| descriptor.is_placeholder())
+        self.descriptor.is_some_and(|descriptor| descriptor.is_placeholder() && !descriptor.is_pin(self.target))
     }
 
     fn has_unheard_holder(&self, view: &ClusterView) -> bool {

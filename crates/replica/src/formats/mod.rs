@@ -64,6 +64,7 @@ fn stored_types_keep_their_encoding() {
         format_values::<LogId>("log_id"),
         format_values::<crate::identity::LogIdFile>("log_id_with_processes"),
         format_values::<PeerLogs>("peer_logs"),
+        format_values::<crate::remote_log::RemoteRecord>("remote"),
     ];
     assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());
 }

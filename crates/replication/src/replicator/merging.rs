@@ -199,6 +199,10 @@ impl Replicator {
         }
         stalled.next_survey_at = view.now + if stalled.has_new_batches { 0 } else { SURVEY_INTERVAL };
         let was_deadlocked = std::mem::replace(&mut stalled.is_deadlocked, survey.is_deadlocked());
+        if let Some(member) = survey.select_pinned_member(view.replica).filter(|_| was_deadlocked) {
+            let pin = Descriptor::new_marker(&view.membership, stalled.region, self.random.random()).stream;
+            self.outbox.send_message(member, Message::AddPin(pin));
+        }
         let queried_plan = stalled.plan.take();
         stalled.plan = survey.select_source(view.replica).filter(|_| was_deadlocked).map(|source| {
             let states = [view.replica, source].map(|member| survey.reports[&member].state.clone());
@@ -208,6 +212,16 @@ impl Replicator {
             let states = queried_states.unwrap_or(states);
             MergePlan { source, states, deadline: view.now + MERGE_TIMEOUT, has_all_batches }
         });
+    }
+
+    /// A state delta in transit was checked against a table without `pin`, so the next survey must ask again.
+    pub(super) fn add_pin(&mut self, pin: StreamId) {
+        if self.view.table.is_unused_id(pin) && self.inbox.get_snapshot_positions().is_empty() {
+            let region = self.view.membership.get_stream_region(pin);
+            let regions = RegionSet::from_iter([region]);
+            self.view.table.adopt_streams(&[StreamState::new_pin(Descriptor::new_placeholder(pin), region)], regions);
+            self.redundancy.invalidate_regions(regions);
+        }
     }
 
     fn find_merge_plan(&self) -> Option<(RegionId, &MergePlan)> {

@@ -143,6 +143,7 @@ impl Replicator {
             Message::QueryRegion { survey_id, region, entries, is_deadlocked, ranges } => {
                 self.report_region(source, survey_id, region, entries, is_deadlocked, &ranges)
             }
+            Message::AddPin(pin) => self.add_pin(pin),
             Message::ReportRegion { survey_id, report, batches } => {
                 self.handle_region_report(source, survey_id, *report, batches)
             }

@@ -4,6 +4,8 @@
 //! increments in those batches of the other that still exist, and the greater sum is taken: no answer of either state is
 //! lowered, and nothing counts twice. That result depends on the inputs, so one replica computes it, and every other one adopts
 //! it. An adopter keeps a column that is greater, so whatever it has of the two frontiers must be within one of them.
+//!
+//! If no two states allow that, the others first add a pin. None of those can then adopt the result before it is merged too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -82,10 +84,13 @@ impl RegionState {
         })
     }
 
-    /// Lowers the positions of `frontier` that this state has not applied.
+    /// Lowers the positions of `frontier` that this state has not applied. A state with a pin may have greater columns than
+    /// another with the same batches, so all positions of its region are then dropped.
     pub fn limit_frontier(&self, frontier: &Frontier, is_in_region: impl Fn(StreamId) -> bool) -> Frontier {
+        let has_pin = self.states.iter().any(StreamState::is_pin);
         let limit_position = |&(stream, sequence): &Position| {
-            (stream, if is_in_region(stream) { sequence.min(self.get_sequence(stream)) } else { sequence })
+            let limit = if has_pin { 0 } else { self.get_sequence(stream) };
+            (stream, if is_in_region(stream) { sequence.min(limit) } else { sequence })
         };
         frontier.get_positions().iter().map(limit_position).collect()
     }
@@ -176,6 +181,16 @@ impl RegionSurvey {
 
     /// Returns a member whose state `replica` may join with its own, if the region `is_deadlocked`.
     pub fn select_source(&self, replica: ReplicaId) -> Option<ReplicaId> {
+        self.plan_merge(replica).filter(|(_, obstacle)| obstacle.is_none()).map(|(source, _)| source)
+    }
+
+    /// Returns a member that must add a pin before `select_source` can have a result.
+    pub fn select_pinned_member(&self, replica: ReplicaId) -> Option<ReplicaId> {
+        self.plan_merge(replica)?.1
+    }
+
+    /// Returns the best source, and a member that might adopt the result of that merge with a greater column, if any.
+    fn plan_merge(&self, replica: ReplicaId) -> Option<(ReplicaId, Option<ReplicaId>)> {
         let states = self.is_deadlocked().then(|| self.list_states())?;
         let timestamps: BTreeMap<StreamId, Vec<Timestamp>> =
             list_streams(&states).into_iter().map(|stream| (stream, list_update_timestamps(&states, stream))).collect();
@@ -196,13 +211,21 @@ impl RegionSurvey {
             missing.any(|&(stream, sequence)| states[source].get_sequence(stream) >= sequence)
         };
         let is_adoptable = |source: usize, adopter: usize| {
-            [own, source].into_iter().any(|input| {
+            let is_foreign_pin = |state: &StreamState| {
+                state.is_pin()
+                    && [own, source].iter().all(|&input| states[input].get_sequence(state.descriptor.stream) == 0)
+            };
+            let is_within = |input: usize| {
                 timestamps.values().all(|values| values[adopter].min(values[own].max(values[source])) <= values[input])
-            })
+            };
+            is_within(own) || is_within(source) || states[adopter].states.iter().any(is_foreign_pin)
         };
-        let is_valid =
-            |&source: &usize| is_useful(source) && (0..states.len()).all(|adopter| is_adoptable(source, adopter));
-        self.reports.keys().nth((0..states.len()).find(is_valid)?).copied()
+        let members = Vec::from_iter(self.reports.keys().copied());
+        let find_obstacle = |source: usize| (0..states.len()).find(|&adopter| !is_adoptable(source, adopter));
+        let mut plans =
+            (0..states.len()).filter(|&source| is_useful(source)).map(|source| (source, find_obstacle(source)));
+        let (source, obstacle) = plans.clone().find(|(_, obstacle)| obstacle.is_none()).or_else(|| plans.next())?;
+        Some((members[source], obstacle.map(|adopter| members[adopter])))
     }
 }
 

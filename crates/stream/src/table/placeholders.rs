@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | A lost stream | A lossy `Close` of length 0 | A surviving entry or frontier names it, and no member knows it |
 //! | A **marker** | One batch that no replica can supply, and a `Close` | The state has keys of lost batches |
+//! | A **pin** | Two batches that no replica can supply, and a `Close` | Only a merge with this state, or its adoption, dominates it |
 //!
 //! A state delta can bring keys ahead of their batches. If those batches are then lost, the receiver adds a marker, which
 //! its peers can reach only by a state delta. State thus stays a function of the frontier. The keys have no counter
@@ -16,6 +17,7 @@ use crate::entry::{Close, Descriptor, Holder, Loss};
 use crate::membership::Membership;
 
 const MARKER_SEQUENCE: u64 = 2;
+const PIN_SEQUENCE: u64 = 3;
 /// The ID of a marker is a multiple of this.
 const MARKER_ID_ALIGNMENT: u64 = 1 << 16;
 
@@ -29,6 +31,11 @@ impl Descriptor {
         let founder = membership.get_genesis_descriptor(region).stream.get_origin();
         let number = (random_bits | MARKER_ID_ALIGNMENT) & !(MARKER_ID_ALIGNMENT - 1);
         Descriptor::new_placeholder(StreamId::new(founder, number))
+    }
+
+    /// Whether this stream is a pin, if it has `sequence` entries.
+    pub fn is_pin(&self, sequence: u64) -> bool {
+        sequence == PIN_SEQUENCE && self.is_placeholder()
     }
 
     pub fn is_placeholder(&self) -> bool {
@@ -52,6 +59,17 @@ impl StreamState {
             byte_count: 1,
             ..StreamState::new(descriptor, region)
         }
+    }
+
+    /// It counts as a stream with updates.
+    pub fn new_pin(descriptor: Descriptor, region: RegionId) -> StreamState {
+        let marker = StreamState::new_marker(descriptor, region);
+        let close = marker.close.clone().map(|close| Close { length: PIN_SEQUENCE - 1, ..close });
+        StreamState { sequence: PIN_SEQUENCE, close, update_timestamp: 1, ..marker }
+    }
+
+    pub fn is_pin(&self) -> bool {
+        self.descriptor.is_pin(self.sequence)
     }
 
     pub fn is_marker(&self) -> bool {

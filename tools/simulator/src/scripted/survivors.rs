@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
 use latchdb_command::{
-    Answer, Condition, Dot, ErrorCode, Path, Query, RegionId, ResponseBody, StreamId, Threshold, WriterId,
+    Answer, Condition, Dot, ErrorCode, Operation, Path, Query, RegionId, ResponseBody, StreamId, Threshold, WriterId,
 };
 use latchdb_replica::Settings;
 use latchdb_stream::{Scope, StreamState, StreamTable};
@@ -258,6 +258,62 @@ fn merge_keeps_the_increments_that_a_survivor_has_logged() {
             assert!((0..6).all(|node| has_hits(script, node, 8) && !has_hits(script, node, 9)));
         });
     }
+}
+
+#[test]
+fn keyspace_accepts_no_replay_once_the_end_of_its_seal_is_proposed() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.cut(&[2], &[0, 1, 3, 4, 5]);
+        let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+        assert!(script.run_admin_request(0, seal).is_err());
+        // Only node 2 has not reported to the barrier.
+        let declaration = destroy_region(script, 1);
+        script.heal(&[2], &[0, 1]);
+        script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        script.wait_until(|script| count_loss_alarms(script) == 3);
+        script.run_for(3 * SECOND);
+        assert_eq!(script.run_update(1, "best:ada", Operation::Max(99)), Some(ErrorCode::Refused));
+        check_recovery(script);
+    });
+}
+
+/// Whichever two of these states are merged, the third may have a greater counter column than the result.
+#[test]
+fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[3, 6], &settings, |script| {
+        create_counter_dot(script);
+        let parts: [&[NodeIndex]; 6] = [&[0], &[1], &[2], &[3, 4], &[5, 6], &[7, 8]];
+        for (index, part) in parts.into_iter().enumerate() {
+            script.cut(part, &parts[..index].concat());
+        }
+        script.run_for(4 * SECOND);
+        for (pair, increment_count) in parts[3..].iter().zip([5, 1, 4]) {
+            write_scores(script, pair[0], 10);
+            let dot = create_dot(script, pair[0]);
+            (1..=increment_count).for_each(|sequence| commit_increment(script, pair[0], Dot { sequence, ..dot }));
+        }
+        // Each pair reaches two survivors, which have no cache from which to supply another pair.
+        for node in 0..3 {
+            script.heal(&[node], &[parts[3 + node], parts[3 + (node + 1) % 3]].concat());
+        }
+        script.wait_until(|script| (0..3).all(|node| script.get_status(node).key_count > 20));
+        script.wait_until(|script| [6, 5, 9].into_iter().zip(0..).all(|(total, node)| has_hits(script, node, total)));
+        let declaration = destroy_region(script, 1);
+        assert!(script.list_statuses().all(|status| status.key_count < 30));
+        script.run_for(3 * SECOND);
+        script.heal(&[0], &[1, 2]);
+        script.heal(&[1], &[2]);
+        script.cluster.submit_admin_request(0, declaration.clone());
+        script.run_for(20 * SECOND);
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+
+        check_recovery(script);
+        assert!(script.list_statuses().all(|status| status.key_count > 30));
+        assert!((0..3).all(|node| has_hits(script, node, 9) && !has_hits(script, node, 11)));
+    });
 }
 
 #[test]
