@@ -362,15 +362,14 @@ impl<'a> Preparation<'a> {
         }
         if let Err(exception) = self.check_home_region(keyspace) {
             if let (Exception::Forward(_), Operation::Increment { amount, dot }) = (&exception, update.operation) {
-                self.dots.check_forwarded_dot(dot, compute_fingerprint(target, update.path, amount))?;
+                self.dots.check_forwarded_dot(dot, keyspace, compute_fingerprint(target, update.path, amount))?;
             }
             return Err(exception);
         }
         let is_contained = match (dot, lattice_update) {
             (Some(client_dot), lattice::Update::Increment { amount, .. }) => {
                 let fingerprint = || compute_fingerprint(target, update.path, amount);
-                let result =
-                    self.dots.validate_dot(client_dot, keyspace.home_region.is_some(), fingerprint, self.builder);
+                let result = self.dots.validate_dot(client_dot, keyspace, fingerprint, self.builder);
                 let has_counted = match &result {
                     Err(Exception::Rejected(error)) => error.code == ErrorCode::Duplicate,
                     result => matches!(result, Ok(None)),

@@ -7,6 +7,7 @@
 //!
 //! `experiments/protocol-models` checks these rules. `journal/counter-dots.md` has the alternatives.
 
+mod moves;
 mod other_regions;
 mod table;
 mod unapplied;

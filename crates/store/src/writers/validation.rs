@@ -7,13 +7,14 @@
 
 use std::cell::Cell;
 
-use latchdb_command::{CommandError, Dot, ErrorCode, RegionId, RegionSet, ReplicaId, StreamId, WriterId};
+use latchdb_command::{CommandError, Dot, ErrorCode, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
 
 use super::Writers;
 use super::other_regions::OtherRegions;
 use super::table::Writer;
 use super::window::DotState;
 use crate::codec::payload::{PayloadBuilder, Registration};
+use crate::keyspace::Keyspace;
 use crate::prepare::{Exception, OriginContext};
 
 /// Set in the ID of an alias. No ID that a client sends has this bit.
@@ -59,6 +60,8 @@ struct OpenRun {
     last_unused: u64,
     /// If set, the run is only for the keyspaces with a home region, or only for those without.
     has_home_region: Option<bool>,
+    /// The run is only for the keyspaces with this `Keyspace::find_copy_timestamp`.
+    copy_timestamp: Option<Timestamp>,
 }
 
 /// Validates the dots of one request. It looks up only the first dot of a run.
@@ -102,19 +105,20 @@ impl<'a> DotValidator<'a> {
     pub fn validate_dot(
         &mut self,
         dot: Dot,
-        has_home_region: bool,
+        keyspace: &Keyspace,
         compute_fingerprint: impl FnOnce() -> u64,
         builder: &mut PayloadBuilder,
     ) -> Result<Option<Dot>, Exception> {
         if let Some(run) = &self.run
             && run.next_dot == dot
             && dot.sequence <= run.last_unused
-            && run.has_home_region != Some(!has_home_region)
+            && run.has_home_region != Some(keyspace.home_region.is_none())
+            && run.copy_timestamp == keyspace.find_copy_timestamp()
         {
             return Ok(Some(Dot { writer_id: run.first_dot.writer_id, ..dot }));
         }
         self.finish_run(builder);
-        self.run = self.open_run(dot, has_home_region, compute_fingerprint(), builder)?;
+        self.run = self.open_run(dot, keyspace, compute_fingerprint(), builder)?;
         Ok(self.run.as_ref().map(|run| run.first_dot))
     }
 
@@ -135,10 +139,11 @@ impl<'a> DotValidator<'a> {
     fn open_run(
         &self,
         dot: Dot,
-        has_home_region: bool,
+        keyspace: &Keyspace,
         fingerprint: u64,
         builder: &mut PayloadBuilder,
     ) -> Result<Option<OpenRun>, Exception> {
+        let has_home_region = keyspace.home_region.is_some();
         let table = &self.writers.tables[usize::from(self.context.region.0)];
         let (mut logged_dot, mut writer) = (dot, table.find_writer(dot.writer_id));
         let is_issued_here = writer.is_some_and(|writer| writer.issued_at > 0);
@@ -146,12 +151,17 @@ impl<'a> DotValidator<'a> {
             logged_dot.writer_id = WriterId(dot.writer_id.0 | ALIAS_FLAG);
             writer = table.find_writer(logged_dot.writer_id);
         }
+        let issued_at = writer.map_or(0, |writer| writer.issued_at);
         let last_unused = match writer.map(|writer| writer.window.find_dot(dot.sequence)) {
             None => u64::MAX,
             Some(DotState::Unused { last_unused }) => last_unused,
             Some(DotState::Forgotten) => return Err(reject_forgotten_dot(dot)),
             Some(DotState::Applied { fingerprint: None }) => return Err(reject_duplicate_dot(dot)),
             Some(DotState::Applied { fingerprint: Some(applied) }) if applied == fingerprint => return Ok(None),
+            // An increment of the source has another fingerprint.
+            Some(DotState::Applied { .. }) if keyspace.may_have_copied_increments(issued_at) => {
+                return Err(reject_duplicate_dot(dot));
+            }
             Some(DotState::Applied { .. }) => return Err(reject_reused_dot(dot)),
         };
         let last_absent = builder.get_unapplied_dots().find_last_absent(logged_dot);
@@ -174,11 +184,20 @@ impl<'a> DotValidator<'a> {
                 Some(Registration { writer_id, stream, issued_at: Some(issued_at), alias_stream: None })
             }
         };
-        let last_unused =
-            last_unused.min(self.find_last_unused_elsewhere(logged_dot).ok_or_else(|| reject_reused_dot(dot))?);
+        let issued_at = registration.and_then(|registration| registration.issued_at).unwrap_or(issued_at);
+        let last_unused = last_unused.min(if keyspace.may_have_copied_increments(issued_at) {
+            match self.writers.find_source_dot(self.context.region, logged_dot, issued_at) {
+                DotState::Unused { last_unused } => last_unused,
+                DotState::Applied { .. } => return Err(reject_duplicate_dot(dot)),
+                DotState::Forgotten => return Err(reject_forgotten_dot(dot)),
+            }
+        } else {
+            self.find_last_unused_elsewhere(logged_dot).ok_or_else(|| reject_reused_dot(dot))?
+        });
         registration.into_iter().for_each(|registration| builder.put_registration(registration));
         let has_home_region = (!is_issued_here).then_some(has_home_region);
-        Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region }))
+        let copy_timestamp = keyspace.find_copy_timestamp();
+        Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region, copy_timestamp }))
     }
 
     /// Returns the sequence up to which no other region is known to have logged the dots from `dot` on, or `None` if one
@@ -202,12 +221,13 @@ impl<'a> DotValidator<'a> {
 
     /// Call it before an increment is forwarded to its home region, which cannot tell a writer of this region that it has
     /// not applied yet from one that was never issued, and may not have applied another use of `dot` in this region.
-    pub fn check_forwarded_dot(&self, dot: Dot, fingerprint: u64) -> Result<(), Exception> {
+    pub fn check_forwarded_dot(&self, dot: Dot, keyspace: &Keyspace, fingerprint: u64) -> Result<(), Exception> {
         let own_table = &self.writers.tables[usize::from(self.context.region.0)];
         let writers =
             [0, ALIAS_FLAG].into_iter().filter_map(|flag| own_table.find_writer(WriterId(dot.writer_id.0 | flag)));
         // A dot without a fingerprint may be this increment, in a compacted window.
         let is_reused = |state| matches!(state, DotState::Applied { fingerprint: Some(other) } if other != fingerprint);
+        let writers = writers.filter(|writer| !keyspace.may_have_copied_increments(writer.issued_at));
         if writers.map(|writer| writer.window.find_dot(dot.sequence)).any(is_reused) {
             return Err(reject_reused_dot(dot));
         }

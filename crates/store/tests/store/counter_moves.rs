@@ -1,10 +1,14 @@
 //! The move of a keyspace with counters, whose copy must commute with the increments that follow it.
 
-use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, RegionId, RegionSet, Threshold};
+use latchdb_command::{
+    Answer, Condition, Dot, ErrorCode, Operation, Path, Query, RegionId, RegionSet, ReplicaId, Threshold, WriterId,
+};
 use latchdb_schema::SchemaChange;
 use latchdb_store::{MoveCursor, OriginContext, PayloadBuilder};
 
-use crate::harness::{Batch, Outcome, REGION_NAMES, Replica, STREAM, create_increment, create_update};
+use crate::harness::{
+    Batch, Outcome, REGION_NAMES, Replica, STREAM, create_increment, create_registration, create_update,
+};
 
 /// The options of the source and of the destination, and the path of their counter.
 const KEYSPACES: [(&str, &[&str]); 3] = [
@@ -102,4 +106,33 @@ fn sealed_counter_stays_sealed() {
     finish_move(&mut replica);
     let outcome = replica.validate_update(create_update("new:a", create_increment(0, 2, 1)));
     assert_eq!(outcome, Outcome::Rejected(ErrorCode::Sealed));
+}
+
+#[test]
+fn retry_of_an_increment_of_the_source_does_not_count_at_the_destination() {
+    let options = KEYSPACES[0].0;
+    let create_item = |region, sequence| create_update("new:a", create_increment(region, sequence, 1));
+    let mut replicas = [0, 1].map(|region| create_replica(region, options));
+    let batches = replicas.each_mut().map(|replica| commit_increment(replica, "old:a", &[], 1, 1));
+    for (replica, batch) in replicas.iter_mut().zip(batches.iter().rev()) {
+        replica.apply_batches([batch]);
+        begin_move(replica, options, 0);
+        finish_move(replica);
+    }
+    let [home, issuer] = &mut replicas;
+    assert_eq!(issuer.validate_update(create_item(1, 1)), Outcome::Forwarded(0));
+    for region in [0, 1] {
+        assert_eq!(home.validate_update(create_item(region, 1)), Outcome::Rejected(ErrorCode::Duplicate));
+        home.commit_updates(&[create_item(region, 2)], 6);
+    }
+
+    // The home region keeps the alias, and forgets what the region of the writer has logged.
+    home.expire_writers(RegionId(1), 6);
+    assert_eq!(home.validate_update(create_item(1, 1)), Outcome::Rejected(ErrorCode::Expired));
+
+    home.apply_batches([&create_registration(1, 2, 7)]);
+    let dot = Dot { writer_id: WriterId::new(ReplicaId(1), 2), sequence: 1 };
+    home.commit_update("new:a", Operation::Increment { amount: 1, dot }, 8);
+    let reused = create_update("new:b", Operation::Increment { amount: 1, dot });
+    assert_eq!(home.validate_update(reused), Outcome::Rejected(ErrorCode::Malformed));
 }
