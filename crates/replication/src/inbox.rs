@@ -1,6 +1,6 @@
 //! Committed entries that wait for their turn to be applied.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
 use latchdb_stream::{Batch, Close, Descriptor, Entry, HeldStreams, StreamMap};
@@ -77,6 +77,8 @@ pub(crate) struct Inbox {
     scheduled: VecDeque<StreamId>,
     /// Streams whose next entry waits for the `Close` of another stream, with that stream.
     blocked: BTreeMap<StreamId, StreamId>,
+    /// The streams of paused or throttled regions that would otherwise be in `blocked`.
+    blocked_in_pause: BTreeSet<StreamId>,
     queued_bytes: QueuedBytes,
     pause: Pause,
     /// The regions whose streams wait for eviction.
@@ -123,6 +125,7 @@ impl Inbox {
 
     pub fn schedule_all_streams(&mut self, held: &HeldStreams) {
         self.blocked.clear();
+        self.blocked_in_pause.clear();
         let streams: Vec<StreamId> = self.queues.keys().copied().chain(held.list_streams()).collect();
         streams.into_iter().for_each(|stream| self.schedule_stream(stream));
     }
@@ -265,8 +268,9 @@ impl Inbox {
         !self.blocked.is_empty()
     }
 
+    /// Includes the streams of paused regions: a replica that is blocked keeps requesting state deltas.
     pub fn list_blocked_streams(&self) -> impl Iterator<Item = StreamId> {
-        self.blocked.keys().copied()
+        self.blocked.keys().chain(&self.blocked_in_pause).copied()
     }
 
     pub fn list_missing_dependencies(&self) -> impl Iterator<Item = StreamId> {
@@ -282,7 +286,10 @@ impl Inbox {
             };
             self.scheduled.push_back(stream);
             if matches!(entry, Entry::Close(_)) {
-                std::mem::take(&mut self.blocked).into_keys().for_each(|blocked| self.schedule_stream(blocked));
+                let blocked = std::mem::take(&mut self.blocked).into_keys();
+                blocked
+                    .chain(std::mem::take(&mut self.blocked_in_pause))
+                    .for_each(|blocked| self.schedule_stream(blocked));
             }
             return Some(entry);
         }
@@ -301,7 +308,7 @@ impl Inbox {
             self.queues.remove(&stream);
             return None;
         }
-        if self.pause.regions.union(self.throttled_regions).contains(region) || held.is_frozen(stream) {
+        if held.is_frozen(stream) {
             return None;
         }
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
@@ -310,7 +317,12 @@ impl Inbox {
         if logged.is_none() && held.find_batch_limit(&view.table, stream).is_some_and(|limit| sequence > limit) {
             return None;
         }
-        if let Some(dependency) = view.table.find_missing_dependency(entry) {
+        let dependency = view.table.find_missing_dependency(entry);
+        if self.pause.regions.union(self.throttled_regions).contains(region) {
+            self.blocked_in_pause.extend(dependency.map(|_| stream));
+            return None;
+        }
+        if let Some(dependency) = dependency {
             self.blocked.insert(stream, dependency);
             return None;
         }
@@ -320,5 +332,29 @@ impl Inbox {
         }
         self.deficit_bytes = self.deficit_bytes.saturating_sub(queued.as_ref().map_or(0, Entry::get_size));
         logged.or(queued.inspect(|entry| self.queued_bytes.remove_entry(region, entry)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::ReplicaId;
+    use latchdb_stream::Control;
+
+    use super::*;
+    use crate::replicator::testing::{build_batch, build_view};
+
+    #[test]
+    fn stream_that_waits_for_a_close_is_blocked_also_while_its_region_is_paused() {
+        let (view, held, mut inbox) = (build_view(&[3]), HeldStreams::new(true), Inbox::default());
+        let genesis = view.membership.get_genesis_descriptor(RegionId(0));
+        let [stream, retired] = [1, 2].map(|number| StreamId::new(ReplicaId(0), number));
+        let descriptor = Descriptor { stream, generation: 1, ..genesis };
+        let control = Control { descriptor: Some(descriptor), retired: vec![retired], ..Control::default() };
+        inbox.insert_entry(&view, Entry::Batch(Batch { control: Some(control.into()), ..build_batch(descriptor, 1) }));
+        for regions in [RegionSet::EMPTY, RegionSet::ALL, RegionSet::EMPTY] {
+            inbox.set_pause(Pause { regions, ..Pause::default() }, &held);
+            assert_eq!(inbox.pop_applicable_entry(&view, &held), None);
+            assert_eq!(Vec::from_iter(inbox.list_blocked_streams()), [stream], "with {regions:?} paused");
+        }
     }
 }
