@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use clap::Args;
 use latchdb_client::{AdminRequest, AdminResponse, BatchOutcome, Client, ClientOptions, CommandError, UpdateBatch};
+use latchdb_command::ErrorCode;
 use latchdb_command::admin::Status;
 use tokio::runtime::{Builder, Runtime};
 
@@ -111,14 +112,19 @@ pub fn retry_until_timeout<T>(
     mut attempt: impl FnMut() -> Result<T, CommandError>,
 ) -> Result<T, CommandError> {
     let (deadline, mut last_error) = (Instant::now() + timeout, None);
+    let mut may_take_effect = false;
     loop {
         match attempt() {
             Err(error) if error.code.is_transient() && Instant::now() < deadline => {
                 if last_error.as_ref() != Some(&error) {
                     eprintln!("waiting: {}", error.message);
                 }
+                may_take_effect |= error.code == ErrorCode::Unknown;
                 last_error = Some(error);
                 std::thread::sleep(RETRY_INTERVAL);
+            }
+            Err(error) if may_take_effect && error.code.is_transient() => {
+                return Err(CommandError { code: ErrorCode::Unknown, ..error });
             }
             result => return result,
         }

@@ -280,3 +280,21 @@ fn cancellation_of_a_move_does_not_succeed_at_a_replica_that_lacks_its_start() {
         assert_eq!(script.run_admin_request(0, cancellation).unwrap_err().code, ErrorCode::Unknown);
     });
 }
+
+#[test]
+fn repeated_move_is_not_refused_while_its_first_proposal_is_undecided() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let first_attempt = script.cluster.submit_admin_request(0, build_move("best", "max"));
+        while script.get_status(0).closed_key_count == 0 {
+            script.run_for(MILLISECOND);
+        }
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        assert!(
+            matches!(script.wait_for_reply(first_attempt), Reply::Admin(Err(error)) if error.code == ErrorCode::Unknown)
+        );
+        assert_eq!(script.run_admin_request(0, build_move("best", "max")).unwrap_err().code, ErrorCode::Unknown);
+        assert_eq!(script.run_admin_request(0, build_move("rounds", "slots(1)")).unwrap_err().code, ErrorCode::Refused);
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        wait_for_keyspace(script, 0, "best", |source| source.is_retired);
+    });
+}
