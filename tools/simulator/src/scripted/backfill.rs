@@ -154,6 +154,20 @@ fn retirement_counts_the_events_of_a_cut_off_minority() {
 }
 
 #[test]
+fn retirement_needs_the_report_of_one_unreachable_member() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        script.run_admin_request(0, build_request("payer")).unwrap();
+        script.cut(&[3], &[0, 1, 2]);
+        script.run_for(3 * SECOND);
+        script.time_seal(0);
+        let error = script.run_admin_request(0, build_retirement()).unwrap_err();
+        assert!(error.code == ErrorCode::Refused && error.message.contains("replicas: n3."), "{error}");
+        script.heal(&[3], &[0, 1, 2]);
+        script.wait_until(|script| script.run_admin_request(0, build_retirement()).is_ok());
+    });
+}
+
+#[test]
 fn retirement_and_concurrent_firing_do_not_both_succeed() {
     for delay_ms in (0..600).step_by(40) {
         run_scripts(&[3, 3], &Settings::default(), |script| {

@@ -247,6 +247,22 @@ fn seal_waits_for_a_cut_off_pair_and_includes_its_updates() {
 }
 
 #[test]
+fn seal_waits_while_a_wiped_pair_reports_through_another_region() {
+    run_tournaments(|script| {
+        script.isolate_pair(PAIR, &MAJORITY);
+        assert_eq!(script.run_update(7, "laps:ada", build_lap("1")), None);
+        stop_nodes(script, &PAIR);
+        script.cluster.suspend_region_checks(1, true);
+        PAIR.into_iter().for_each(|node| wipe_disk(script, node));
+        script.heal(&FIRST_REGION, &PAIR);
+        start_nodes(script, &PAIR);
+        for _ in 0..4 {
+            assert_eq!(script.run_admin_request(1, build_seal()).map_err(|error| error.code), Err(ErrorCode::Unknown));
+        }
+    });
+}
+
+#[test]
 fn seal_waits_for_an_acknowledged_update_that_no_running_replica_has_applied() {
     run_tournaments(|script| {
         script.isolate_pair(PAIR, &MAJORITY);
