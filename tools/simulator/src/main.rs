@@ -32,6 +32,9 @@ struct Arguments {
     /// Skips the schedules that lose neither two failure groups nor a region, which are about 14 in 15.
     #[arg(long)]
     double_loss_only: bool,
+    /// Skips the schedules without a round of this name, such as Move, ColdDamage or RegionRemoval.
+    #[arg(long)]
+    round: Option<String>,
     /// Skips the schedules that start with more replicas. Those with more than 12 take most of the time.
     #[arg(long)]
     max_replicas: Option<usize>,
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         seeds: first_seed..first_seed.saturating_add(count),
         is_timed_only: arguments.timed_only,
         is_double_loss_only: arguments.double_loss_only,
+        round_name: arguments.round,
         max_replica_count: arguments.max_replicas,
         thread_count: arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get),
         max_failure_count: arguments.max_failures.get(),

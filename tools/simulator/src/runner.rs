@@ -44,6 +44,8 @@ pub struct CampaignOptions {
     pub is_timed_only: bool,
     /// Whether to skip the schedules that lose neither two failure groups nor a region.
     pub is_double_loss_only: bool,
+    /// The schedules without a round of this name are skipped.
+    pub round_name: Option<String>,
     /// The schedules that start with more replicas are skipped.
     pub max_replica_count: Option<usize>,
     pub thread_count: usize,
@@ -78,6 +80,8 @@ pub fn run_campaign(options: &CampaignOptions, report_outcome: impl Fn(u64, &Out
             let scenario = Scenario::generate(seed);
             if (options.is_timed_only && !scenario.rounds.iter().any(Round::is_timed))
                 || (options.is_double_loss_only && !scenario.rounds.iter().any(Round::is_double_loss))
+                || (options.round_name.as_ref())
+                    .is_some_and(|name| scenario.rounds.iter().all(|round| round.format_name() != *name))
                 || options.max_replica_count.is_some_and(|limit| scenario.genesis.members.len() > limit)
             {
                 continue;

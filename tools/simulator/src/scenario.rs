@@ -42,12 +42,27 @@ pub enum Round {
     Isolations,
     /// Nothing happens, and the cluster must go quiet.
     Idle,
+    /// An operator moves a keyspace amid faults, or cancels that move.
+    Move,
+    /// Blocks of cold files are damaged: at one replica of a region for good, or at several until the heal.
+    ColdDamage { is_temporary: bool },
+    /// A replica gets another address amid faults.
+    AddressChange,
+    /// An operator removes a region amid faults, after moving the keyspaces whose home it is.
+    RegionRemoval,
+    /// The home region is destroyed, and an operator moves its keyspaces.
+    HomeLoss(DestructionKind),
 }
 
 impl Round {
     /// Whether seals must resume within a time limit.
     pub fn is_timed(&self) -> bool {
         matches!(self, Round::Outage { .. } | Round::Isolations)
+    }
+
+    /// Returns the name of the variant.
+    pub fn format_name(&self) -> String {
+        format!("{self:?}").chars().take_while(char::is_ascii_alphabetic).collect()
     }
 
     /// Whether disks of two failure groups of one region are lost at once.
@@ -124,7 +139,7 @@ impl Scenario {
         let run_seed = random.draw_u64();
         let settings = generate_settings(random, members.len(), &rounds, has_large_values);
         let is_waiting_limited = settings.max_waiting_requests < Settings::default().max_waiting_requests;
-        Scenario {
+        let mut scenario = Scenario {
             run_seed,
             settings,
             genesis: Genesis { cluster_id, event_seed: random.draw_u64(), members, schema },
@@ -147,7 +162,31 @@ impl Scenario {
             },
             has_faults_at_genesis: random.draw_percent(15),
             rounds,
+        };
+        scenario.append_last_rounds(random);
+        scenario
+    }
+
+    /// Appends the rounds that need every member, or particular settings.
+    fn append_last_rounds(&mut self, random: &mut Random) {
+        if self.rounds.iter().any(|round| matches!(round, Round::Outage { is_replaced: false, .. })) {
+            return;
         }
+        let has_cold_keys = self.settings.eviction_threshold_bytes == Some(0);
+        let has_regions = self.genesis.members.iter().any(|member| member.region != HOME_REGION);
+        let kind = random.choose_item(&[DestructionKind::UnderLoad, DestructionKind::Partitioned]);
+        let candidates = [
+            (Round::Move, 6),
+            (Round::ColdDamage { is_temporary: random.draw_percent(50) }, 15 * u32::from(has_cold_keys)),
+            (Round::AddressChange, 2),
+            (
+                random.choose_weighted(&[(&Round::RegionRemoval, 2), (&Round::HomeLoss(kind), 1)]).clone(),
+                15 * u32::from(has_regions),
+            ),
+        ];
+        self.rounds.extend(
+            candidates.into_iter().filter(|&(_, percent)| random.draw_percent(percent)).map(|(round, _)| round),
+        );
     }
 }
 

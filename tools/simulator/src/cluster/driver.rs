@@ -205,7 +205,7 @@ impl Cluster {
             Output::Send { destinations, lane, message } => self.send_message(node, &destinations, lane, &message),
             Output::Log(command) => self.get_process(node).log_queue.push(command),
             Output::Checkpoint(command) => self.get_process(node).checkpoint_queue.push_back(command),
-            Output::Members(_) => {}
+            Output::Members(members) => self.get_process(node).members = members,
             Output::ShutdownReady => self.notices.push_back(Notice::ShutdownReady { node }),
         }
         Ok(())
@@ -245,6 +245,11 @@ impl Cluster {
         for destination in destinations.iter().map(|destination| usize::from(destination.0)) {
             // A member may be in the catalog before its machine exists.
             let Some(receiver) = self.nodes.get(destination) else { continue };
+            let dialed =
+                self.nodes[source].process.as_ref().and_then(|process| process.members.get(destination)?.as_ref());
+            if dialed.is_some_and(|member| member.peer_address != receiver.definition.peer_address) {
+                continue;
+            }
             if receiver.process.is_none() && receiver.is_host_up && self.random.draw_percent(30) {
                 self.send_reset(destination, source);
             }

@@ -48,6 +48,7 @@ impl Cluster {
                 disk,
                 contents: DiskContents::default(),
                 disk_losses: Vec::new(),
+                cold_damage: Vec::new(),
                 max_disk_latency: self.random.draw_logarithmic(100..=5 * MILLISECOND),
                 start_count: 0,
                 process: None,
@@ -75,6 +76,10 @@ impl Cluster {
     /// Starts a process on `node`, whose wall clock is wrong by `wall_clock_error` microseconds.
     pub fn start_process(&mut self, node: NodeIndex, wall_clock_error: i64) -> Result<(), Violation> {
         self.trace_event(node, || format!("START wall_clock_error {wall_clock_error}"));
+        if !self.nodes[node].cold_damage.is_empty() {
+            // The start quarantines the checkpoint if one of its cold files was discarded.
+            self.damage_disk(node, |_| {});
+        }
         let reading = self.random.draw_logarithmic(1..=1_000 * SECOND);
         let result =
             Replica::start(self.build_start_options(node, wall_clock_error), self.nodes[node].disk.clone(), reading);

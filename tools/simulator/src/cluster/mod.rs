@@ -1,5 +1,6 @@
 //! Replica processes, their disks and the network between them, driven by one event queue.
 
+mod cold_damage;
 mod disks;
 mod driver;
 mod lifecycle;
@@ -17,6 +18,7 @@ use latchdb_command::{CommandError, Request, Response};
 use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings, encode_initial_catalog};
 use xxhash_rust::xxh3::Xxh3;
 
+pub use cold_damage::reports_cold_damage;
 pub use lifecycle::StopKind;
 pub use network::{Conditions, Link, MAX_NODE_COUNT, Network, NodeIndex, list_links, list_two_way_links};
 pub use node::Node;
@@ -214,6 +216,10 @@ impl Cluster {
 
     pub fn get_region(&self, node: NodeIndex) -> usize {
         self.nodes[node].region
+    }
+
+    pub fn get_region_name(&self, region: usize) -> &str {
+        &self.region_names[region]
     }
 
     pub fn get_region_count(&self) -> usize {

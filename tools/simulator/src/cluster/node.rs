@@ -8,6 +8,7 @@ use latchdb_command::admin::MemberDefinition;
 use latchdb_replica::{CheckpointCommand, CheckpointWorker, ColdJob, Input, LogCommand, LogWorker, Replica, RequestId};
 use latchdb_storage::MemoryFileSystem;
 
+use super::cold_damage::ColdDamage;
 use super::{NodeIndex, ProcessorUsage};
 use crate::durability::{DiskContents, DiskLoss};
 use crate::invariants::ProcessView;
@@ -24,6 +25,7 @@ pub struct Node {
     /// What is durable on `disk`.
     pub contents: DiskContents,
     pub disk_losses: Vec<DiskLoss>,
+    pub cold_damage: Vec<ColdDamage>,
     /// The longest time that one write and sync takes.
     pub max_disk_latency: Micros,
     /// Counts process starts. An event for an earlier process is dropped.
@@ -61,6 +63,8 @@ pub struct Process {
     /// The reading of `clock` when the last pause began.
     pub paused_at: Micros,
     pub is_shutting_down: bool,
+    /// The last `Output::Members`, whose addresses the server would dial.
+    pub members: Vec<Option<MemberDefinition>>,
 
     pub log_worker: LogWorker,
     pub log_queue: Vec<LogCommand>,
@@ -89,6 +93,7 @@ impl Process {
             paused_inputs: None,
             paused_at: 0,
             is_shutting_down: false,
+            members: Vec::new(),
             log_worker,
             log_queue: Vec::new(),
             is_log_busy: false,

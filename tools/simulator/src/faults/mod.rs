@@ -109,6 +109,11 @@ impl FaultInjector {
         Vec::from_iter(cluster.list_nodes()).into_iter().try_for_each(|node| self.start_node(cluster, node))
     }
 
+    /// Restarts each process that has discarded a damaged cold file, as its server and its supervisor would.
+    pub fn restart_discarding_nodes(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        cluster.poll_cold_discards().into_iter().try_for_each(|node| self.stop_node(cluster, node, 100 * MILLISECOND))
+    }
+
     fn schedule_action(&mut self, cluster: &mut Cluster, delay: Micros, action: Action) {
         self.action_count += 1;
         self.actions.insert(self.action_count, action);

@@ -1,10 +1,13 @@
 //! Runs the rounds of one schedule, and checks its history.
 
+mod cold_damage;
 mod disk_loss;
+mod moves;
 mod outage;
 mod recovery;
 mod removal;
 mod restore;
+mod topology;
 
 use latchdb_checker::history::Event;
 use latchdb_checker::{Schema, check_events};
@@ -94,6 +97,11 @@ impl Simulation {
                 Round::Restore => self.run_restore_round(),
                 Round::Isolations => self.run_isolation_round(),
                 Round::Idle => self.run_idle_round(),
+                Round::Move => self.run_move_round(),
+                Round::ColdDamage { is_temporary } => self.run_cold_damage_round(is_temporary),
+                Round::AddressChange => self.run_address_change_round(),
+                Round::RegionRemoval => self.run_region_removal_round(),
+                Round::HomeLoss(kind) => self.run_home_loss_round(kind),
             };
             result.map_err(|Violation { check, detail }| violation!(check, "in {round:?}: {detail}"))?;
         }
@@ -134,6 +142,7 @@ impl Simulation {
             self.run_until(end.min(self.cluster.get_time() + POLL_INTERVAL))?;
             self.cluster.check_periodic_invariants()?;
             self.start_added_members()?;
+            self.faults.restart_discarding_nodes(&mut self.cluster)?;
             if self.resender.is_running && self.random.draw_percent(self.scenario.resend_percent) {
                 let node = self.random.draw_index(self.cluster.get_node_count());
                 self.resender.send_update(&mut self.cluster, node);

@@ -84,6 +84,15 @@ impl Simulation {
         kind: DestructionKind,
     ) -> Result<(), Violation> {
         let victims = self.choose_victims(extent);
+        self.destroy_nodes(victims, extent, kind)
+    }
+
+    pub(super) fn destroy_nodes(
+        &mut self,
+        victims: Vec<NodeIndex>,
+        extent: OutageExtent,
+        kind: DestructionKind,
+    ) -> Result<(), Violation> {
         let [before_loss, before_declaration, after_declaration] =
             [(); 3].map(|()| self.random.draw_range(1..=3 * SECOND));
         let is_survivable = matches!(extent, OutageExtent::Replica | OutageExtent::FailureGroup);

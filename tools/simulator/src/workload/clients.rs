@@ -13,6 +13,7 @@ use latchdb_stream::StreamTable;
 use super::dots::interpret_outcome;
 use super::generator::{Generator, UpdateItem};
 use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
+use super::names::KeyspaceNames;
 use super::referee::{RefereeAction, choose_referee_action};
 use super::survival::{ReplyBases, is_position_lost};
 use super::translate::{convert_answer, pack_queries, pack_updates};
@@ -97,6 +98,7 @@ pub struct Clients {
     /// The number of generated updates that a final read has covered.
     verified_item_count: usize,
     bases: ReplyBases,
+    pub names: KeyspaceNames,
     pub history: Vec<Event>,
 }
 
@@ -115,6 +117,7 @@ impl Clients {
             scan_count: 0,
             verified_item_count: 0,
             bases: ReplyBases::default(),
+            names: KeyspaceNames::default(),
             history: Vec::new(),
         }
     }
@@ -404,8 +407,9 @@ impl Clients {
         items: Vec<UpdateItem>,
         attempt_number: u32,
     ) {
-        let id = cluster.submit_request(node, Request::Updates(pack_updates(&items)));
-        for item in &items {
+        let sent_items = self.names.rename_updates(&mut self.random, &items);
+        let id = cluster.submit_request(node, Request::Updates(pack_updates(&sent_items)));
+        for item in &sent_items {
             cluster.trace_event(node, || format!("request {id}: {} {:?} {:?}", item.key, item.path, item.operation));
         }
         self.begin_attempt(cluster, id, client, node, Purpose::Updates { items, attempt_number });
@@ -422,12 +426,12 @@ impl Clients {
 
     fn send_queries_to(&mut self, cluster: &mut Cluster, client: usize, node: NodeIndex, call: QueryCall) -> RequestId {
         let sent_token = self.clients[client].token.clone();
-        let queries = pack_queries(&call.requests, call.feed_scan.as_ref().map_or(&[], |scan| &scan.cursor));
+        let requests = self.names.rename_queries(&mut self.random, &call.requests);
+        let queries = pack_queries(&requests, call.feed_scan.as_ref().map_or(&[], |scan| &scan.cursor));
         let id = cluster
             .submit_request(node, Request::Queries { queries, after: sent_token.clone(), wait_ms: call.wait_ms });
-        cluster.trace_event(node, || {
-            format!("request {id}: {:?} wait_ms {} after {sent_token:?}", call.requests, call.wait_ms)
-        });
+        cluster
+            .trace_event(node, || format!("request {id}: {requests:?} wait_ms {} after {sent_token:?}", call.wait_ms));
         self.begin_attempt(cluster, id, client, node, Purpose::Queries { call, sent_token });
         id
     }
@@ -446,6 +450,11 @@ impl Clients {
             self.clients.push(Client::default());
             self.send_queries(cluster, client, QueryCall { requests, ..QueryCall::default() });
         }
+    }
+
+    /// Makes the next `send_final_reads` read back every update of the schedule.
+    pub fn repeat_final_reads(&mut self) {
+        self.verified_item_count = 0;
     }
 
     /// Reads back every update since the previous call, and scans every feed. The cluster must have converged.
@@ -501,13 +510,14 @@ impl Clients {
         }
     }
 
-    pub fn handle_reply(&mut self, cluster: &mut Cluster, id: RequestId, reply: Reply) -> Result<(), Violation> {
+    pub fn handle_reply(&mut self, cluster: &mut Cluster, id: RequestId, mut reply: Reply) -> Result<(), Violation> {
         let attempt = self.attempts.remove(&id).expect("the caller has checked `is_awaiting`");
         let client = &mut self.clients[attempt.client];
         client.step += 1;
         let session =
             SessionOrder { id: attempt.client as u64, invoke_step: attempt.invoke_step, complete_step: client.step };
-        if let Reply::Response(response) = &reply {
+        if let Reply::Response(response) = &mut reply {
+            self.names.restore_names(&mut response.body);
             self.bases.record_reply(cluster, attempt.node, &response.token.frontier, attempt.first_batch_index);
         }
         match (&attempt.purpose, reply) {

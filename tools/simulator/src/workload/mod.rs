@@ -4,6 +4,7 @@ mod clients;
 mod dots;
 mod generator;
 pub mod keyspaces;
+mod names;
 mod referee;
 mod resender;
 mod survival;
