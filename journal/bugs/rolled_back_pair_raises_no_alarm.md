@@ -11,6 +11,6 @@ drops its old records of copied logs. A first attempt kept those, which vouched 
 
 **Cost.** Two messages of wire version 5.
 
-**Limit.** A witness keeps the previous process in memory only, so the rollback is missed if every witness restarts meanwhile.
+The witness [stores](rolling_restart_hides_rolled_back_pair.md) the previous process.
 
 **Tests.** `double/rolled_back_pair_raises_no_alarm`.

@@ -10,7 +10,7 @@ use latchdb_replication::Micros;
 
 use crate::outbox::Outbox;
 use crate::peer_reports::REQUEST_INTERVAL;
-use crate::state::ReplicatedState;
+use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 use crate::wire::PeerMessage;
 
 #[derive(Default)]
@@ -45,6 +45,24 @@ impl ConfirmedRemovals {
         false
     }
 
+    /// Call it once the removal of `removed` has passed both of its checks in this process.
+    pub fn announce_removal(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        peers: &[ReplicaId],
+        removed: ReplicaId,
+    ) {
+        self.replicas.insert(removed);
+        if state.get_wire_version() >= LOSS_WIRE_VERSION {
+            outbox.multicast_message(
+                state,
+                peers.to_vec(),
+                &PeerMessage::ReportRemoval { removed, is_confirmed: true },
+            );
+        }
+    }
+
     pub fn send_reply(&self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, removed: ReplicaId) {
         if !self.pending.contains(&removed) {
             let is_confirmed = self.replicas.contains(&removed);
@@ -55,8 +73,8 @@ impl ConfirmedRemovals {
     pub fn handle_reply(&mut self, source: ReplicaId, removed: ReplicaId, is_confirmed: bool) {
         if let Some(responders) = self.responders.get_mut(&removed) {
             responders.insert(source);
-            self.replicas.extend(is_confirmed.then_some(removed));
         }
+        self.replicas.extend(is_confirmed.then_some(removed));
     }
 
     /// Makes the next `poll_replies` ask again, since a repeated `replica remove` can confirm a removal at any time.

@@ -55,6 +55,8 @@ pub(crate) struct PeerLogs {
     /// The log of this replica, and what it has copied.
     copies: Option<(LogId, Vec<CopiedLog>)>,
     confirmed_removals: Vec<ReplicaId>,
+    /// The last known processes of the replicas in `exposed_pairs`.
+    exposed_incarnations: Vec<(ReplicaId, u64)>,
     rolled_back_incarnations: Vec<u64>,
 }
 
@@ -119,7 +121,7 @@ impl DiskLossTracker {
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
-            incarnations: BTreeMap::new(),
+            incarnations: contents.exposed_incarnations.into_iter().collect(),
             next_query_at: 0,
             copied_processes: BTreeSet::new(),
             file,
@@ -147,7 +149,10 @@ impl DiskLossTracker {
             });
         }
         let copies = state.get_replicator().get_copied_logs();
+        let exposed_peers = BTreeSet::from_iter(self.exposed_pairs.keys().flatten().map(|&(peer, _)| peer));
+        let exposed_incarnations = self.incarnations.iter().filter(|(peer, _)| exposed_peers.contains(peer));
         let contents = PeerLogs {
+            exposed_incarnations: exposed_incarnations.map(|(&peer, &incarnation)| (peer, incarnation)).collect(),
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
             losses: self.list_losses(),
             exposed_pairs: self.exposed_pairs.keys().copied().collect(),
@@ -159,7 +164,7 @@ impl DiskLossTracker {
         self.file.store_value(state.get_time(), contents);
     }
 
-    /// Returns the last known process of a log, or one without a `ProcessTag` if this process has seen none.
+    /// Returns the last known process of a log, or one without a `ProcessTag` if none is known.
     fn find_last_process(&self, (replica, log_id): PeerLog) -> Holder {
         let last = self.incarnations.get(&replica).filter(|&&last| LogId::from_incarnation(last) == log_id);
         Holder { replica, incarnation: last.copied().unwrap_or(log_id.create_incarnation(0)) }
@@ -277,6 +282,7 @@ impl DiskLossTracker {
             self.confirmed_removals.replicas.contains(&peer)
                 && log_id != LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)
         };
+        self.exposed_pairs.retain(|logs, _| !logs.iter().any(is_confirmed));
         self.lost_pairs.retain(|logs| !logs.iter().any(is_confirmed));
         if self.lost_pairs.is_empty() || !state.get_replicator().is_caught_up() {
             return self.confirmed_removals.clear_replies();
@@ -344,7 +350,5 @@ impl DiskLossTracker {
         state.remove_members(replicas);
         self.observe_members(state);
         self.losses.retain(|loss, _| !replicas.contains(&loss.lost));
-        self.exposed_pairs.retain(|logs, _| !logs.iter().any(|(peer, _)| replicas.contains(peer)));
-        self.confirmed_removals.replicas.extend(replicas.iter().filter(|&&id| state.get_membership().is_known(id)));
     }
 }

@@ -61,13 +61,16 @@ struct PendingRemoval {
 
 pub(crate) struct Removals {
     pending: Vec<PendingRemoval>,
+    /// The replicas whose removal has passed its first check in this process. Any other one may have been declared destroyed
+    /// with the last copy of an update, which no second check reveals, so it does not enter `ConfirmedRemovals`.
+    checked_replicas: BTreeSet<ReplicaId>,
     pub loss_tracker: DiskLossTracker,
     random: ChaCha8Rng,
 }
 
 impl Removals {
     pub fn new(loss_tracker: DiskLossTracker, random: ChaCha8Rng) -> Removals {
-        Removals { pending: Vec::new(), loss_tracker, random }
+        Removals { pending: Vec::new(), checked_replicas: BTreeSet::new(), loss_tracker, random }
     }
 
     pub fn submit_request(
@@ -178,12 +181,19 @@ impl Removals {
         self.loss_tracker.run_timers(state, outbox);
         self.pending.retain_mut(|removal| {
             removal.losses.extend(self.loss_tracker.list_losses());
-            let response = match removal.advance(state, &mut self.random) {
+            let (previous_phase, result) = (removal.phase, removal.advance(state, &mut self.random));
+            if (previous_phase, removal.phase) == (Phase::FirstCheck, Phase::SecondCheck) {
+                self.checked_replicas.extend(&removal.replicas);
+            }
+            let response = match result {
                 Ok(()) => {
                     if removal.phase == Phase::SecondCheck {
                         self.loss_tracker.confirm_removal(state, &removal.replicas);
                         let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
                         peers.retain(|&peer| peer != state.get_id());
+                        for &removed in removal.replicas.iter().filter(|id| self.checked_replicas.contains(id)) {
+                            self.loss_tracker.confirmed_removals.announce_removal(state, outbox, &peers, removed);
+                        }
                         outbox.multicast_message(state, peers, &PeerMessage::ConfirmRemoval(removal.replicas.clone()));
                         removal.phase = Phase::VoterChange;
                         return true;
@@ -209,8 +219,10 @@ impl Removals {
             outbox.send_admin_response(removal.id, response);
             false
         });
-        let checked = self.pending.iter().filter(|removal| removal.phase == Phase::SecondCheck);
-        self.loss_tracker.confirmed_removals.pending = checked.flat_map(|removal| removal.replicas.clone()).collect();
+        let unconfirmed = self.pending.iter().filter(|removal| removal.phase == Phase::SecondCheck);
+        let replicas = unconfirmed.flat_map(|removal| removal.replicas.iter().copied());
+        self.loss_tracker.confirmed_removals.pending =
+            replicas.filter(|replica| self.checked_replicas.contains(replica)).collect();
     }
 }
 
