@@ -15,7 +15,7 @@ during the faults, and its first attempt after the last heal must succeed.
 A first version began the last cut right after the other faults. On a busy machine, no keyspace seal could then finish while sessions ran, and `season-network`
 failed its check that every kind of reply occurs. The cluster is now whole for at least 10 s before that cut, and the load lasts 11 s longer.
 
-**Results.** Each of the 12 scenarios ran once with seed 2, at a load average of 170 to 300, and had no violation. Five of them ran with the first version. Digests were equal at most 0.4 s
+**Results.** Each of the 12 scenarios ran once with seed 2, at a load average of 170 to 300, and had no violation. Digests were equal at most 0.4 s
 after the recorder's last update. No operator command needed a retry.
 
 **Tests.** `scripts/fault_runs/run.py`.

@@ -22,14 +22,15 @@ impl SpoolFile {
         Ok(SpoolFile { file: file?, salt })
     }
 
-    /// Returns the checksum for `read_range`. The sync reports a failed writeback while the caller still has `bytes`.
+    /// Returns the checksum for `read_range`.
     pub fn write_range(&self, offset: u64, bytes: &[u8]) -> io::Result<u32> {
         self.file.write_all_at(bytes, offset)?;
-        self.file.sync_data()?;
-        let checksum = compute_checksum(self.salt, offset, &[bytes]);
-        // The error of a writeback goes to only one of the threads that sync the file.
-        self.file.evict_cache()?;
-        self.read_range(offset, bytes.len(), checksum).map(|_| checksum)
+        Ok(compute_checksum(self.salt, offset, &[bytes]))
+    }
+
+    /// Bounds the dirty data that a log sync can queue behind.
+    pub fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
     }
 
     pub fn read_range(&self, offset: u64, length: usize, checksum: u32) -> io::Result<Vec<u8>> {

@@ -8,6 +8,10 @@ use latchdb_storage::{FileSystem, SpoolFile};
 use super::{ColdLane, Task};
 use crate::Store;
 
+/// Writes leave this much of the disk free for the log, and the size of the store for a checkpoint. The reserve of cold
+/// files is the upper limit: it follows the memory limit, which can be far above both.
+const LOG_RESERVE_BYTES: u64 = 1 << 30;
+
 /// The first write creates the file.
 #[derive(Default)]
 struct LazyFile(Mutex<Option<Arc<SpoolFile>>>);
@@ -24,6 +28,8 @@ impl LazyFile {
 pub struct Spool {
     file: Arc<LazyFile>,
     length: u64,
+    /// No write waits for it, so that slow syncs do not delay the download.
+    sync_task: Option<Task<()>>,
 }
 
 /// The location of the bytes of one successful write.
@@ -41,8 +47,17 @@ impl Store {
         let length = parts.iter().map(|part| part.as_ref().len()).sum();
         let (disk, file, offset) = (self.cold.disk.clone(), spool.file.clone(), spool.length);
         spool.length += length as u64;
+        if spool.sync_task.as_ref().is_none_or(Task::is_finished) {
+            let file = file.clone();
+            spool.sync_task = Some(self.cold.jobs.spawn_job(ColdLane::Background, move || {
+                let opened = file.0.lock().unwrap().clone();
+                Ok(opened.map_or(Ok(()), |file| file.sync_data())?)
+            }));
+        }
+        let max_reserve_bytes = self.cold.memory_bytes + LOG_RESERVE_BYTES;
         self.cold.jobs.spawn_job(ColdLane::Repair, move || {
-            let disk = disk.ok_or_else(|| io::Error::other("the store has no disk"))?;
+            let mut disk = disk.ok_or_else(|| io::Error::other("the store has no disk"))?;
+            disk.reserve_bytes = disk.reserve_bytes.min(max_reserve_bytes);
             disk.check_space(length as u64)?;
             let file = file.open_file(&*disk.file_system)?;
             let checksum = file.write_range(offset, &Vec::from_iter(parts.iter().map(AsRef::as_ref)).concat())?;

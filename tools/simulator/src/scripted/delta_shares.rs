@@ -7,6 +7,7 @@ use latchdb_replica::{Lane, Settings};
 use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
 use crate::cluster::{Conditions, NodeIndex};
+use crate::random::Random;
 use crate::time::{MILLISECOND, SECOND};
 
 const SOURCES: [NodeIndex; 3] = [0, 1, 2];
@@ -93,6 +94,44 @@ fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event(
             }
             script.wait_for_keys();
         }
+    });
+}
+
+/// The acknowledgements of 80 groups exceed the queue, and the keys fit beside them.
+#[test]
+fn spooled_acknowledgements_are_installed_before_their_keys() {
+    let mut settings = build_delta_settings();
+    settings.replication.inbox_bytes = 1 << 20;
+    run_scripts(&[3, 3], &settings, |script| {
+        let groups = Vec::from_iter((0..80).map(|index| format!("payer{index}")));
+        let schema =
+            format!("[keyspaces.prizes]\ntype = 'max'\ntriggers.won = {{ at_least = 1, groups = {groups:?} }}");
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        script.run_for(SECOND);
+        script.cut(&SOURCES, &RECEIVERS);
+        let mut random = Random::new(1);
+        for _ in 0..200 {
+            let name = String::from_iter((0..900).map(|_| char::from(random.draw_range(48..=126) as u8)));
+            let (key, mut packer) = (format!("prizes:{name}"), UpdatePacker::default());
+            let acknowledgements = groups.iter().map(|group| Operation::FeedAck { trigger: "won", group });
+            for operation in [Operation::Max(1)].into_iter().chain(acknowledgements) {
+                packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+            }
+            let updates = Binary(packer.finish().as_bytes().clone());
+            script.run_admin_request(0, AdminRequest::ImportBaseline { updates }).unwrap();
+            script.key_count += 1;
+        }
+        RECEIVERS.into_iter().for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = 50 * MILLISECOND);
+        script.heal(&SOURCES, &RECEIVERS);
+        let end = script.cluster.get_time() + 10 * SECOND;
+        while script.list_statuses().any(|status| status.key_count < script.key_count as u64) {
+            assert!(script.cluster.get_time() < end, "a replica lacks keys after 10 s");
+            script.run_for(MILLISECOND);
+            assert_no_event_is_pending(script);
+        }
+        script.wait_for_keys();
+        let counters = script.get_status(RECEIVERS[0]).counters;
+        assert!(counters.state_delta_bytes > 10 << 20, "{counters:?}");
     });
 }
 
