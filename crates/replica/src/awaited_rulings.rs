@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use latchdb_command::{CommandError, NO_RULING_HAS_WON, Update};
 
-use crate::open_requests::{OpenRequests, Part};
+use crate::open_requests::{OpenRequests, Part, RequestKind};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::RULING_TIMEOUT;
@@ -35,7 +35,7 @@ impl AwaitedRulings {
         self.checked_count.is_none()
     }
 
-    /// Answers the parts whose rulings are all decided.
+    /// Answers the parts whose rulings are all decided, and those that may not wait.
     pub fn resolve_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let decision_count = state.get_store().get_decision_count();
         let version = state.get_table().get_version();
@@ -45,7 +45,7 @@ impl AwaitedRulings {
             return;
         }
         self.answer_parts(state, outbox, open, |state, part| {
-            part.updates.iter().all(|update| find_result(state, &update).is_some())
+            part.kind == RequestKind::Overdue || part.updates.iter().all(|update| find_result(state, &update).is_some())
         });
         let updates = self.parts.iter().flat_map(|part| part.updates.iter());
         let losers = updates.filter(|update| matches!(state.get_store().find_ruling_result(update), Some(Err(_))));

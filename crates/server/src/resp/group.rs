@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, NOT_FINAL, Response, ResponseBody, SessionToken};
+use latchdb_command::{
+    Answer, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, Response, ResponseBody, SessionToken,
+};
 use latchdb_protocol::{ReplyWriter, SessionStart};
 
 use super::context::{Context, Submission};
@@ -74,11 +76,12 @@ impl Group {
 
     /// Whether an update has waited for seals until its timeout.
     pub fn has_finality_timeout(&self) -> bool {
+        let is_timeout = |error: &CommandError| *error == NOT_FINAL || *error == NO_RULING_HAS_WON;
         match &self.state {
             _ if self.is_overdue => false,
-            GroupState::Answered(ResponseBody::Failed(error), _) => *error == NOT_FINAL,
+            GroupState::Answered(ResponseBody::Failed(error), _) => is_timeout(error),
             GroupState::Answered(ResponseBody::Updates { failures }, _) => {
-                failures.iter().any(|failure| failure.1 == NOT_FINAL)
+                failures.iter().any(|failure| is_timeout(&failure.1))
             }
             _ => false,
         }
