@@ -7,6 +7,6 @@
   confirms or cancels the reservation. Every origin does this, since the lowest claim of any origin counts.
 - **Rejected:** loading the key before its update is validated. That orders the claims of one origin only.
 - **Cost:** later finishers wait for one read. An origin that cannot read the key leaves the claims of that race to the other origins.
-- **Limit:** if the update that made the reservation was a repetition, and a new event finishes the key during the same read, the key keeps
-  the earlier sequence number.
-- **Tests:** `wrong/cold_finisher_is_overtaken_in_pipeline` and `later_finishers_get_their_claims_after_the_load_of_a_cold_key`.
+- **A first version** kept one reservation for each key. An independent tester (a model) showed that a repeated event then put the key ahead of one that
+  finished before its next new event. Each reservation now has the events that were in memory, and the load selects the first that meets the condition.
+- **Tests:** `wrong/cold_finisher_is_overtaken_in_pipeline`, `wrong/repeated_event_reserves_race_position` and `later_finishers_get_their_claims_after_the_load_of_a_cold_key`.

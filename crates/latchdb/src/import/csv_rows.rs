@@ -71,7 +71,7 @@ pub fn visit_csv_rows(
         ensure!(
             has_line_end,
             "line {line_number} has no line end, so its last cell may be truncated: check that the file is complete, and \
-             append one, as `echo >> FILE` does for UTF-8"
+             append one in an editor, or with `echo >> FILE` if it is UTF-8"
         );
         visit(line_number, Row { may_have_padding: !row.has_export_state(), ..row })?;
     }

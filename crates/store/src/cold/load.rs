@@ -212,8 +212,12 @@ impl Store {
                     let keyspace = &mut self.keyspaces[keyspace_index];
                     keyspace.cold.requests.get_mut().remove_name(name);
                     let heap_bytes = record.as_ref().map(|(cell, _)| cell.value.get_heap_size());
+                    self.observers.decisions.resolve_reservations(
+                        keyspace,
+                        name,
+                        record.as_ref().map(|(cell, _)| cell),
+                    );
                     keyspace.join_record(key, record, &mut self.observers);
-                    self.observers.decisions.cancel_reservations(&keyspace.triggers, name);
                     self.cold.counters.load_count += 1;
                     heap_bytes
                         .into_iter()

@@ -12,8 +12,9 @@ use latchdb_schema::Trigger;
 
 use super::{Contest, Decisions, Proposal};
 use crate::Store;
+use crate::cell::Cell;
 use crate::codec::payload::{Change, PayloadBuilder};
-use crate::keyspace::{Keyspace, Keyspaces};
+use crate::keyspace::{Keyspace, Keyspaces, is_firing_when_final};
 
 /// Keeps a batch of claims below 1 MiB, and its join below a millisecond.
 const MAX_BATCH_CLAIM_COUNT: u16 = 1000;
@@ -27,8 +28,9 @@ pub(super) struct Candidates {
     names: BTreeMap<u64, Arc<[u8]>>,
     sequences: BTreeMap<Arc<[u8]>, u64>,
     next_sequence: u64,
-    /// The sequence numbers of the cold keys that may have met the condition, until their loads decide that.
-    reservations: BTreeMap<Vec<u8>, u64>,
+    /// For each cold key that may have met the condition, the sequence numbers at which it may have, each with the part of
+    /// its value that was in memory then. Its load selects one or none.
+    reservations: BTreeMap<Vec<u8>, Vec<(u64, Cell)>>,
     reserved_sequences: BTreeSet<u64>,
 }
 
@@ -48,8 +50,10 @@ impl Candidates {
         self.next_sequence - 1
     }
 
-    fn take_reservation(&mut self, name: &[u8]) -> Option<u64> {
-        self.reservations.remove(name).inspect(|sequence| _ = self.reserved_sequences.remove(sequence))
+    fn take_reservations(&mut self, name: &[u8]) -> Vec<(u64, Cell)> {
+        let reservations = self.reservations.remove(name).unwrap_or_default();
+        reservations.iter().for_each(|(sequence, _)| _ = self.reserved_sequences.remove(sequence));
+        reservations
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -62,7 +66,7 @@ impl Candidates {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        (self.names.len() + self.reservations.len()) * CANDIDATE_BYTES
+        (self.names.len() + self.reserved_sequences.len()) * CANDIDATE_BYTES
     }
 
     /// Returns whether there was a candidate.
@@ -83,9 +87,18 @@ impl Contest {
             && !self.candidates.sequences.contains_key(name)
     }
 
+    fn insert_candidate(&mut self, name: &[u8], sequence: u64, winner_count: u32) {
+        let name = Arc::from(name);
+        self.candidates.sequences.insert(Arc::clone(&name), sequence);
+        self.candidates.names.insert(sequence, name);
+        if self.count_entrants() > winner_count as usize {
+            self.candidates.remove_last();
+        }
+    }
+
     /// Call it after a claim for `name` is joined.
     pub(super) fn remove_candidate(&mut self, name: &[u8], winner_count: u32) {
-        self.candidates.take_reservation(name);
+        self.candidates.take_reservations(name);
         if let Some(sequence) = self.candidates.sequences.remove(name) {
             self.candidates.names.remove(&sequence);
         } else if self.count_entrants() > winner_count as usize {
@@ -103,38 +116,47 @@ impl Decisions {
     #[inline(never)]
     pub fn enter_race(&mut self, trigger: &Trigger, winner_count: u32, name: &[u8]) -> bool {
         let contest = self.contests.entry(get_subject(trigger)).or_default();
-        let sequence = contest
-            .candidates
-            .take_reservation(name)
-            .or_else(|| contest.has_vacancy_for(name, winner_count).then(|| contest.candidates.allocate_sequence()));
-        if let Some(sequence) = sequence {
-            let name = Arc::from(name);
-            contest.candidates.sequences.insert(Arc::clone(&name), sequence);
-            contest.candidates.names.insert(sequence, name);
-            if contest.count_entrants() > winner_count as usize {
-                contest.candidates.remove_last();
-            }
+        if contest.has_vacancy_for(name, winner_count) {
+            let sequence = contest.candidates.allocate_sequence();
+            contest.insert_candidate(name, sequence, winner_count);
         }
         self.find_position(trigger, name).is_some()
     }
 
-    /// Records that the cold key `name` may have met the condition of `trigger`. No later candidate gets a claim before
-    /// `enter_race` or `cancel_reservations` is called for it, so the caller must request its load.
-    pub fn reserve_candidacy(&mut self, trigger: &Trigger, name: &[u8]) {
+    /// Records that the cold key `name`, of which `cell` is in memory, may have met the condition of `trigger`. No later
+    /// candidate gets a claim before `resolve_reservations`, so the caller must request its load.
+    pub fn reserve_candidacy(&mut self, trigger: &Trigger, name: &[u8], cell: &Cell) {
         let Some(winner_count) = trigger.winner_count else { return };
         let contest = self.contests.entry(get_subject(trigger)).or_default();
-        if contest.has_vacancy_for(name, winner_count) && !contest.candidates.reservations.contains_key(name) {
+        let last_reservation = contest.candidates.reservations.get_mut(name).and_then(|list| list.last_mut());
+        if let Some((sequence, reserved_cell)) = last_reservation
+            && *sequence + 1 == contest.candidates.next_sequence
+        {
+            reserved_cell.clone_from(cell);
+        } else if contest.has_vacancy_for(name, winner_count) {
             let sequence = contest.candidates.allocate_sequence();
-            contest.candidates.reservations.insert(name.to_vec(), sequence);
+            contest.candidates.reservations.entry(name.to_vec()).or_default().push((sequence, cell.clone()));
             contest.candidates.reserved_sequences.insert(sequence);
         }
     }
 
-    /// Call it after the key `name` is loaded and evaluated for `triggers`.
-    pub fn cancel_reservations(&mut self, triggers: &[Trigger], name: &[u8]) {
-        for trigger in triggers {
-            if let Some(contest) = self.contests.get_mut(&get_subject(trigger)) {
-                contest.candidates.take_reservation(name);
+    /// Gives the key `name` the first of its reserved sequence numbers at which it had met a condition, if any. Call it
+    /// before its loaded `record` is joined.
+    pub fn resolve_reservations(&mut self, keyspace: &Keyspace, name: &[u8], record: Option<&Cell>) {
+        for trigger in &keyspace.triggers {
+            let Some(contest) = self.contests.get_mut(&get_subject(trigger)) else { continue };
+            let reservations = contest.candidates.take_reservations(name);
+            let index = reservations.partition_point(|(_, cell)| {
+                let mut joined = record.cloned().unwrap_or_default();
+                joined.join_cell(cell.clone(), keyspace.get_type());
+                !is_firing_when_final(keyspace.get_type(), trigger, &joined)
+            });
+            if let Some((&(sequence, _), winner_count)) = reservations.get(index).zip(trigger.winner_count) {
+                // Its part in memory may have met the condition by itself since, which made it a later candidate.
+                if let Some(later) = contest.candidates.sequences.remove(name) {
+                    contest.candidates.names.remove(&later);
+                }
+                contest.insert_candidate(name, sequence, winner_count);
             }
         }
     }

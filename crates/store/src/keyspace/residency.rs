@@ -246,7 +246,7 @@ impl Keyspace {
                 None if observers.feeds.has_event(trigger.index, *key) => {}
                 None => {
                     if matches!(summary, Summary::Tally { .. }) {
-                        observers.decisions.reserve_candidacy(trigger, key.name);
+                        observers.decisions.reserve_candidacy(trigger, key.name, cell);
                     }
                     needs_value = true;
                 }

@@ -298,12 +298,20 @@ fn copy_during_a_hold_waits_for_the_claims_but_not_for_their_decision() {
 
 #[test]
 fn later_finishers_get_their_claims_after_the_load_of_a_cold_key() {
-    for (event_id, expected) in [("last", ["ada", "bob"]), ("0", ["bob", "cy"])] {
+    let finish = Operation::Tally { event_id: b"all", amount: 101 };
+    let [repetition, last_lap] = ["0", "last"].map(create_tally);
+    for (operations_of_ada, expected) in [
+        ([last_lap, repetition], ["ada", "bob"]),
+        ([last_lap, finish], ["ada", "bob"]),
+        ([repetition, last_lap], ["bob", "ada"]),
+        ([repetition, finish], ["bob", "ada"]),
+        ([repetition, repetition], ["bob", "cy"]),
+    ] {
         let mut replica = evict_during_race(0);
         let mut origin = Replica::new(0);
         origin.extend_schema(SCHEMA, None);
-        let finish = Operation::Tally { event_id: b"all", amount: 101 };
-        let updates = [("laps:ada", create_tally(event_id)), ("laps:bob", finish), ("laps:cy", finish)];
+        let [first, second] = operations_of_ada;
+        let updates = [("laps:ada", first), ("laps:bob", finish), ("laps:ada", second), ("laps:cy", finish)];
         let batch = origin.commit_updates(&updates.map(|(key, operation)| create_update(key, operation)), 2);
         replica.apply_batches([&batch]);
         assert!(!replica.has_due_claims(|_| true));
