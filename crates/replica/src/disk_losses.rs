@@ -76,6 +76,8 @@ pub(crate) struct DiskLossTracker {
     /// The last known process of each peer. That of a probed peer, or of one in `exposed_pairs`, is replaced only once its
     /// successor has said whether its disk has that process, since a rollback keeps the log ID.
     incarnations: BTreeMap<ReplicaId, u64>,
+    /// The peers that have reported a rollback since the last `observe_members`.
+    rolled_back_peers: Vec<ReplicaId>,
     next_query_at: Micros,
     /// The incarnations of the peers whose logs this process has copied.
     copied_processes: BTreeSet<Holder>,
@@ -122,6 +124,7 @@ impl DiskLossTracker {
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
             incarnations: contents.exposed_incarnations.into_iter().collect(),
+            rolled_back_peers: Vec::new(),
             next_query_at: 0,
             copied_processes: BTreeSet::new(),
             file,
@@ -245,6 +248,7 @@ impl DiskLossTracker {
         }
         self.incarnations.remove(&peer);
         if is_rolled_back {
+            self.rolled_back_peers.push(peer);
             let log = (peer, LogId::from_incarnation(incarnation));
             let renamed = (peer, LogId::from_rolled_back_process(incarnation));
             let rename = |logs: [PeerLog; 2]| logs.map(|other| if other == log { renamed } else { other });
@@ -330,6 +334,7 @@ impl DiskLossTracker {
                 self.confirmed_removals.confirmation_deadline = state.get_time() + REQUEST_TIMEOUT;
             }
         }
+        self.rolled_back_peers.drain(..).for_each(|peer| record_loss(peer, state.get_time()));
         for peer in peers.clone() {
             let last_log_id = self.log_ids.entry(peer).or_default();
             if let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation)
