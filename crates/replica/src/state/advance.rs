@@ -120,7 +120,11 @@ impl ReplicatedState {
 
     /// The restored keys count as the batch of each genesis stream. That of the first region also has the counters.
     pub(super) fn find_restored_timestamp(&self, table: &StreamTable) -> Option<Timestamp> {
-        self.store.get_hold_release_key()?;
+        self.store.get_hold_release_key().and(self.find_backup_timestamp(table))
+    }
+
+    /// Like `find_restored_timestamp`, but also after the loss is accepted.
+    fn find_backup_timestamp(&self, table: &StreamTable) -> Option<Timestamp> {
         let genesis = table.get_stream(self.get_membership().get_genesis_descriptor(RegionId(0)).stream)?;
         (genesis.get_batch_count() > 0).then(|| genesis.get_timestamp())
     }
@@ -129,6 +133,9 @@ impl ReplicatedState {
     pub(super) fn propagate_frontier(&mut self) {
         self.update_accepted_losses();
         self.replicator.await_finality(self.store.get_awaited_timestamp());
+        if let Some(timestamp) = self.find_backup_timestamp(self.get_table()) {
+            self.store.set_backup_timestamp(timestamp);
+        }
         if let Some(timestamp) = self.find_restored_timestamp(self.get_table()) {
             self.store.confirm_restored_keys(timestamp);
         }

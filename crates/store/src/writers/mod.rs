@@ -82,6 +82,8 @@ pub struct Writers {
     /// The region whose fingerprints are recorded. Only a replica of that region can own its writers.
     pub own_region: Option<RegionId>,
     max_writer_count: usize,
+    /// See `Store::set_backup_timestamp`.
+    backup_timestamp: Option<Timestamp>,
 }
 
 impl Default for Writers {
@@ -94,6 +96,7 @@ impl Default for Writers {
             previewed_dots: None,
             own_region: None,
             max_writer_count: MAX_WRITER_COUNT,
+            backup_timestamp: None,
         }
     }
 }

@@ -6,6 +6,7 @@ use super::Writers;
 use super::validation::ALIAS_FLAG;
 use super::window::DotState;
 use crate::keyspace::Keyspace;
+use crate::store::Store;
 
 impl Keyspace {
     /// Returns a timestamp after every increment of the source, if this is the destination of a move.
@@ -20,13 +21,22 @@ impl Keyspace {
     }
 }
 
+impl Store {
+    /// Call in a restored cluster with the last `timestamp` of its backup. A restore drops the aliases of the regions that it
+    /// omits, and one of those may have been the home of a move's source.
+    pub fn set_backup_timestamp(&mut self, timestamp: Timestamp) {
+        self.writers.backup_timestamp = Some(timestamp);
+    }
+}
+
 impl Writers {
     /// Returns the state of `logged_dot` in all windows of its writer but the one under which `region` would log it.
     /// It is `Forgotten` unless each of those is known completely.
     pub(super) fn find_source_dot(&self, region: RegionId, logged_dot: Dot, issued_at: Timestamp) -> DotState {
         let alias_id = WriterId(logged_dot.writer_id.0 | ALIAS_FLAG);
         let writer_id = WriterId(alias_id.0 ^ ALIAS_FLAG);
-        let (mut minimum, mut has_writer, mut is_complete) = (u64::MAX, logged_dot.writer_id == writer_id, true);
+        let (mut minimum, mut has_writer) = (u64::MAX, logged_dot.writer_id == writer_id);
+        let mut is_complete = self.backup_timestamp.is_none_or(|timestamp| issued_at > timestamp);
         for (other_region, table) in RegionSet::ALL.iter().zip(&*self.tables) {
             let is_other = |&id: &WriterId| other_region != region || id != alias_id && id != logged_dot.writer_id;
             for id in [writer_id, alias_id].into_iter().filter(is_other) {
