@@ -8,6 +8,6 @@
   - A damaged cold file stays on its disk. The process stops once it has discarded the file, as the server does.
   - A message reaches a replica only if its sender has that replica's current address.
 - **Limit:** the rounds with damaged cold files lose no other disk, since `check-restart` cannot know of damage that nothing has read.
-- **Results:** they found [a stalled state delta](second_scan_stalls_state_delta.md). They also showed that a dot belongs to the keyspace under which it was
-  first sent: at the destination of a move it is a reused dot, so clients resend an increment only under its first name. An unclaimed finisher of a
+- **Results:** they found [a stalled state delta](second_scan_stalls_state_delta.md), [a lasting alarm](failed_discard_leaves_replica_damaged.md), and
+  [a false error](moved_counter_retry_gets_false_error.md) for an increment that is retried at a destination. Their clients still resend one only under its first name. An unclaimed finisher of a
   race whose home region is lost counts as a closed key until its keyspace is moved, which the check of stalled seals now allows.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_replication::{Micros, SECOND};
 use latchdb_storage::DataDirectory;
-use latchdb_store::{ColdJob, ColdLane};
+use latchdb_store::{ColdDamage, ColdJob, ColdLane};
 
 use crate::alarms::Alarms;
 use crate::settings::Settings;
@@ -17,15 +17,17 @@ const DISCARD_RETRY_INTERVAL: Micros = SECOND;
 pub(crate) struct ColdMonitor {
     directory: Arc<DataDirectory>,
     discard_job: Option<ColdJob>,
-    /// `None` until the first attempt, which can stop the process at any later time.
-    next_discard_at: Option<Micros>,
+    /// The damage of the last attempt to discard a file. That attempt can stop the process at any later time, and a failed
+    /// one may have invalidated the log ID, so it is repeated even if the file becomes readable again.
+    discarded_damage: Option<ColdDamage>,
+    next_discard_at: Micros,
     /// Since when this replica has reported that its state is damaged.
     damaged_since: Option<Micros>,
 }
 
 impl ColdMonitor {
     pub fn new(directory: Arc<DataDirectory>) -> ColdMonitor {
-        ColdMonitor { directory, discard_job: None, next_discard_at: None, damaged_since: None }
+        ColdMonitor { directory, discard_job: None, discarded_damage: None, next_discard_at: 0, damaged_since: None }
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
@@ -35,8 +37,8 @@ impl ColdMonitor {
     /// Discarding a damaged file stops the process. The next start quarantines the checkpoint, and copies a peer's state.
     pub fn run_timers(&mut self, state: &mut ReplicatedState, alarms: &mut Alarms, settings: &Settings) {
         check_disk(state, alarms, settings.get_disk_reserve());
-        let Some(damage) = state.get_store().get_cold_damage() else {
-            if self.next_discard_at.is_none() && self.damaged_since.take().is_some() {
+        let Some(damage) = state.get_store().get_cold_damage().or_else(|| self.discarded_damage.clone()) else {
+            if self.damaged_since.take().is_some() {
                 state.set_state_damaged(false);
                 alarms.clear_alarm(DAMAGE_ALARM);
             }
@@ -47,9 +49,10 @@ impl ColdMonitor {
         let consequence = "the keys in that block are unavailable here. Once every other replica of the region is \
                            running, caught up and undamaged, this one stops, and its next start repairs it";
         alarms.raise_alarm(DAMAGE_ALARM, format!("{}: {consequence}", damage.description));
-        if self.next_discard_at.is_none_or(|time| state.get_time() >= time) && can_discard_state(state, damaged_since) {
-            self.next_discard_at = Some(state.get_time() + DISCARD_RETRY_INTERVAL);
-            let (directory, name) = (self.directory.clone(), damage.file_name);
+        if state.get_time() >= self.next_discard_at && can_discard_state(state, damaged_since) {
+            self.next_discard_at = state.get_time() + DISCARD_RETRY_INTERVAL;
+            let (directory, name) = (self.directory.clone(), damage.file_name.clone());
+            self.discarded_damage = Some(damage);
             self.discard_job = Some(ColdJob::new(ColdLane::Background, move || {
                 if let Err(error) = directory.discard_damaged_file(&name) {
                     tracing::warn!(%error, name, "cannot discard a damaged file");

@@ -217,3 +217,21 @@ fn replicas_that_find_damage_together_keep_their_files() {
         );
     });
 }
+
+#[test]
+fn failed_discard_is_repeated_although_the_file_has_become_readable() {
+    run_scripts(&[3], &build_settings(), |script| {
+        commit_round(script, 0);
+        wait_for_eviction(script);
+        script.run_for(5 * SECOND);
+        let disk = script.cluster.get_node(0).disk.clone();
+        disk.set_sync_failing(true);
+        damage_cold_files(script, 0);
+        script.run_for(2 * SECOND);
+        flip_cold_bits(script, 0);
+        script.run_for(4 * SECOND);
+        assert!(!has_discarded_file(script, 0));
+        disk.set_sync_failing(false);
+        script.wait_until(|script| has_discarded_file(script, 0));
+    });
+}
