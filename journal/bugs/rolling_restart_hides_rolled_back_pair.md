@@ -6,8 +6,8 @@
 
 **Cause.** `peer_logs` had the exposed pairs, but not their last processes, by which a rollback is [detected](rolled_back_pair_raises_no_alarm.md).
 
-**Fix.** The file has those processes too.
+**Fix.** The file has the last process of every peer. A first fix stored only those of exposed pairs, and missed a restart while just one of the pair was cut off.
 
-**Cost.** About 10 bytes in that file for each unreachable peer.
+**Cost.** About 10 bytes in that file for each peer, and one write of it at each restart of a peer.
 
-**Tests.** `double/rolling_restart_hides_rolled_back_pair`.
+**Tests.** `double/rolling_restart_hides_rolled_back_pair`, `double/early_restart_hides_rolled_back_pair`.

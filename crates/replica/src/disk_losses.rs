@@ -55,8 +55,7 @@ pub(crate) struct PeerLogs {
     /// The log of this replica, and what it has copied.
     copies: Option<(LogId, Vec<CopiedLog>)>,
     confirmed_removals: Vec<ReplicaId>,
-    /// The last known processes of the replicas in `exposed_pairs`.
-    exposed_incarnations: Vec<(ReplicaId, u64)>,
+    incarnations: Vec<(ReplicaId, u64)>,
     rolled_back_incarnations: Vec<u64>,
 }
 
@@ -123,7 +122,7 @@ impl DiskLossTracker {
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
-            incarnations: contents.exposed_incarnations.into_iter().collect(),
+            incarnations: contents.incarnations.into_iter().collect(),
             rolled_back_peers: Vec::new(),
             next_query_at: 0,
             copied_processes: BTreeSet::new(),
@@ -152,10 +151,8 @@ impl DiskLossTracker {
             });
         }
         let copies = state.get_replicator().get_copied_logs();
-        let exposed_peers = BTreeSet::from_iter(self.exposed_pairs.keys().flatten().map(|&(peer, _)| peer));
-        let exposed_incarnations = self.incarnations.iter().filter(|(peer, _)| exposed_peers.contains(peer));
         let contents = PeerLogs {
-            exposed_incarnations: exposed_incarnations.map(|(&peer, &incarnation)| (peer, incarnation)).collect(),
+            incarnations: self.incarnations.iter().map(|(&peer, &incarnation)| (peer, incarnation)).collect(),
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
             losses: self.list_losses(),
             exposed_pairs: self.exposed_pairs.keys().copied().collect(),
