@@ -109,3 +109,40 @@ after the heals of runs 3, 5 and 6.
 
 The first `season` runs failed through three wrong expectations of their check: that feed cursors are equal at all replicas, that the
 undisputed slot of a round without a ruling can be read, and that one page has every event that has fired.
+
+## The runs of release 0.2.0
+
+These runs are of `e12c5ec`, two at a time on one busy 32-core machine. Settings are the defaults, except for *small limits*: a
+checkpoint every 500 ms, 64 KiB log segments, and 16 KiB for the cache and the state delta threshold. The `season` runs are of
+`8e27220`, with `eviction_threshold_bytes = 0`.
+
+| Scenario | Regions × replicas | Events | `OK` replies to redis-py | Verified answers of the load | Violations |
+|---|---|---|---|---|---|
+| `process-small` | 3 × 3 | 967,653 | 11,429 | 247,734 | 0 |
+| `process-large` | 2 × 13 | 2,299,364 | 12,192 | 317,625 | 0 |
+| `network-small` | 2 × 5, small limits | 875,350 | 9,215 | 250,678 | 0 |
+| `network-large` | 2 × 13 | 1,635,208 | 6,383 | 310,970 | 0 |
+| `network-deltas` | 2 × 13, small limits | 1,873,776 | 8,573 | 316,346 | 0 |
+| `disk-small` | 2 × 3 | 866,337 | 23,075 | 235,385 | 0 |
+| `disk-large` | 1 × 15, small limits | 1,805,439 | 36,138 | 273,180 | 0 |
+| `operator-small` | 2 × 5 | 962,157 | 2,605 | 243,910 | 0 |
+| `operator-large` | 2 × 14 | 2,483,407 | 4,550 | 320,031 | 0 |
+| `season-process` | 2 × 9 | 1,543,928 | 6,039 | 282,820 | 0 |
+| `season-network` | 2 × 9, small limits | 1,291,732 | 4,683 | 283,566 | 0 |
+| `season-disk` | 1 × 13, small limits | 1,143,417 | 9,677 | 260,093 | 0 |
+
+Four fifths of the events are the final reads at every replica. Digests were equal within 0.2 s of the last update, but the faults
+had ended 6 to 34 s before it, so that is no measure of a heal. On release 0.1.0, the redis-py check fails as it should: it finds the
+dropped increment of a reused dot, and the one that `MULTI` applied.
+
+### Convergence on nine machines
+
+Nine one-core virtual machines formed three regions, with TLS, the default settings, round trips of 85 to 205 ms and 0.1%
+loss. With a million keys and 100,000 updates a second, one region was cut off, and the updates stopped within 1 s of the heal. Each point is one
+run of the older commit `312ff1c`, with no wrong answer. [Performance](../docs/performance.md#convergence) has the times for 30 million keys.
+
+![Time to equal digests against the length of the partition](../docs/data/convergence-9.svg)
+
+| Partition | 10 s | 30 s | 90 s | 240 s |
+|---|---|---|---|---|
+| Equal digests after the heal | 4.6 s | 5.7 s | 4.8 s | 4.7 s |

@@ -13,5 +13,6 @@ to; the others run as usual. Passing each update's arrival time was rejected on 
 `UNKNOWN` from a healthy cluster.
 
 **Cost.** A new kind of forwarded request in wire version 5.
+An overdue update to a closed key of a reachable home region gets `UNKNOWN` too, where a short wait would give `SEALED`.
 
 **Tests.** `promise/pipelined_late_update_timeouts_add_up`, and `resp/tests/shared_limits.rs`.

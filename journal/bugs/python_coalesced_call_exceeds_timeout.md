@@ -11,6 +11,8 @@ with a new timeout.
 them stay in one task, in order.
 
 **Cost.** A burst of calls that the cluster cannot take within the timeout now fails in part, where it used to wait.
+A tester saw that once, with 8,000 concurrent fills of 60 kB on an overloaded machine. A batch that keeps a key together can still
+take two timeouts.
 
 **Tests.** `promise/python_coalesced_call_exceeds_timeout`, and
 `test_concurrent_calls_keep_the_updates_of_a_sealed_key_in_one_batch`.

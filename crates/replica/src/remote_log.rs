@@ -126,12 +126,22 @@ pub(crate) struct RemoteLog {
 
 impl RemoteLog {
     /// Applies the entries in the files of earlier processes, with blocking I/O.
-    pub fn replay(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> io::Result<RemoteLog> {
+    ///
+    /// It stops near `memory_limit_bytes`, since keys that wait for finality cannot be evicted without a
+    /// network. The other entries are then fetched from their regions.
+    pub fn replay(
+        directory: Arc<DataDirectory>,
+        state: &mut ReplicatedState,
+        memory_limit_bytes: Option<u64>,
+    ) -> io::Result<RemoteLog> {
+        let max_store_bytes = memory_limit_bytes
+            .map_or(u64::MAX, |limit| (limit - limit / 8).max(state.measure_memory().saturating_add(limit / 8)));
         let numbers = list_file_numbers(&directory)?;
         for &number in &numbers {
             let Ok(Some(file)) = directory.open_file(&format_file_name(number)) else { continue };
             let mut offset = 0;
-            while let Some(record) = read_record(&*file, &mut offset, state.get_cluster_id())
+            while state.measure_memory() < max_store_bytes
+                && let Some(record) = read_record(&*file, &mut offset, state.get_cluster_id())
                 && record.catalog_version <= state.get_catalog().get_version()
                 && state.bind_histories(&record.history_ids).is_ok()
             {

@@ -130,7 +130,7 @@ impl Replica {
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
             ),
-            remote_log: RemoteLog::replay(directory.clone(), &mut state)?,
+            remote_log: RemoteLog::replay(directory.clone(), &mut state, options.settings.memory_limit_bytes)?,
             loss_reporter: LossReporter::default(),
             arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),

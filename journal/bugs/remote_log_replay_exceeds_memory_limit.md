@@ -1,0 +1,14 @@
+# The replay of remote entries exceeds the memory limit
+
+**Found by** an independent tester (a model).
+
+**Symptom.** One restart of a replica that writes `remote-N` files, in a region of six, took its store to three times
+`memory_limit_bytes`. The fix of [crashed_survivors_forget_lost_region](crashed_survivors_forget_lost_region.md) caused it.
+
+**Cause.** The replay runs before the replica has a network. Finality cannot advance then, so no closed counter could be evicted.
+
+**Fix.** The replay stops at 7/8 of the limit, or an eighth of it above the loaded size if that is more.
+
+**Cost.** The entries beyond that come from their own region. If that is lost at the same time, they are lost too.
+
+**Tests.** `crash/remote_log_replay_exceeds_memory_limit`.
