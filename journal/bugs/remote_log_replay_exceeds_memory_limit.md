@@ -7,7 +7,7 @@
 
 **Cause.** The replay runs before the replica has a network. Finality cannot advance then, so no closed counter could be evicted.
 
-**Fix.** The replay stops at 7/8 of the limit, or an eighth of it above the loaded size if that is more.
+**Fix.** The replay stops at 3/4 of the limit, or a sixteenth of it above the loaded size if that is more. The catch-up needs the rest.
 
 **Cost.** The entries beyond that come from their own region. If that is lost at the same time, they are lost too.
 

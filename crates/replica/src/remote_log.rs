@@ -135,23 +135,27 @@ impl RemoteLog {
         memory_limit_bytes: Option<u64>,
     ) -> io::Result<RemoteLog> {
         let max_store_bytes = memory_limit_bytes
-            .map_or(u64::MAX, |limit| (limit - limit / 8).max(state.measure_memory().saturating_add(limit / 8)));
+            .map_or(u64::MAX, |limit| (limit - limit / 4).max(state.measure_memory().saturating_add(limit / 16)));
         let numbers = list_file_numbers(&directory)?;
-        for &number in &numbers {
+        'files: for &number in &numbers {
             let Ok(Some(file)) = directory.open_file(&format_file_name(number)) else { continue };
             let mut offset = 0;
-            while state.measure_memory() < max_store_bytes
-                && let Some(record) = read_record(&*file, &mut offset, state.get_cluster_id())
+            while let Some(record) = read_record(&*file, &mut offset, state.get_cluster_id())
                 && record.catalog_version <= state.get_catalog().get_version()
                 && state.bind_histories(&record.history_ids).is_ok()
             {
-                record.entries.into_iter().for_each(|entry| state.load_remote_entry(entry));
-                let mut version = None;
-                while version.replace(state.get_version()) != version {
-                    state.apply_entries(false);
-                    state.run_maintenance();
+                for entry in record.entries {
+                    if state.measure_memory() >= max_store_bytes {
+                        break 'files;
+                    }
+                    state.load_remote_entry(entry);
+                    let mut version = None;
+                    while version.replace(state.get_version()) != version {
+                        state.apply_entries(false);
+                        state.run_maintenance();
+                    }
+                    state.finish_cold_work();
                 }
-                state.finish_cold_work();
             }
         }
         let removed_number = numbers.first().copied().unwrap_or(0);
