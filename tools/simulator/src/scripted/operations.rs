@@ -157,6 +157,7 @@ fn moved_keys_survive_the_loss_of_the_region_that_copied_them() {
         script.cluster.suspend_region_checks(0, true);
         stop_nodes(script, &SECOND_REGION);
         FIRST_REGION.into_iter().for_each(|node| script.destroy_node(node));
+        SECOND_REGION.into_iter().for_each(|node| script.delete_remote_log(node));
         start_nodes(script, &SECOND_REGION);
         script.wait_until(|script| script.list_statuses().all(|status| status.key_count == 11));
         script.wait_until(|script| script.run_update(3, "moved:ada", Operation::Max(1)).is_none());

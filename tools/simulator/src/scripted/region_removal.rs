@@ -51,6 +51,7 @@ fn updates_of_a_region_survive_a_power_loss_and_a_disk_loss_at_its_removal() {
         (3..11).for_each(|node| script.destroy_node(node));
         script.run_for(200 * MILLISECOND);
         stop_nodes(script, &SURVIVORS);
+        SURVIVORS.into_iter().for_each(|node| script.delete_remote_log(node));
         wipe_disk(script, 0);
         start_nodes(script, &SURVIVORS);
         script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());

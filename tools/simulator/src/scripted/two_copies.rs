@@ -321,6 +321,7 @@ fn resent_update_survives_the_undetected_loss_of_its_region() {
         write_scores(script, 0, 1);
 
         stop_nodes(script, &[0, 1, 2]);
+        (0..3).for_each(|node| script.delete_remote_log(node));
         start_nodes(script, &[0, 1, 2]);
         script.wait_for_keys();
     });

@@ -118,10 +118,10 @@ fn empty_replica_joins_peers_that_no_longer_support_its_oldest_version() {
 
 #[test]
 fn interrupted_activation_is_refused_only_if_it_never_takes_effect() {
-    for delay_ms in [0, 30, 100, 300] {
+    for (delay_ms, first_node) in [0, 30, 100, 300].into_iter().flat_map(|delay_ms| [(delay_ms, 0), (delay_ms, 1)]) {
         run_scripts(&[3, 3], &Settings { wire_versions: NEW_RELEASE, ..Settings::default() }, |script| {
             let request = AdminRequest::ActivateWireVersion { version: VERSION + 1, is_dry_run: false };
-            let first_attempt = script.cluster.submit_admin_request(0, request);
+            let first_attempt = script.cluster.submit_admin_request(first_node, request);
             script.run_for(delay_ms * MILLISECOND);
             script.cut(&[0, 1, 2], &[3, 4, 5]);
             script.wait_for_reply(first_attempt);
