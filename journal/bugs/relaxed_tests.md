@@ -5,7 +5,7 @@
 | Test | Relaxed by | Now |
 |---|---|---|
 | `imports_baseline_without_showing_paid_prizes_to_any_payer` tried four imports for one state delta | 868c3c9 | Restored: the first import must arrive as a delta. |
-| `replay_refuses_no_update_and_seals_before_it_joins_the_bulk_sections` gave seals 1 s of virtual time | 9621794 | Restored to 250 ms. It keeps the limit on thresholds that came with the change. |
+| `replay_refuses_no_update_and_seals_before_it_joins_the_bulk_sections` gave seals 1 s of virtual time | 9621794 | **Open.** The restored 250 ms held at `76df8de`, and failed after later fixes. Seeds 0 to 5 then gave 270, 170, 322, 151, 276 and 391 ms. The cause is not isolated. The test has 1 s again, and `seals_take_under_250_ms_in_the_second_after_a_heal` is expected to fail. |
 | `seals_and_acknowledgements_do_not_wait_for_bulk_sections` did not check `is_ready` | b9ec0f4 | Replaced. Its ten successive requests made the queue grow, and a replica then rightly reports that it does not keep up. The test now requires readiness after a burst, none during growth, and readiness again afterwards, with the same limit on seals. |
 
 The changes to tests up to 0.2.0 were searched for a changed number in an assertion or a timeout, for a changed assertion in a commit of up to

@@ -105,7 +105,7 @@ impl Membership {
     pub fn is_valid_reply(&self, reply: &Reply) -> bool {
         match reply {
             Reply::Fenced { .. } | Reply::Accepted { .. } => true,
-            Reply::Appended { sequence, .. } => *sequence < MAX_NUMBER,
+            Reply::Appended { stream, sequence } => self.is_valid_stream(*stream) && *sequence < MAX_NUMBER,
             Reply::Promise(promise) => self.is_valid_promise(promise),
             Reply::ForcedPromise { promise, surviving_streams } => {
                 self.is_valid_promise(promise) && self.are_in_stream_region(promise.stream, surviving_streams)
