@@ -12,6 +12,7 @@ import os
 import time
 
 from harness import Cluster, Verdict, run_checks
+from resp import Error
 
 PLAYER_COUNT = 5
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -44,8 +45,9 @@ def check_rulings(cluster: Cluster) -> Verdict:
     connection, start_time = cluster.open_session("eu-1"), time.monotonic()
     replies = connection.execute_pipeline([("RULE", "rounds:1", 0, "ada"), ("OUTCOME", "rounds:1")] * PLAYER_COUNT)
     seconds = time.monotonic() - start_time
-    # One ruling waits 4.7 s, which leaves a busy machine no margin below 5 s. Two would take 9.4 s.
-    return Verdict(seconds <= 7, f"expected one timeout in all, got {replies[-2]!r} after {seconds:.1f} s")
+    expected = (["OK", ["ada"]] if IS_CONTROL else [Error("UNKNOWN"), None]) * PLAYER_COUNT
+    summary = f"expected {expected[:2]!r} for each ruling within 5 s, got {replies!r} after {seconds:.1f} s"
+    return Verdict(seconds <= 5 and replies == expected, summary)
 
 
 run_checks(check_reply_time, check_rulings)
