@@ -7,9 +7,10 @@ target/release/latchdb is that release. Never rewrite the fixtures of a release.
 import json
 import shutil
 import sys
+import time
 from pathlib import Path
 
-from harness import EU_NAMES, Cluster, Verdict, build_tallies, require_equal, run_checks, wait_until
+from harness import EU_NAMES, US_NAMES, Cluster, Verdict, build_tallies, require_equal, run_checks, wait_until
 from resp import Command, Error, Reply
 
 SCHEMA = """
@@ -25,6 +26,7 @@ obsolete = { type = "max" }
 ADDED_SCHEMA = '[keyspaces]\nbadges = { type = "set", sealable = true }\n'
 SETTINGS = ("--set", "settings.eviction_threshold_bytes=1", "--set", "settings.log_segment_bytes=16384")
 ARCHIVE_KEY_COUNT = 200
+REMOTE_QUERY: Command = ("ATLEAST", "wins:ada", 3)
 QUERIES: list[Command] = [
     *[("PROGRESS", key) for key in ("wins:ada", "wins:bob", "wins:eve", "shots:ada")],
     *[(name, f"rounds:{index}") for name in ("FINAL", "OUTCOME", "CONFLICTS", "FILLED") for index in (1, 2, 3)],
@@ -84,6 +86,13 @@ def checkpoint_cold_files(cluster: Cluster) -> None:
     require_equal(has_checkpoints, True, "checkpoints")
 
 
+def copy_data_directories(cluster: Cluster, output_directory: Path) -> None:
+    shutil.copy(cluster.get_directory("eu-1") / "genesis.json", output_directory)
+    for name in EU_NAMES:
+        ignore = shutil.ignore_patterns("spare-*")
+        shutil.copytree(cluster.get_directory(name) / "data", output_directory / name, ignore=ignore)
+
+
 def save_fixture(cluster: Cluster, output_directory: Path, retry: Command) -> None:
     """`retry` is an increment that the cluster has counted."""
     output_directory.mkdir(parents=True)
@@ -92,10 +101,7 @@ def save_fixture(cluster: Cluster, output_directory: Path, retry: Command) -> No
     cluster.kill_replicas(*EU_NAMES)
     (output_directory / "contents.json").write_text(json.dumps(contents, indent=1) + "\n")
     (output_directory / "retry.json").write_text(json.dumps(retry) + "\n")
-    shutil.copy(cluster.get_directory("eu-1") / "genesis.json", output_directory)
-    for name in EU_NAMES:
-        ignore = shutil.ignore_patterns("spare-*")
-        shutil.copytree(cluster.get_directory(name) / "data", output_directory / name, ignore=ignore)
+    copy_data_directories(cluster, output_directory)
 
 
 def write_fixtures(cluster: Cluster) -> Verdict:
@@ -122,5 +128,20 @@ def write_fixtures(cluster: Cluster) -> Verdict:
     return Verdict(True, f"wrote {output_directory}")
 
 
+def write_remote_fixture(cluster: Cluster) -> Verdict:
+    """Saves region eu, which has the updates of region us only in its `remote-N` files."""
+    output_directory = Path(sys.argv[2]).resolve() / "remote"
+    cluster.start_regions("eu,us", "--set", "settings.log_segment_bytes=16384")
+    # The first checkpoint follows the start, and must not have the updates.
+    time.sleep(5)
+    cluster.write_updates("us-1", *build_tallies("wins:ada", 3))
+    cluster.require_replies(EU_NAMES, REMOTE_QUERY, 1)
+    time.sleep(1)
+    cluster.kill_replicas(*EU_NAMES, *US_NAMES)
+    output_directory.mkdir()
+    copy_data_directories(cluster, output_directory)
+    return Verdict(True, f"wrote {output_directory}")
+
+
 if __name__ == "__main__":
-    run_checks(write_fixtures)
+    run_checks(write_fixtures, write_remote_fixture)
