@@ -420,6 +420,7 @@ impl Catalog {
             CatalogChange::BeginVoterChange { region, voters: next } => {
                 let mut replicas = self.list_region_replicas(*region);
                 replicas.retain(|replica| next.contains(replica));
+                replicas.sort_by_key(|replica| Some(replica) != next.first());
                 self.voters.entry(*region).and_modify(|voters| voters.begin_change(replicas));
             }
             CatalogChange::DropInitialVoters(removed) => {

@@ -8,7 +8,7 @@ use latchdb_command::ReplicaId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Voters {
-    /// In order of creation. It may include removed replicas.
+    /// The first one breaks a tie. It may include removed replicas.
     pub current: Vec<ReplicaId>,
     /// The voters that replace `current` when the change in progress finishes.
     pub next: Option<Vec<ReplicaId>>,
