@@ -1,9 +1,19 @@
-# Open: a failover reorders the finishers of one pipeline
+# A failover reordered the finishers of one pipeline
 
-- **Found** as the limit of [an earlier fix](pipeline_reorders_race_finishers.md).
-- **Symptom:** the member of a home region to which a replica forwards pauses for 3.5 s. Later commands go to another member, and rank before earlier
-  ones that the paused member logs and acknowledges when it resumes. A pause of 1.5 s did not change the route.
-- **Rejected:** keeping the route while a forwarded update is unanswered. Under load one always is, so a dead member would never be replaced.
-  Answering those updates with `UNKNOWN` at a change of route gives the prize to the same key, and fails updates at every other change too.
-  A replica does not know which requests share a connection, so holding later ones would stop all of its clients for up to 5 s.
-- **Test:** `wrong/failover_reorders_race_finishers`, which is expected to fail.
+**Found** as the limit of [an earlier fix](pipeline_reorders_race_finishers.md).
+
+**Symptom.** The member of a home region to which a replica forwards paused for 3.5 s, and 9 of 29 positions differed from the order of the commands.
+
+**Cause.** Later commands went to another member, and ranked before those that the paused one logged when it resumed. The order of
+two requests rested on their route, which also changes with a learner's origin and with the owner of a writer.
+
+**Fix.** A connection has one request with updates to race keyspaces in flight. The later ones are held, and share the next request. That
+needs no knowledge of routes, and replaces the rules for several writers, nested updates and `FEEDACK`. The time for which any request
+was held shortens its timeout, to no less than 1 s, so that two timeouts of a pipeline end within 5 s.
+
+Keeping the route while an update is unanswered was rejected: under load one always is, so a dead member would never be replaced.
+
+**Cost.** An update to a keyspace with a race, even a decided one, can wait for one earlier request of its connection, which at most doubles
+its latency. The connection's later updates wait with it. `BATCH` and HTTP requests are independent, and never wait.
+
+**Tests.** `wrong/failover_reorders_race_finishers` and `updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay`.

@@ -13,6 +13,6 @@ know.
 
 Sending the forwarder's whole frontier instead would have made every sealable update of such a request wait for the backlog.
 
-**Cost.** An invented or forgotten writer that is used outside its own region gets `REFUSED`, not `EXPIRED`.
+**Cost.** An invented or forgotten writer that was used outside its own region got `REFUSED`, until a [later fix](unknown_writer_is_refused_in_other_region.md).
 
 **Tests.** `wrong/new_writer_expired_after_heal` and `increment_of_an_unknown_writer_goes_to_its_issuer_before_the_home_region`.

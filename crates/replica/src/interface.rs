@@ -10,6 +10,17 @@ use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
 /// Chosen by the driver, and unique among its unanswered requests.
 pub type RequestId = u64;
 
+/// What a client's connection knows about a request of updates.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UpdateContext {
+    /// Whether they have spent a timeout behind earlier commands of their connection, which waited for seals. Those to a
+    /// closed key get `NOT_FINAL` at once if its seals are stalled, so
+    /// that the timeouts of a pipeline do not add up.
+    pub is_overdue: bool,
+    /// How long they were held behind earlier updates of their connection, which shortens their timeout.
+    pub delay: Micros,
+}
+
 pub enum Input {
     Request {
         id: RequestId,
@@ -19,11 +30,11 @@ pub enum Input {
         id: RequestId,
         request: AdminRequest,
     },
-    /// A request of updates that have spent a timeout behind earlier commands of their connection, which waited for
-    /// seals. Those to a closed key get `NOT_FINAL` at once, so that the timeouts of a pipeline do not add up.
-    OverdueUpdates {
+    /// A `Request::Updates` whose `context` is not the default.
+    UpdatesWithContext {
         id: RequestId,
         updates: PackedUpdates,
+        context: UpdateContext,
     },
     /// The client of a waiting query has disconnected. The request gets no response.
     CancelRequest {

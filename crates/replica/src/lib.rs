@@ -62,7 +62,7 @@ pub use frame_router::FrameRouter;
 pub use genesis::{Genesis, StartError};
 pub use identity::{derive_owner, initialize_data_directory};
 pub use inspection::{read_checkpointed_batch_counts, read_log_records};
-pub use interface::{Input, Output, RequestId};
+pub use interface::{Input, Output, RequestId, UpdateContext};
 pub use join_catalog::{encode_initial_catalog, merge_join_catalogs};
 pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
 pub use latchdb_store::{ColdJob, ColdLane};

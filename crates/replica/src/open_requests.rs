@@ -25,7 +25,7 @@ use crate::wire::PeerMessage;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Requester {
     Client(RequestId),
-    /// A client's `Input::OverdueUpdates`.
+    /// See `UpdateContext::is_overdue`.
     OverdueClient(RequestId),
     Peer {
         source: ReplicaId,
@@ -49,7 +49,7 @@ pub(crate) enum RequestKind {
     Operation,
     Baseline,
     Import,
-    /// Like `Ordinary`, but an update to a closed key does not wait for finality. Since wire version 5.
+    /// Like `Ordinary`, but an update to a closed key does not wait for stalled seals. Since wire version 5.
     Overdue,
 }
 
@@ -98,6 +98,8 @@ impl OpenRequest {
 pub(crate) struct Part {
     request: u64,
     pub received_at: Micros,
+    /// Whether `received_at` includes time that the request spent in its connection.
+    pub is_backdated: bool,
     pub updates: PackedUpdates,
     /// The index of each update in the request; `None` if the part is the whole request.
     indexes: Option<Vec<u32>>,
@@ -195,6 +197,7 @@ impl OpenRequests {
         Part {
             request: self.next_key,
             received_at,
+            is_backdated: false,
             updates,
             indexes: None,
             excluded: Vec::new(),

@@ -283,10 +283,8 @@ impl Replica {
             Input::Request { id, request: Request::Updates(updates) } => {
                 self.updates.submit_request(state, outbox, Requester::Client(id), updates)
             }
-            Input::OverdueUpdates { id, updates } => {
-                let requester =
-                    if state.get_wire_version() >= 5 { Requester::OverdueClient } else { Requester::Client };
-                self.updates.submit_request(state, outbox, requester(id), updates)
+            Input::UpdatesWithContext { id, updates, context } => {
+                self.updates.submit_request_with_context(state, outbox, id, updates, context)
             }
             Input::Request { id, request: Request::Queries { queries, after, wait_ms } } => {
                 self.queries.submit_request(state, outbox, id, queries, after, wait_ms)

@@ -4,6 +4,7 @@
 mod awaited_claims;
 mod batch_limit;
 mod deferred;
+mod overdue;
 mod repetitions;
 mod writer_issuer;
 mod writer_routing;
@@ -24,18 +25,20 @@ use rand_chacha::ChaCha8Rng;
 
 use self::awaited_claims::AwaitedClaims;
 use self::deferred::DeferredParts;
+use self::overdue::allow_short_wait;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
 use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
 use crate::awaited_rulings::AwaitedRulings;
 use crate::forward::Forwarder;
+use crate::interface::{RequestId, UpdateContext};
 use crate::open_requests::{OpenRequests, Part, RequestKind, Requester};
 use crate::outbox::Outbox;
 use crate::settings::Settings;
 use crate::shedding::OverloadDetector;
 use crate::state::{ReplicatedState, UpdatePermissions};
-use crate::timing::REQUEST_TIMEOUT;
+use crate::timing::{REQUEST_TIMEOUT, RULING_TIMEOUT};
 
 /// About a millisecond of validation.
 const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
@@ -52,6 +55,9 @@ const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
 const ADMISSION_TIMEOUT: Micros = SECOND;
 /// An update that has waited this long for a batch is shed, even without sustained overload.
 const QUEUE_TIMEOUT: Micros = SECOND;
+/// This much of `UpdateContext::delay` does not shorten a timeout, and no timeout gets shorter than this. A request that was
+/// held for one `REQUEST_TIMEOUT` is thus answered within 5 s.
+const MAX_UNCOUNTED_DELAY: Micros = SECOND;
 const NOT_ON_TWO_DISKS: CommandError = CommandError {
     code: ErrorCode::Unknown,
     message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
@@ -154,6 +160,22 @@ impl UpdatePipeline {
         updates: PackedUpdates,
     ) {
         let part = self.open.open_request(requester, updates, state.get_time());
+        self.admit_part(state, outbox, part);
+    }
+
+    pub fn submit_request_with_context(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        updates: PackedUpdates,
+        context: UpdateContext,
+    ) {
+        let is_overdue = context.is_overdue && state.get_wire_version() >= 5;
+        let requester = if is_overdue { Requester::OverdueClient(id) } else { Requester::Client(id) };
+        let counted_delay = context.delay.min(REQUEST_TIMEOUT).saturating_sub(MAX_UNCOUNTED_DELAY);
+        let mut part = self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
+        part.is_backdated = counted_delay > 0;
         self.admit_part(state, outbox, part);
     }
 
@@ -435,9 +457,11 @@ impl UpdatePipeline {
                 Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
             }
         }
-        for offsets in split_by_scope(state, part, ruling_offsets).into_iter().filter(|offsets| !offsets.is_empty()) {
+        let rulings = [Scope::Global, Scope::Regional].into_iter().zip(split_by_scope(state, part, ruling_offsets));
+        for (scope, offsets) in rulings.filter(|(_, offsets)| !offsets.is_empty()) {
             self.open.record_ruling(part);
-            let selected = self.open.select_updates(part, &offsets);
+            let mut selected = self.open.select_updates(part, &offsets);
+            allow_short_wait(state, &mut selected, scope, RULING_TIMEOUT);
             self.rulings.add_part(self.open.begin_finality_wait(selected));
         }
         if !repeated_offsets.is_empty() {
@@ -452,9 +476,10 @@ impl UpdatePipeline {
         }
         for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
             if !offsets.is_empty() {
-                let selected = self.open.select_updates(part, &offsets);
+                let mut selected = self.open.select_updates(part, &offsets);
+                allow_short_wait(state, &mut selected, scope, REQUEST_TIMEOUT);
                 let late = self.open.begin_finality_wait(selected);
-                match part.kind {
+                match late.kind {
                     RequestKind::Overdue => self.open.fail_part(state, outbox, &late, &NOT_FINAL),
                     _ => self.deferred.insert_late_part(late, scope, close_timestamp),
                 }
@@ -553,7 +578,11 @@ impl UpdatePipeline {
         let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
         let is_expired = |part: &mut Part| {
             now >= part.received_at
-                + if part.is_original() && !part.is_privileged() { timeout } else { REQUEST_TIMEOUT }
+                + if part.is_original() && !part.is_privileged() && !part.is_backdated {
+                    timeout
+                } else {
+                    REQUEST_TIMEOUT
+                }
         };
         while let Some(part) = self.dequeue_part(is_expired) {
             outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());

@@ -3,7 +3,6 @@
 Steps: `wins` has a race and the home region us. For each member of us, pause it for 3.5 s, and meanwhile send ten
 finishing updates on one connection to eu-1, each with its own `AFTER` token, without waiting for replies.
 With CONTROL=1, no member is paused.
-Cause: eu-1 forwards the later updates to another member, and the paused one logs the earlier ones when it resumes.
 Promises: Q18, Q21. Expected: the positions of the acknowledged updates follow the order of their commands.
 """
 

@@ -37,6 +37,11 @@ pub(crate) fn route_increments(
         // An increment that is forwarded to its home region can overtake the registration of its writer by any time.
         // Only the region of the writer can tell that it does not exist, and does so before it forwards an increment.
         WriterOwner::Unknown { issuer } if is_in_other_live_region(state, issuer) => {
+            if open.get_hop_count(part) <= MAX_HOP_COUNT / 2
+                && let Some(target) = find_issuer_route(state, issuer, source)
+            {
+                return IncrementRoute::Forward(target);
+            }
             let message = "the writer_id is not known here yet: retry this increment in the region that issued it";
             return IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message));
         }
@@ -65,6 +70,17 @@ pub(crate) fn route_increments(
         state.get_catalog().get_member(target).name
     );
     IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message))
+}
+
+/// Returns a reachable member of the region of `issuer`, unless `source` is in that region and has thus found the writer.
+fn find_issuer_route(state: &ReplicatedState, issuer: ReplicaId, source: Option<ReplicaId>) -> Option<ReplicaId> {
+    let membership = state.get_membership();
+    let region = membership.get_region(issuer);
+    if source.is_some_and(|source| membership.get_region(source) == region) {
+        return None;
+    }
+    let rate_member = |&member: &ReplicaId| (state.get_replicator().rate_update_receiver(member), member == issuer);
+    state.list_reachable_members(region).into_iter().max_by_key(rate_member)
 }
 
 /// Whether `issuer` is or was a member of another region that still has members.

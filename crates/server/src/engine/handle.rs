@@ -7,7 +7,7 @@ use std::time::Instant;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::limits::MAX_CONDITION_THRESHOLDS;
 use latchdb_command::{CommandError, ErrorCode, Request, Response};
-use latchdb_replica::{FrameRouter, Input, Micros, RequestId, StartError};
+use latchdb_replica::{FrameRouter, Input, Micros, RequestId, StartError, UpdateContext};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -94,8 +94,7 @@ pub(crate) type SharedReservation = Arc<Mutex<Reservation>>;
 pub(crate) struct Delivery {
     /// Whether a wait may end early.
     pub can_fail_over: bool,
-    /// Whether a request of updates is submitted as `Input::OverdueUpdates`.
-    pub is_overdue: bool,
+    pub update_context: UpdateContext,
     pub result_reservation: Option<SharedReservation>,
 }
 
@@ -179,12 +178,14 @@ impl EngineHandle {
         &self,
         request: Request,
         sender: &ReplySender,
-        delivery: Delivery,
+        mut delivery: Delivery,
     ) -> Result<RequestId, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
-        let is_overdue = delivery.is_overdue;
+        let context = std::mem::take(&mut delivery.update_context);
         self.submit_input(kind, charged_bytes, sender, delivery, |id| match request {
-            Request::Updates(updates) if is_overdue => Input::OverdueUpdates { id, updates },
+            Request::Updates(updates) if context != UpdateContext::default() => {
+                Input::UpdatesWithContext { id, updates, context }
+            }
             request => Input::Request { id, request },
         })
     }

@@ -4,6 +4,7 @@
 //!
 //! - The replica keeps the order of each key's updates within a request. A group of updates is submitted at once,
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
+//! - Two groups with updates to races always conflict.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
 //! - The queries that did not fit the reply to their group are submitted again, once the earlier replies are written.
@@ -11,6 +12,7 @@
 //!   keyspace exists.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
@@ -20,17 +22,17 @@ use latchdb_command::{
     get_keyspace,
 };
 use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
-use latchdb_replica::{Input, RequestId};
+use latchdb_replica::{Input, RequestId, UpdateContext};
 
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::{PendingKinds, PendingWriters, UpdatesInFlight};
-use crate::engine::{Delivery, Event, RequestKind};
+use super::update_order::UpdatesInFlight;
+use crate::engine::{Delivery, Event, RequestKind, TriggerIndex};
 
 /// Bounds the memory of a response whose answers may each be a page.
 const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
-/// Queries that were deferred for longer tell the engine, so that the lag timeouts of a pipeline do not add up.
+/// Groups that were deferred or held for longer tell the engine, so that the timeouts of a pipeline do not add up.
 const MAX_UNREPORTED_DELAY: Duration = Duration::from_millis(100);
 /// An estimate of the memory that a pending command uses besides its arguments.
 const COMMAND_OVERHEAD_BYTES: usize = 64;
@@ -51,8 +53,15 @@ struct QueryGroup {
 struct UpdateGroup {
     index: GroupIndex,
     is_order_sensitive: bool,
-    /// Whether it conflicts with a group in flight.
-    is_held: bool,
+    has_race_update: bool,
+    /// Since when it conflicts with a group in flight.
+    held_since: Option<Instant>,
+}
+
+impl UpdateGroup {
+    fn is_held(&self) -> bool {
+        self.held_since.is_some()
+    }
 }
 
 enum PendingReply {
@@ -83,8 +92,8 @@ pub(super) struct Pipeline {
     updates: UpdatePacker,
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
-    writers: PendingWriters,
-    kinds: PendingKinds,
+    /// The schema at the opening of `open_updates`, if it has a race.
+    race_triggers: Option<Arc<TriggerIndex>>,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
     /// When an update last waited for seals until its timeout.
@@ -127,13 +136,13 @@ impl Pipeline {
     /// Whether `push_update` has to wait for a response.
     #[inline]
     pub fn is_update_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full())
+        self.open_updates.is_some_and(|open| open.is_held() && self.updates.is_full())
             || self.is_read_pending(context, update.key)
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
     pub fn are_combined_updates_blocked(&mut self, context: &Context<'_>, updates: &[Update<'_>]) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held)
+        self.open_updates.is_some_and(|open| open.is_held())
             || updates.iter().any(|update| self.is_read_pending(context, update.key))
     }
 
@@ -177,28 +186,26 @@ impl Pipeline {
     ) -> Result<(), CommandError> {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
-        self.pack_update(context, update)?;
+        self.pack_update(update)?;
         self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
     }
 
     /// Adds `update` to the open group, which is held if `update` conflicts with a group in flight.
     #[inline]
-    fn pack_update(&mut self, context: &Context<'_>, update: &Update<'_>) -> Result<(), CommandError> {
+    fn pack_update(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
         self.updates.push(update)?;
-        let writers = self.writers.include_update(update);
-        self.writers = writers.unwrap_or(self.writers);
-        let follows_other_kind = self.kinds.record_update(update);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
-        // An increment of another writer may take another route, and overtake one that finishes a race.
-        let may_overtake_finisher = || {
-            (writers == Some(PendingWriters::Multiple) || follows_other_kind)
-                && context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(get_keyspace(update.key))
-        };
-        open.is_held = open.is_held
-            || !self.updates_in_flight.is_empty()
-                && (self.updates_in_flight.conflicts_with(update) || may_overtake_finisher());
+        open.has_race_update = open.has_race_update
+            || self.race_triggers.as_ref().is_some_and(|index| index.race_keyspaces.contains(get_keyspace(update.key)));
+        let in_flight = &mut self.updates_in_flight;
+        if !open.is_held()
+            && !in_flight.is_empty()
+            && (open.has_race_update && in_flight.has_race_group() || in_flight.conflicts_with(update))
+        {
+            open.held_since = Some(Instant::now());
+        }
         Ok(())
     }
 
@@ -219,7 +226,7 @@ impl Pipeline {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
         for update in updates {
-            self.pack_update(context, update).expect("the updates fit an empty packer, and this one has room for them");
+            self.pack_update(update).expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
         self.push_reply(PendingReply::Combined { group, count, after }, byte_count);
@@ -279,7 +286,7 @@ impl Pipeline {
 
     /// Submits the groups that may be submitted. Without `may_submit_queries`, queries stay deferred.
     pub fn submit_groups(&mut self, context: &Context<'_>, may_submit_queries: bool) {
-        if self.open_updates.is_some_and(|open| !open.is_held || self.updates_in_flight.is_empty()) {
+        if self.open_updates.is_some_and(|open| !open.is_held() || self.updates_in_flight.is_empty()) {
             self.submit_updates(context);
         }
         self.defer_queries();
@@ -407,14 +414,14 @@ impl Pipeline {
             Some(open) if !self.updates.is_full() => open.index,
             _ => {
                 self.submit_updates(context);
-                if self.updates_in_flight.is_empty() {
-                    (self.writers, self.kinds) = Default::default();
-                }
+                let triggers = context.gateway.engine.triggers.read().unwrap();
+                self.race_triggers = (!triggers.race_keyspaces.is_empty()).then(|| triggers.clone());
                 let index = self.create_group(None);
                 self.finality_timeout_at
                     .take_if(|timeout_at| *timeout_at < context.arrivals.get_arrival_time(byte_count));
                 self.get_group(index).is_overdue = self.finality_timeout_at.is_some();
-                self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, is_held: false });
+                self.open_updates =
+                    Some(UpdateGroup { index, is_order_sensitive: false, has_race_update: false, held_since: None });
                 index
             }
         }
@@ -422,12 +429,21 @@ impl Pipeline {
 
     fn submit_updates(&mut self, context: &Context<'_>) {
         let Some(open) = self.open_updates.take() else { return };
-        assert!(!open.is_held || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
+        assert!(!open.is_held() || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
         let updates = self.updates.finish();
-        let delivery = Delivery { is_overdue: self.get_group(open.index).is_overdue, ..Delivery::default() };
+        self.race_triggers = None;
+        let delay = open.held_since.map(|since| since.elapsed()).filter(|&delay| delay > MAX_UNREPORTED_DELAY);
+        let update_context = UpdateContext {
+            is_overdue: self.get_group(open.index).is_overdue,
+            delay: delay.unwrap_or_default().as_micros() as u64,
+        };
+        let delivery = Delivery { update_context, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
         if !self.get_group(open.index).is_answered() {
             self.updates_in_flight.insert_group(open.index, updates, open.is_order_sensitive);
+            if open.has_race_update {
+                self.updates_in_flight.mark_race_group(open.index);
+            }
         }
     }
 

@@ -30,6 +30,7 @@ struct Harness<'a> {
     cancelled: Vec<RequestId>,
     request_count: usize,
     overdue_count: usize,
+    last_delay: u64,
     values: HashMap<Vec<u8>, i64>,
     sealed_keys: HashSet<Vec<u8>>,
 }
@@ -49,6 +50,7 @@ impl Harness<'_> {
             cancelled: Vec::new(),
             request_count: 0,
             overdue_count: 0,
+            last_delay: 0,
             values: HashMap::new(),
             sealed_keys: HashSet::new(),
         }
@@ -64,8 +66,10 @@ impl Harness<'_> {
                     self.request_count += 1;
                     self.unanswered.push((id, request));
                 }
-                Event::Request { id, input: Input::OverdueUpdates { updates, .. }, .. } => {
-                    self.overdue_count += 1;
+                Event::Request { id, input: Input::UpdatesWithContext { updates, context, .. }, .. } => {
+                    self.request_count += 1;
+                    self.overdue_count += usize::from(context.is_overdue);
+                    self.last_delay = context.delay;
                     self.unanswered.push((id, Request::Updates(updates)));
                 }
                 Event::Input(Input::BackdateQueries { .. }) => {}
@@ -255,21 +259,20 @@ fn holds_only_updates_that_conflict_with_a_request_in_flight() {
 }
 
 #[test]
-fn increments_in_a_race_wait_together_for_those_of_other_writers() {
+fn updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay() {
     let gateway = create_gateway();
     Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"race".to_vec());
     let mut harness = Harness::new(&gateway);
-    let mut send_increment = |key: &str, issuer, number| {
-        harness.send_input(&format!("INCRBY {key} 1 DOT {} 1\r\n", WriterId::new(ReplicaId(issuer), number).0))
-    };
-    for (key, issuer, number) in
-        [("race:a", 1, 1), ("race:b", 1, 1), ("other:a", 2, 3), ("race:c", 1, 2), ("race:d", 2, 3)]
-    {
-        assert_eq!(send_increment(key, issuer, number), Stop::NeedsInput);
+    let writer_id = WriterId::new(ReplicaId(1), 1).0;
+    let increment = format!("INCRBY race:c 1 DOT {writer_id} 1");
+    for command in ["MAX other:a 1", "MAX race:a 1", "MAX other:b 1", "MAX race:b 1", &increment] {
+        assert_eq!(harness.send_input(&format!("{command}\r\n")), Stop::NeedsInput);
     }
     assert_eq!(harness.request_count, 3);
+    std::thread::sleep(Duration::from_millis(150));
     harness.take_replies();
     assert_eq!(harness.request_count, 4);
+    assert!(harness.last_delay >= 150_000, "the delay is {} µs", harness.last_delay);
 }
 
 #[test]

@@ -2,69 +2,19 @@
 //!
 //! Requests take effect in any order, because a replica may defer, repeat or forward each of them. That matters only
 //! between two updates of one key of which at least one can close it or is a `FEEDACK`. All other updates commute,
-//! except that the order of a race's updates decides its winners. A replica keeps that order in a request, and on one route.
+//! except that the order of a race's updates decides its winners. A replica keeps that order only within a request:
+//! a failover, or the owner of a writer, can give the next request a faster route.
 
 use std::hash::BuildHasher;
 
 use hashbrown::hash_map::Entry;
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
-use latchdb_command::{Operation, PackedUpdates, Update, WriterId};
+use latchdb_command::{PackedUpdates, Update};
 
 use super::group::GroupIndex;
 
 /// The hash of an update's key, and whether the update is order-sensitive. A collision only delays an update.
 type KeyAccess = (u64, bool);
-
-/// The writers of a pipeline's unanswered increments. Each increment goes to the owner of its writer.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum PendingWriters {
-    #[default]
-    None,
-    Single(WriterId),
-    Multiple,
-}
-
-impl PendingWriters {
-    /// Returns the writers that include that of `update`, or `None` if it is no increment.
-    #[inline]
-    pub fn include_update(self, update: &Update<'_>) -> Option<PendingWriters> {
-        let Operation::Increment { dot, .. } = update.operation else { return None };
-        let single = PendingWriters::Single(dot.writer_id);
-        Some(if self == PendingWriters::None || self == single { single } else { PendingWriters::Multiple })
-    }
-}
-
-/// The other kinds of a pipeline's unanswered updates that a later finisher of a race could overtake.
-#[derive(Default)]
-pub(super) struct PendingKinds {
-    /// An increment and another update can add the same member of a map, and take different routes.
-    has_nested_increment: bool,
-    has_other_nested_update: bool,
-    /// A `FEEDACK` can postpone the later updates of its key.
-    has_acknowledgement: bool,
-}
-
-impl PendingKinds {
-    /// Returns whether `update` could overtake one of the earlier updates.
-    #[inline]
-    pub fn record_update(&mut self, update: &Update<'_>) -> bool {
-        match update.operation {
-            Operation::FeedAck { .. } => {
-                self.has_acknowledgement = true;
-                false
-            }
-            _ if update.path.is_root() => self.has_acknowledgement,
-            Operation::Increment { .. } => {
-                self.has_nested_increment = true;
-                self.has_acknowledgement || self.has_other_nested_update
-            }
-            _ => {
-                self.has_other_nested_update = true;
-                self.has_acknowledgement || self.has_nested_increment
-            }
-        }
-    }
-}
 
 /// The groups of updates that are submitted and not answered.
 #[derive(Default)]
@@ -74,6 +24,8 @@ pub(super) struct UpdatesInFlight {
     indexed_groups: HashMap<GroupIndex, Vec<KeyAccess>>,
     access_counts: HashMap<KeyAccess, u32>,
     order_sensitive_groups: HashSet<GroupIndex>,
+    /// The groups with an update to a keyspace that has a race.
+    race_groups: HashSet<GroupIndex>,
     key_hasher: DefaultHashBuilder,
 }
 
@@ -89,8 +41,17 @@ impl UpdatesInFlight {
         }
     }
 
+    pub fn mark_race_group(&mut self, group: GroupIndex) {
+        self.race_groups.insert(group);
+    }
+
+    pub fn has_race_group(&self) -> bool {
+        !self.race_groups.is_empty()
+    }
+
     /// Returns whether `group` was in flight.
     pub fn remove_group(&mut self, group: GroupIndex) -> bool {
+        self.race_groups.remove(&group);
         self.order_sensitive_groups.remove(&group);
         let Some(accesses) = self.indexed_groups.remove(&group) else {
             return self.unindexed_groups.remove(&group).is_some();

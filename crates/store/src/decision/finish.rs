@@ -221,6 +221,11 @@ impl Store {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 
+    /// Like `has_open_race`, for the keyspace with `schema_index`.
+    pub fn has_open_race_in_keyspace(&self, schema_index: u32) -> bool {
+        self.has_open_race(&self.keyspaces[Keyspaces::convert_schema_index(schema_index)])
+    }
+
     /// Whether any keyspace has a race that a key could still win.
     pub fn has_open_races(&self) -> bool {
         self.keyspaces.iter_resident().any(|keyspace| self.has_open_race(keyspace))

@@ -112,6 +112,12 @@ impl Decisions {
         self.contests.range((keyspace_index, None)..(keyspace_index + 1, None))
     }
 
+    /// Returns the timestamp of the oldest undecided proposal of `keyspace`.
+    pub fn find_oldest_undecided_timestamp(&self, keyspace: &Keyspace) -> Option<Timestamp> {
+        let contests = self.iter_keyspace_contests(keyspace.index);
+        contests.filter_map(|(_, contest)| contest.proposals.find_oldest_undecided_timestamp()).min()
+    }
+
     /// Whether the watermark of `keyspace` has reached a proposal that `decide_proposals` has not reported yet.
     pub fn has_due_proposals(&self, keyspace: &Keyspace) -> bool {
         let mut contests = self.iter_keyspace_contests(keyspace.index);

@@ -95,6 +95,10 @@ impl ProposalTable {
         self.undecided.last().map(|proposal| proposal.timestamp)
     }
 
+    pub fn find_oldest_undecided_timestamp(&self) -> Option<Timestamp> {
+        self.undecided.first().map(|proposal| proposal.timestamp)
+    }
+
     /// Whether `watermark` has reached an undecided proposal.
     pub fn has_due_proposal(&self, watermark: Timestamp) -> bool {
         self.undecided.first().is_some_and(|proposal| proposal.timestamp <= watermark)

@@ -69,6 +69,16 @@ impl Store {
         first_keys.map(|&(timestamp, _)| timestamp).min()
     }
 
+    /// Whether a keyspace with `home_region` has a closed key or a proposal from before `timestamp` that is not final.
+    pub fn is_awaiting_finality_before(&self, home_region: Option<RegionId>, timestamp: Timestamp) -> bool {
+        let keyspaces = self.keyspaces.iter_resident();
+        keyspaces.filter(|keyspace| keyspace.home_region == home_region && !keyspace.is_retired()).any(|keyspace| {
+            let proposal = self.observers.decisions.find_oldest_undecided_timestamp(keyspace);
+            let mut oldest = keyspace.closed_keys.first().map(|key| key.0).into_iter().chain(proposal);
+            oldest.any(|awaited| keyspace.watermark < awaited && awaited < timestamp)
+        })
+    }
+
     /// Also describes keys of the catalog.
     pub fn describe_key(&self, key: &[u8]) -> Result<KeyReport, CommandError> {
         let target = self.keyspaces.locate_key(key, true).ok_or_else(|| self.keyspaces.reject_key(key, true))?;
