@@ -34,6 +34,8 @@ const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 const REMOVED_WRITER_LOG_BITS: u64 = u64::MAX;
 /// A replica remembers this many of its processes whose records a rollback has discarded.
 const MAX_ROLLBACK_COUNT: usize = 16;
+/// Bounds the known processes of a peer that keeps restarting before it answers a query.
+const MAX_PROCESS_COUNT: usize = 16;
 
 /// A replica, and one of the logs that it has had.
 type PeerLog = (ReplicaId, LogId);
@@ -72,9 +74,9 @@ pub(crate) struct DiskLossTracker {
     lost_pairs: Vec<[PeerLog; 2]>,
     next_close_request_at: Micros,
     pub confirmed_removals: ConfirmedRemovals,
-    /// The last known process of each peer. That of a probed peer, or of one in `exposed_pairs`, is replaced only once its
-    /// successor has said whether its disk has that process, since a rollback keeps the log ID.
-    incarnations: BTreeMap<ReplicaId, u64>,
+    /// The known processes of each peer, oldest first. Each stays until a successor has said whether its disk has that
+    /// process, since a rollback keeps the log ID.
+    incarnations: Vec<(ReplicaId, u64)>,
     /// The peers that have reported a rollback since the last `observe_members`.
     rolled_back_peers: Vec<ReplicaId>,
     next_query_at: Micros,
@@ -122,7 +124,7 @@ impl DiskLossTracker {
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
-            incarnations: contents.incarnations.into_iter().collect(),
+            incarnations: contents.incarnations,
             rolled_back_peers: Vec::new(),
             next_query_at: 0,
             copied_processes: BTreeSet::new(),
@@ -152,7 +154,7 @@ impl DiskLossTracker {
         }
         let copies = state.get_replicator().get_copied_logs();
         let contents = PeerLogs {
-            incarnations: self.incarnations.iter().map(|(&peer, &incarnation)| (peer, incarnation)).collect(),
+            incarnations: self.incarnations.clone(),
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
             losses: self.list_losses(),
             exposed_pairs: self.exposed_pairs.keys().copied().collect(),
@@ -164,10 +166,14 @@ impl DiskLossTracker {
         self.file.store_value(state.get_time(), contents);
     }
 
+    fn list_incarnations(&self, peer: ReplicaId) -> impl Iterator<Item = u64> {
+        self.incarnations.iter().filter(move |process| process.0 == peer).map(|&(_, incarnation)| incarnation)
+    }
+
     /// Returns the last known process of a log, or one without a `ProcessTag` if none is known.
     fn find_last_process(&self, (replica, log_id): PeerLog) -> Holder {
-        let last = self.incarnations.get(&replica).filter(|&&last| LogId::from_incarnation(last) == log_id);
-        Holder { replica, incarnation: last.copied().unwrap_or(log_id.create_incarnation(0)) }
+        let last = self.list_incarnations(replica).filter(|&known| LogId::from_incarnation(known) == log_id).last();
+        Holder { replica, incarnation: last.unwrap_or(log_id.create_incarnation(0)) }
     }
 
     /// Notes that the removed `peer` accepts updates. It can commit them only with a removed replica of another group.
@@ -207,18 +213,22 @@ impl DiskLossTracker {
         let is_due = state.get_time() >= self.next_query_at;
         for &peer in self.log_ids.keys() {
             let Some(incarnation) = state.get_replicator().find_incarnation(peer) else { continue };
-            let previous = self.incarnations.entry(peer).or_insert(incarnation);
-            let log = (peer, LogId::from_incarnation(incarnation));
+            if !self.incarnations.contains(&(peer, incarnation)) {
+                let known = Vec::from_iter(self.list_incarnations(peer));
+                // The oldest process and the newest ones stay. Before that wire version, no query exists.
+                let dropped = match state.get_wire_version() < LOSS_WIRE_VERSION {
+                    true => &known[..],
+                    false if known.len() >= MAX_PROCESS_COUNT => &known[1..2],
+                    false => &[],
+                };
+                self.incarnations.retain(|(replica, other)| *replica != peer || !dropped.contains(other));
+                self.incarnations.push((peer, incarnation));
+            }
             // A peer that learns of its rollback at once can keep the copies that it makes afterwards.
-            let is_relevant = || {
-                state.get_replicator().is_reachable(peer) == Some(true)
-                    || self.exposed_pairs.keys().any(|logs| logs.contains(&log))
-            };
-            if *previous == incarnation || state.get_wire_version() < LOSS_WIRE_VERSION || !is_relevant() {
-                *previous = incarnation;
-            } else if is_due {
+            let earlier = Vec::from_iter(self.list_incarnations(peer).filter(|&known| is_due && known != incarnation));
+            for incarnation in earlier {
                 self.next_query_at = state.get_time() + REQUEST_INTERVAL;
-                outbox.send_message(state, peer, PeerMessage::QueryProcess { incarnation: *previous });
+                outbox.send_message(state, peer, PeerMessage::QueryProcess { incarnation });
             }
         }
     }
@@ -240,10 +250,8 @@ impl DiskLossTracker {
     /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it
     /// counts as lost.
     pub fn handle_process_report(&mut self, peer: ReplicaId, incarnation: u64, is_rolled_back: bool) {
-        if self.incarnations.get(&peer) != Some(&incarnation) {
-            return;
-        }
-        self.incarnations.remove(&peer);
+        let Some(index) = self.incarnations.iter().position(|&process| process == (peer, incarnation)) else { return };
+        self.incarnations.remove(index);
         if is_rolled_back {
             self.rolled_back_peers.push(peer);
             let log = (peer, LogId::from_incarnation(incarnation));
@@ -267,7 +275,10 @@ impl DiskLossTracker {
             }
         }
         let is_current = |&(peer, log_id): &PeerLog| self.log_ids.get(&peer) == Some(&Some(log_id));
-        let is_known_process = |peer| self.incarnations.get(&peer).copied() == replicator.find_incarnation(peer);
+        let is_known_process = |peer| {
+            let known = self.incarnations.iter().filter(|process| process.0 == peer);
+            known.map(|&(_, incarnation)| incarnation).eq(replicator.find_incarnation(peer))
+        };
         self.exposed_pairs.retain(|logs, time| {
             !logs.iter().any(|log| {
                 is_current(log) && is_known_process(log.0) && replicator.has_reported_two_copies_since(log.0, *time)

@@ -1,7 +1,9 @@
 //! Two holders of a stream lose their logs, which is outside the fault model.
 
+use std::sync::Arc;
+
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ErrorCode, RegionId, ResponseBody, StreamId};
+use latchdb_command::{ErrorCode, RegionId, ReplicaId, ResponseBody, StreamId};
 use latchdb_replica::Settings;
 use latchdb_stream::{Entry, Scope, StreamTable};
 
@@ -220,4 +222,45 @@ fn second_mirror_closes_a_stream_whose_first_batch_it_has_not_logged() {
         let close = get_table(script, 2).get_close(stream).unwrap();
         assert!(!close.descriptor.is_placeholder(), "no log had the descriptor of {stream:?}");
     });
+}
+
+fn find_incarnation(script: &Script, observer: NodeIndex, node: NodeIndex) -> Option<u64> {
+    script.cluster.get_replica(observer).unwrap().get_replicator().find_incarnation(ReplicaId(node as u16))
+}
+
+/// The cut follows at every stage of the query about the previous process.
+#[test]
+fn rollback_of_a_process_that_a_survivor_has_seen_only_briefly_raises_the_alarm() {
+    for cut_delay in (0..=60).step_by(5).map(|delay_ms| delay_ms * SECOND / 1000) {
+        run_scripts(&[6], &Settings::default(), |script| {
+            let (pair, majority) = ([0, 4], [1, 2, 3, 5]);
+            stop_nodes(script, &[0]);
+            let old_disk = script.cluster.get_node(0).disk.clone_disk();
+            script.cut(&[0], &[2, 3, 4, 5]);
+            script.run_for(3 * SECOND);
+            start_nodes(script, &[0]);
+            let deadline = script.cluster.get_time() + 3 * SECOND;
+            while find_incarnation(script, 1, 0).is_none() {
+                assert!(script.cluster.get_time() < deadline, "n1 does not reach n0");
+                script.run_for(100);
+            }
+            script.run_for(cut_delay);
+            script.cut(&[0], &[1]);
+            script.run_for(3 * SECOND);
+            script.cut(&[4], &majority);
+            script.run_for(3 * SECOND);
+            script.heal(&[0], &[4]);
+            script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+            write_scores(script, 0, 1);
+
+            stop_nodes(script, &pair);
+            script.cluster.suspend_region_checks(0, true);
+            script.cluster.damage_disk(0, |disk| *disk = Arc::new(old_disk));
+            wipe_disk(script, 4);
+            script.heal(&pair, &majority);
+            start_nodes(script, &pair);
+            script.run_for(10 * SECOND);
+            assert_eq!(count_loss_alarms(script), 6, "with a cut after {cut_delay} us");
+        });
+    }
 }
