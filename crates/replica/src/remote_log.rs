@@ -27,7 +27,7 @@ const WRITER_COUNT: usize = 2;
 const HEADER_BYTES: usize = 16;
 /// Each sync delays those of the log, and only a power loss needs it.
 const SYNC_INTERVAL: Micros = 100 * MILLISECOND;
-/// A file of this size makes a checkpoint due, and none grows beyond twice this size.
+/// A file of this size makes a checkpoint due, and all together do not grow beyond twice this size.
 const CHECKPOINT_BYTES: u64 = 1 << 30;
 /// Entries beyond this size are dropped while a write is running.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -97,9 +97,14 @@ fn read_record(file: &dyn File, offset: &mut u64, cluster_id: ClusterId) -> Opti
     (xxh3_64_with_seed(&payload, cluster_id.0) == checksum).then(|| postcard::from_bytes(&payload).ok())?
 }
 
-/// Selects the middle member of a failure group, since the first ones are origins and the last ones broadcast.
+/// Selects the middle voter of a failure group, since the first ones are origins and the last ones broadcast. An added member
+/// has no vote until it runs.
 fn is_writing_member(state: &ReplicatedState) -> bool {
-    let groups = state.get_membership().list_failure_groups(state.get_region());
+    let mut groups = state.get_membership().list_failure_groups(state.get_region());
+    if let Some(voters) = state.get_membership().get_voters(state.get_region()) {
+        groups.iter_mut().for_each(|group| group.retain(|member| voters.current.contains(member)));
+        groups.retain(|group| !group.is_empty());
+    }
     state.get_wire_version() >= LOSS_WIRE_VERSION
         && groups.iter().take(WRITER_COUNT).any(|group| group.get(group.len() / 2) == Some(&state.get_id()))
 }
@@ -113,13 +118,20 @@ pub(crate) struct RemoteLog {
     /// The file for the entries since the last checkpoint began, and their size.
     file_number: u64,
     byte_count: u64,
+    /// The size of the earlier files that are not obsolete.
+    earlier_byte_count: u64,
     /// The files before this number are obsolete, and those before `removed_number` are gone.
     obsolete_number: u64,
     removed_number: u64,
     sync_due_at: Option<Micros>,
     /// The numbers of checkpoints that have begun, and that have been completed.
     checkpoint_counts: (u64, u64),
+    /// Whether this member writes. One that is replaced continues until its next checkpoint begins, to cover its successor's gap.
+    is_selected: bool,
+    /// Whether a job has failed since the last checkpoint was completed.
     has_failed: bool,
+    /// Whether entries were skipped. The later ones of their streams are useless until a checkpoint has those.
+    has_gap: bool,
     queued: Vec<Entry>,
     queued_bytes: usize,
 }
@@ -127,14 +139,14 @@ pub(crate) struct RemoteLog {
 impl RemoteLog {
     /// Applies the entries in the files of earlier processes, with blocking I/O.
     ///
-    /// It stops near `memory_limit_bytes`, since keys that wait for finality cannot be evicted without a
-    /// network. The other entries are then fetched from their regions.
+    /// It stops once the store and the inbox are near `memory_limit_bytes`, since keys that wait for finality cannot be
+    /// evicted without a network. The other entries are then fetched from their regions.
     pub fn replay(
         directory: Arc<DataDirectory>,
         state: &mut ReplicatedState,
         memory_limit_bytes: Option<u64>,
     ) -> io::Result<RemoteLog> {
-        let max_store_bytes = memory_limit_bytes
+        let max_bytes = memory_limit_bytes
             .map_or(u64::MAX, |limit| (limit - limit / 4).max(state.measure_memory().saturating_add(limit / 16)));
         let numbers = list_file_numbers(&directory)?;
         'files: for &number in &numbers {
@@ -145,7 +157,7 @@ impl RemoteLog {
                 && state.bind_histories(&record.history_ids).is_ok()
             {
                 for entry in record.entries {
-                    if state.measure_memory() >= max_store_bytes {
+                    if state.measure_memory() + state.get_replicator().get_inbox_bytes() as u64 >= max_bytes {
                         break 'files;
                     }
                     state.load_remote_entry(entry);
@@ -158,6 +170,8 @@ impl RemoteLog {
                 }
             }
         }
+        let find_size = |&number: &u64| directory.open_file(&format_file_name(number)).ok()??.get_size().ok();
+        let earlier_byte_count = numbers.iter().filter_map(find_size).sum();
         let removed_number = numbers.first().copied().unwrap_or(0);
         Ok(RemoteLog {
             directory,
@@ -166,11 +180,14 @@ impl RemoteLog {
             job: None,
             file_number: numbers.last().map_or(0, |last| last + 1),
             byte_count: 0,
+            earlier_byte_count,
             obsolete_number: removed_number,
             removed_number,
             sync_due_at: None,
             checkpoint_counts: (0, 0),
+            is_selected: false,
             has_failed: false,
+            has_gap: false,
             queued: Vec::new(),
             queued_bytes: 0,
         })
@@ -185,22 +202,30 @@ impl RemoteLog {
         let counts = (checkpointer.get_started_count(), checkpointer.get_checkpoint_count());
         let (started_count, completed_count) = std::mem::replace(&mut self.checkpoint_counts, counts);
         if completed_count < counts.1 {
-            (self.obsolete_number, self.has_failed) = (self.file_number, false);
+            (self.obsolete_number, self.earlier_byte_count, self.has_failed) = (self.file_number, 0, false);
         }
         if started_count < counts.0 && (self.byte_count > 0 || self.removed_number < self.file_number) {
-            (self.file_number, self.byte_count) = (self.file_number + 1, 0);
+            self.file_number += 1;
+            self.earlier_byte_count += std::mem::take(&mut self.byte_count);
         }
+        // The files stay even on a full disk, since they may be the only copy in this region.
         if self.running.take_if(|is_ok| is_ok.get().is_some()).is_some_and(|is_ok| is_ok.get() == Some(&false)) {
-            // The disk may be full, and the log and the checkpoint need its space.
-            (self.file_number, self.byte_count) = (self.file_number + 1, 0);
-            (self.obsolete_number, self.has_failed) = (self.file_number, true);
+            (self.has_failed, self.sync_due_at) = (true, None);
+            (self.queued, self.queued_bytes) = (Vec::new(), 0);
+            checkpointer.request_checkpoint(state.get_time());
         }
         if self.byte_count >= CHECKPOINT_BYTES {
             checkpointer.request_checkpoint(state.get_time());
         }
-        let is_enabled = is_writing_member(state) && !self.has_failed && self.byte_count < 2 * CHECKPOINT_BYTES;
+        self.is_selected = is_writing_member(state) || (self.is_selected && started_count == counts.0);
+        let is_enabled =
+            self.is_selected && !self.has_failed && self.earlier_byte_count + self.byte_count < 2 * CHECKPOINT_BYTES;
+        self.has_gap |= !is_enabled;
         for entry in state.take_remote_entries(is_enabled) {
             if is_enabled && self.queued_bytes < MAX_QUEUED_BYTES {
+                if std::mem::take(&mut self.has_gap) {
+                    checkpointer.request_checkpoint(state.get_time());
+                }
                 self.queued_bytes += entry.get_size();
                 self.queued.push(entry);
             }

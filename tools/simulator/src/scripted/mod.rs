@@ -21,6 +21,7 @@ mod operations;
 mod outages;
 mod probes;
 mod region_removal;
+mod remote_log;
 mod removal;
 mod renewal;
 mod repair;
