@@ -33,7 +33,7 @@ const RESERVATION_TIMEOUT: Micros = 3 * SECOND;
 pub struct Deposit {
     /// Covers every checkpoint that the stopping process or an earlier one has reported.
     pub frontier: Frontier,
-    /// Whether the witnesses are a majority with the depositor, so that `frontier` passes its vote on.
+    /// Whether the depositor is a voter, and the witnesses are a majority with it, so that `frontier` passes its vote on.
     pub has_vote: bool,
     pub reserved_incarnation: u64,
     pub witnesses: Vec<ReplicaId>,
@@ -41,7 +41,7 @@ pub struct Deposit {
 
 impl Deposit {
     /// Returns the deposit of this process, if the reachable peers that are not stopping are no majority without it.
-    pub(crate) fn create_if_needed(view: &ClusterView, random_bits: u64) -> Option<Deposit> {
+    pub(crate) fn create_if_needed(view: &ClusterView, is_voter: bool, random_bits: u64) -> Option<Deposit> {
         let mut deposit = Deposit {
             frontier: view.table.get_frontier(),
             has_vote: false,
@@ -52,12 +52,12 @@ impl Deposit {
                 .collect(),
         };
         let is_needed = !view.membership.is_majority(view.region, |member| deposit.witnesses.contains(&member));
-        deposit.has_vote = deposit.has_majority(view, view.replica);
+        deposit.has_vote = is_voter && deposit.has_majority(view, view.replica);
         // A witness in the own failure group is kept only for the majority, because its restart would erase the vote.
         let mut reduced = deposit.clone();
         reduced.witnesses.retain(|&witness| !view.membership.is_same_failure_group(witness, view.replica));
         let has_other_group = !reduced.witnesses.is_empty();
-        let deposit = if reduced.has_majority(view, view.replica) == deposit.has_vote { reduced } else { deposit };
+        let deposit = if deposit.has_vote && !reduced.has_majority(view, view.replica) { deposit } else { reduced };
         (is_needed && (deposit.has_vote || has_other_group)).then_some(deposit)
     }
 
@@ -118,9 +118,9 @@ impl HeldDeposits {
         self.find_reservation(now, process.replica).is_some_and(|reserved| reserved != process.incarnation)
     }
 
-    /// Call when the voters change, since a majority of the new ones may lack every witness.
-    pub fn drop_deposits(&mut self) {
-        self.deposits.clear();
+    /// Call when the voters change, since a majority of the new ones may lack every witness. A reservation needs none.
+    pub fn revoke_votes(&mut self) {
+        self.deposits.values_mut().for_each(|held| held.deposit.has_vote = false);
     }
 }
 
@@ -133,10 +133,17 @@ impl ReturnedDeposits {
         self.0.insert(witness, deposit);
     }
 
-    /// Whether `deposit` has a witness that `is_required`, and each of those has returned it.
+    /// Whether every witness has returned `deposit` with its vote.
+    pub fn is_vote_returned(&self, deposit: &Deposit) -> bool {
+        deposit.has_vote && deposit.witnesses.iter().all(|witness| self.0.get(witness) == Some(deposit))
+    }
+
+    /// Whether `deposit` has a witness that `is_required`, and each of those has returned its reserved incarnation.
     pub fn is_returned(&self, deposit: &Deposit, is_required: impl Fn(ReplicaId) -> bool) -> bool {
+        let find_reservation = |witness| self.0.get(witness).map(|returned| returned.reserved_incarnation);
         let mut required = deposit.witnesses.iter().filter(|&&witness| is_required(witness)).peekable();
-        required.peek().is_some() && required.all(|witness| self.0.get(witness) == Some(deposit))
+        required.peek().is_some()
+            && required.all(|witness| find_reservation(witness) == Some(deposit.reserved_incarnation))
     }
 }
 
@@ -172,7 +179,45 @@ mod tests {
         for (witness, incarnation, is_returned) in [(0, 7, false), (2, 8, false), (2, 7, true)] {
             returned.insert_deposit(ReplicaId(witness), build_deposit(incarnation));
             assert_eq!(returned.is_returned(&build_deposit(incarnation), |_| true), is_returned);
+            assert_eq!(returned.is_vote_returned(&build_deposit(incarnation)), is_returned);
         }
         assert!(!returned.is_returned(&build_deposit(7), |_| false));
+    }
+
+    #[test]
+    fn reservation_needs_exactly_the_required_witnesses_and_the_vote_needs_all() {
+        let deposit = Deposit { witnesses: [0, 2, 4].map(ReplicaId).to_vec(), ..build_deposit(7) };
+        let is_in_set = |bits: u32, witness: ReplicaId| bits >> (witness.0 / 2) & 1 == 1;
+        for (returned_bits, required_bits) in (0..64).map(|index| (index / 8, index % 8)) {
+            let mut returned = ReturnedDeposits::default();
+            returned.insert_deposit(ReplicaId(3), deposit.clone());
+            for &witness in deposit.witnesses.iter().filter(|&&witness| is_in_set(returned_bits, witness)) {
+                returned.insert_deposit(witness, deposit.clone());
+            }
+            assert_eq!(
+                (
+                    returned.is_returned(&deposit, |witness| is_in_set(required_bits, witness)),
+                    returned.is_vote_returned(&deposit)
+                ),
+                (required_bits != 0 && required_bits & !returned_bits == 0, returned_bits == 0b111),
+                "returned_bits {returned_bits:03b}, required_bits {required_bits:03b}"
+            );
+        }
+    }
+
+    #[test]
+    fn voter_change_at_one_witness_revokes_the_vote_and_keeps_the_reservation() {
+        let mut held = HeldDeposits::default();
+        held.store_deposit(DEPOSITOR, 10, build_deposit(7));
+        held.revoke_votes();
+        assert_eq!(held.find_reservation(20, DEPOSITOR), Some(7));
+        let revoked = held.handle_catch_up(20, Holder { replica: DEPOSITOR, incarnation: 1 }).unwrap();
+
+        let mut returned = ReturnedDeposits::default();
+        returned.insert_deposit(ReplicaId(0), revoked.clone());
+        returned.insert_deposit(ReplicaId(2), build_deposit(7));
+        for deposit in [revoked, build_deposit(7)] {
+            assert!(returned.is_returned(&deposit, |_| true) && !returned.is_vote_returned(&deposit), "{deposit:?}");
+        }
     }
 }

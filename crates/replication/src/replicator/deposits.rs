@@ -33,14 +33,15 @@ impl Replicator {
         }
         if self.view.status.is_leaving
             && self.deposits.is_enabled
-            && self.catch_up.is_voter()
-            && let Some(deposit) = Deposit::create_if_needed(&self.view, self.random.random())
+            && self.deposits.outgoing.is_none()
+            && self.catch_up.is_caught_up()
+            && let Some(deposit) = Deposit::create_if_needed(&self.view, self.catch_up.is_voter(), self.random.random())
         {
             self.catch_up.has_deposited_vote = true;
             self.deposits.outgoing = Some((deposit.clone(), deposit.witnesses));
             self.deposits.unstored_tag = Some(ProcessTag::from_random_bits(self.random.random()));
             // Such a process has failed to write that file or its log.
-            if ProcessTag::from_incarnation(self.view.status.incarnation).is_none() {
+            if !self.view.status.can_vote || ProcessTag::from_incarnation(self.view.status.incarnation).is_none() {
                 self.handle_tag_write(false);
             }
         }
@@ -88,8 +89,9 @@ impl Replicator {
         }
     }
 
-    pub(super) fn store_deposit(&mut self, depositor: ReplicaId, probed_at: Micros, deposit: Deposit) {
-        if self.view.is_local(depositor) && (!deposit.has_vote || deposit.has_majority(&self.view, depositor)) {
+    pub(super) fn store_deposit(&mut self, depositor: ReplicaId, probed_at: Micros, mut deposit: Deposit) {
+        if self.view.is_local(depositor) {
+            deposit.has_vote &= deposit.has_majority(&self.view, depositor);
             self.view.deposits.store_deposit(depositor, probed_at, deposit);
         }
     }
@@ -109,7 +111,7 @@ impl Replicator {
         }
         let (returned, view) = (&mut self.deposits.returned, &self.view);
         returned.insert_deposit(witness, deposit.clone());
-        if deposit.has_vote && returned.is_returned(&deposit, |_| true) {
+        if returned.is_vote_returned(&deposit) {
             self.catch_up.predecessor_frontier = Some(deposit.frontier.clone());
         }
         let is_in_other_group = |witness| {
