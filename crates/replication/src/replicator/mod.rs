@@ -109,6 +109,8 @@ pub struct Replicator {
     deposits: DepositState,
     renewal: IncarnationRenewal,
     truncator: Truncator,
+    /// Since when this replica has had a reason to become the first voter.
+    tie_breaker_lost_since: Option<Micros>,
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
     refiller: LogRefiller,
@@ -192,6 +194,7 @@ impl Replicator {
             deposits: DepositState::default(),
             renewal: IncarnationRenewal::default(),
             truncator: Truncator::default(),
+            tie_breaker_lost_since: None,
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),
             refiller: LogRefiller::default(),

@@ -64,6 +64,7 @@ impl Replicator {
         self.set_initial_clock();
         self.maintain_streams();
         self.update_handover();
+        self.update_tie_breaker_timer();
 
         let has_backlog = self.has_inbox_backlog();
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);

@@ -4,7 +4,11 @@ use latchdb_command::{RegionId, ReplicaId};
 use latchdb_stream::Voters;
 
 use super::Replicator;
+use crate::clock::{Micros, SECOND};
 use crate::readiness::ServiceLevel;
+
+/// A move of the tie-breaker takes two catalog changes, so it waits until the failure has lasted this long.
+const TIE_BREAKER_DELAY: Micros = SECOND;
 
 /// The next change to the `Voters` of a region.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +47,35 @@ impl Replicator {
         self.truncator.update_handover(&self.view, is_changing && self.is_voter_coordinator());
     }
 
+    pub(super) fn update_tie_breaker_timer(&mut self) {
+        let (is_needed, since) = (self.plan_tie_breaker_move().is_some(), self.tie_breaker_lost_since);
+        self.tie_breaker_lost_since = is_needed.then(|| since.unwrap_or(self.view.now));
+    }
+
+    /// Returns the voters with this replica first, if the failure group of the first one is unreachable, and a voter that
+    /// restarts would lose a tie without it. That one could then never catch up with a majority of its peers.
+    fn plan_tie_breaker_move(&self) -> Option<Vec<ReplicaId>> {
+        let (view, membership) = (&self.view, &self.view.membership);
+        let voters = &membership.get_voters(view.region).filter(|voters| voters.next.is_none())?.current;
+        let mut live_voters = voters.iter().copied().filter(|&voter| view.is_live(voter));
+        // While a region is unreachable, no catalog change becomes final.
+        if live_voters.clone().any(|voter| membership.is_same_failure_group(voter, voters[0]))
+            || !self.is_voter_coordinator()
+            || view.has_unreachable_region()
+        {
+            return None;
+        }
+        let mut reordered = voters.clone();
+        reordered.sort_by_key(|&voter| (voter != view.replica, voter));
+        let mut planned = membership.clone();
+        planned.set_voters(view.region, &Voters::new(reordered.clone()));
+        let is_tie = |restarted| {
+            let is_peer = |member| member != restarted && view.is_live(member);
+            !membership.is_majority(view.region, is_peer) && planned.is_majority(view.region, is_peer)
+        };
+        (reordered[0] == view.replica && live_voters.any(is_tie)).then_some(reordered)
+    }
+
     /// Whether the votes of removed members keep this region from losing a failure group.
     pub fn is_awaiting_voter_change(&self) -> bool {
         let (membership, region) = (&self.view.membership, self.view.region);
@@ -56,9 +89,7 @@ impl Replicator {
     pub fn plan_voter_change(&self) -> Option<VoterChange> {
         let (membership, region) = (&self.view.membership, self.view.region);
         let voters = membership.get_voters(region)?;
-        if voters.next.is_none() && voters.current == membership.get_region_members(region)
-            || !self.is_voter_coordinator()
-        {
+        if !self.is_voter_coordinator() {
             return None;
         }
         if voters.next.is_some() {
@@ -68,8 +99,12 @@ impl Replicator {
         next.retain(|member| voters.current.contains(member) || self.is_available(*member));
         // In a rebuilt region, the first replica to start could not vote alone: it would first have to match every member.
         let is_rebuilt = !voters.current.iter().any(|&voter| membership.is_member(voter));
-        if next == voters.current || (is_rebuilt && 2 * next.len() <= membership.get_region_members(region).len()) {
+        if is_rebuilt && 2 * next.len() <= membership.get_region_members(region).len() {
             return None;
+        }
+        if next.len() == voters.current.len() && next.iter().all(|member| voters.current.contains(member)) {
+            self.tie_breaker_lost_since.filter(|&since| self.view.now >= since + TIE_BREAKER_DELAY)?;
+            next = self.plan_tie_breaker_move()?;
         }
         // A change that cannot finish would only raise the number of members that a majority needs.
         let mut planned = membership.clone();

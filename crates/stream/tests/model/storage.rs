@@ -46,6 +46,8 @@ enum MemberChange {
     AddLast,
     /// The first replica, which breaks ties, loses its disk for good. That is the first disk loss.
     RemoveFirst,
+    /// The last replica becomes the first voter, which breaks ties.
+    MoveTieBreaker,
 }
 
 /// What a replica knows of the member change.
@@ -174,10 +176,12 @@ impl StorageModel {
     fn build_known_membership(&self, knowledge: Knowledge) -> Membership {
         let mut membership = self.membership.clone();
         let all = Vec::from_iter((0..self.bounds.replica_count).map(to_replica));
+        let reversed = Vec::from_iter(all.iter().copied().rev());
         let (old, new) = match self.bounds.member_change {
             None => (&all[..], &all[..]),
             Some(MemberChange::AddLast) => (&all[..all.len() - 1], &all[..]),
             Some(MemberChange::RemoveFirst) => (&all[..], &all[1..]),
+            Some(MemberChange::MoveTieBreaker) => (&all[..], &reversed[..]),
         };
         let mut voters = Voters::new(old.to_vec());
         if knowledge.catalog_version >= 1 {
@@ -519,6 +523,9 @@ const REMOVED_VOTER: Bounds = Bounds {
     member_change: Some(MemberChange::RemoveFirst),
     ..SPLIT_REGION
 };
+/// The same, for a move of the tie-breaker.
+const MOVED_TIE_BREAKER: Bounds =
+    Bounds { disk_loss_count: 0, member_change: Some(MemberChange::MoveTieBreaker), ..SPLIT_REGION };
 
 #[test]
 fn truncation_and_counter_adoption_are_safe() {
@@ -543,6 +550,11 @@ fn added_voter_makes_no_second_majority() {
 #[test]
 fn removed_voter_makes_no_second_majority() {
     assert_safe(StorageModel::new(REMOVED_VOTER, None));
+}
+
+#[test]
+fn moved_tie_breaker_makes_no_second_majority() {
+    assert_safe(StorageModel::new(MOVED_TIE_BREAKER, None));
 }
 
 #[test]
@@ -578,6 +590,7 @@ fn detects_every_mutant() {
         (Mutant::IgnoreOldVotersDuringChange, ADDED_VOTER, "region_can_converge"),
         (Mutant::SkipHandover, ADDED_VOTER, "region_can_converge"),
         (Mutant::SkipHandover, REMOVED_VOTER, "region_can_converge"),
+        (Mutant::SkipHandover, MOVED_TIE_BREAKER, "region_can_converge"),
         (Mutant::CountReportOfOtherCatalog, ADDED_VOTER, "region_can_converge"),
     ] {
         assert_violation(StorageModel::new(bounds, Some(mutant)), invariant);

@@ -159,6 +159,31 @@ fn seals_resume_after_a_second_failure_group_has_restarted_at_once() {
     }
 }
 
+/// Restarts the third failure group of six replicas `restart_count` times, before the first voter can be replaced.
+fn restart_group_without_first_voter(script: &mut Script, restart_count: usize) {
+    stop_together(script, &[0, 3]);
+    for _ in 0..restart_count {
+        stop_together(script, &[2, 5]);
+        start_nodes(script, &[2, 5]);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.time_seal(1);
+    }
+}
+
+#[test]
+fn seals_resume_after_repeated_restarts_of_a_failure_group_without_votes() {
+    run_scripts(&[6], &build_settings(), |script| restart_group_without_first_voter(script, 4));
+}
+
+#[test]
+#[should_panic(expected = "the log is not truncated")]
+fn logs_are_truncated_after_a_group_restart_that_directly_follows_the_failure_of_the_first_voter() {
+    run_scripts(&[6], &build_settings(), |script| {
+        restart_group_without_first_voter(script, 1);
+        assert!(write_and_truncate(script, 1), "the log is not truncated");
+    });
+}
+
 #[test]
 fn acknowledged_update_is_readable_after_crashes_with_a_replica_down() {
     for crashed_nodes in [&[0][..], &[0, 1]] {

@@ -350,3 +350,37 @@ fn removal_waits_for_the_voter_change_during_a_series_of_schema_changes() {
         assert!(late_timeout_count > 0, "no request has timed out during the voter change");
     });
 }
+
+fn find_first_voter(script: &Script, node: NodeIndex) -> Option<ReplicaId> {
+    let voters = get_replicator(script, node).get_membership().get_voters(RegionId(0)).unwrap();
+    voters.next.is_none().then(|| voters.current[0])
+}
+
+#[test]
+fn logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the_first_voter_is_down() {
+    run_scripts(&[6], &build_settings(), |script| {
+        stop_nodes(script, &[0, 3]);
+        script.run_for(4 * SECOND);
+        stop_nodes(script, &[2, 5]);
+        start_nodes(script, &[2, 5]);
+        script.run_for(4 * SECOND);
+        assert!(!write_and_checkpoint(script, 1));
+
+        start_nodes(script, &[0, 3]);
+        script.wait_for_keys();
+        script.run_for(4 * SECOND);
+        assert!((0..6).all(|node| find_first_voter(script, node) == Some(ReplicaId(1))));
+    });
+}
+
+#[test]
+fn first_voter_changes_only_if_a_restart_would_cause_a_tie() {
+    for (region_size, failed_nodes) in [(3, &[0][..]), (6, &[0]), (6, &[1, 4]), (9, &[0, 3, 6])] {
+        run_scripts(&[region_size], &build_settings(), |script| {
+            let version = script.get_status(2).catalog_version;
+            stop_nodes(script, failed_nodes);
+            script.run_for(5 * SECOND);
+            assert_eq!(script.get_status(2).catalog_version, version, "without nodes {failed_nodes:?}");
+        });
+    }
+}
