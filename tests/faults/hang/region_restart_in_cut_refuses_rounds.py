@@ -1,10 +1,9 @@
-"""K27: a region that restarts just after another is cut off refuses rounds without a home region.
+"""K27: a region that restarts just after another is cut off accepts rounds without a home region.
 
 Steps: seal rounds at us-1. Cut region us off, and kill and start all of eu 1 s later. Send a `FILL` to eu for 10 s.
 CONTROL=1 omits the restart.
 Promise: G14: updates continue while a region is cut off.
 Expected: some replica of eu acknowledges the `FILL`.
-Cause: eu has announced a watermark past batches of us that it had only in memory, and that may have closed any key.
 """
 
 import time
