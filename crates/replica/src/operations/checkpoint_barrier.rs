@@ -1,6 +1,7 @@
-//! Waits until two failure groups of every region have checkpointed what this replica has applied.
+//! Waits until other members have checkpointed what this replica has applied.
 //!
-//! A region logs only its own batches. Until then, a restart makes it lose those of other regions.
+//! Every member logs a catalog change, but only the holders of a stream log its batches. Without a checkpoint, a change can
+//! therefore survive the loss of the batches that it relies on.
 
 use std::collections::BTreeSet;
 
@@ -30,14 +31,20 @@ impl CheckpointBarrier {
         }
     }
 
-    /// Sends the requests that are due. The only region of a cluster needs no checkpoint.
+    /// Sends the requests that are due. Returns whether every member has the checkpoint.
+    pub fn poll_all_members(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
+        self.poll_own_checkpoint(state);
+        let members = state.get_membership().list_members();
+        let awaited = Vec::from_iter(members.filter(|member| !self.reporters.contains(member)));
+        self.request_checkpoints(state, outbox, awaited)
+    }
+
+    /// Like `poll_all_members`, for two failure groups of every region. The only region of a cluster needs no checkpoint.
     pub fn poll_completion(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
         if state.get_membership().get_region_count() == 1 {
             return true;
         }
-        if state.checkpoint_frontier(&self.frontier) {
-            self.reporters.insert(state.get_id());
-        }
+        self.poll_own_checkpoint(state);
         let (membership, mut awaited) = (state.get_membership(), Vec::new());
         for region in membership.list_regions() {
             let groups = membership.list_failure_groups(region);
@@ -47,6 +54,22 @@ impl CheckpointBarrier {
                 awaited.extend(missing.into_iter().flatten());
             }
         }
+        self.request_checkpoints(state, outbox, awaited)
+    }
+
+    fn poll_own_checkpoint(&mut self, state: &mut ReplicatedState) {
+        if state.checkpoint_frontier(&self.frontier) {
+            self.reporters.insert(state.get_id());
+        }
+    }
+
+    /// Returns whether `awaited` is empty.
+    fn request_checkpoints(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        mut awaited: Vec<ReplicaId>,
+    ) -> bool {
         let is_complete = awaited.is_empty();
         awaited.retain(|&member| member != state.get_id());
         let build_check = || Some(OldEventCheck { group_indexes: Vec::new(), frontier: self.frontier.clone() });

@@ -70,6 +70,12 @@ impl Completion<'_> {
         if self.task.poll_barrier(self.state, self.outbox, Some(check)).is_some() {
             return None;
         }
+        // The activation drops the marks, so nothing could repeat an acknowledgement that is lost after it.
+        if self.state.get_store().has_keys_for_groups(&group_indexes)
+            && !self.task.poll_checkpoints(self.state, self.outbox)
+        {
+            return None;
+        }
         let schema = self.state.get_store().get_schema();
         let groups = group_indexes.into_iter().map(|index| &schema.get_groups()[index as usize]);
         let changes = groups.map(|group| SchemaChange::ActivateGroup {

@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::barrier::Barrier;
+use super::checkpoint_barrier::CheckpointBarrier;
 use crate::catalog::{CatalogChange, format_catalog_key};
 use crate::encoding::encode_value;
 use crate::open_requests::Requester;
@@ -31,6 +32,8 @@ pub(super) struct Task {
     /// Whether some of the updates that were submitted last are not acknowledged.
     pub have_updates_failed: bool,
     barrier: Option<Barrier>,
+    /// Starts once `barrier` is complete, and again after any further update of this task.
+    checkpoint_barrier: Option<CheckpointBarrier>,
     /// The descriptions of the proposals that were decided.
     pub report: Vec<String>,
 }
@@ -46,6 +49,7 @@ impl Task {
             has_updates_in_flight: false,
             have_updates_failed: false,
             barrier: None,
+            checkpoint_barrier: None,
             report: Vec::new(),
         }
     }
@@ -105,6 +109,7 @@ impl Task {
         packed: PackedUpdates,
     ) {
         self.has_updates_in_flight = true;
+        self.checkpoint_barrier = None;
         updates.submit_request(state, outbox, Requester::Operation(self.id), packed);
     }
 
@@ -128,10 +133,18 @@ impl Task {
     ) -> Option<String> {
         self.barrier.take_if(|barrier| !barrier.has_same_groups(old_event_check.as_ref()));
         self.barrier.take_if(|barrier| barrier.has_unknown_stream_timed_out(state));
+        self.checkpoint_barrier.take_if(|_| self.barrier.is_none());
         let barrier = self.barrier.get_or_insert_with(|| Barrier::new(state, &mut self.random, old_event_check));
         let awaited = barrier.poll_awaited_replicas(state, outbox);
         let names: Vec<_> = awaited.into_iter().map(|replica| state.get_member_name(replica)).collect();
         (!names.is_empty()).then(|| names.join(", "))
+    }
+
+    /// Returns whether every member has checkpointed the updates that `poll_barrier` has waited for, and those of this task.
+    pub fn poll_checkpoints(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
+        let barrier =
+            self.checkpoint_barrier.get_or_insert_with(|| CheckpointBarrier::new(state, self.random.random()));
+        barrier.poll_all_members(state, outbox)
     }
 
     pub fn handle_stream_report(
@@ -143,6 +156,9 @@ impl Task {
     ) {
         if let Some(barrier) = &mut self.barrier {
             barrier.handle_report(source, barrier_id, report, pairs);
+        }
+        if let Some(barrier) = &mut self.checkpoint_barrier {
+            barrier.handle_report(source, barrier_id);
         }
     }
 }

@@ -134,6 +134,13 @@ impl Store {
         (packer.get_count() > 0 || !is_incomplete).then(|| packer.finish())
     }
 
+    /// Whether the keyspace of one of the inactive groups with `group_indexes` has any key, in memory or cold.
+    pub fn has_keys_for_groups(&self, group_indexes: &[u32]) -> bool {
+        let groups = self.inactive_groups.iter().filter(|group| group_indexes.contains(&group.group_index));
+        let mut keyspaces = groups.map(|group| &self.keyspaces[group.keyspace_index as usize]);
+        keyspaces.any(|keyspace| keyspace.table.get_key_count() > 0 || keyspace.cold.totals.key_count > 0)
+    }
+
     /// Whether the applied updates can still fire an event of `group` for a key that is not marked.
     fn may_add_old_events(&self, group: &InactiveGroup) -> bool {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];

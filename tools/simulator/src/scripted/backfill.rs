@@ -8,6 +8,7 @@ use latchdb_command::{Answer, ErrorCode, Operation, Query};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk};
 use crate::cluster::NodeIndex;
 use crate::random::Random;
 use crate::time::{MILLISECOND, SECOND};
@@ -93,6 +94,34 @@ fn group_receives_exactly_the_new_events_if_only_the_minority_knows_the_old_one(
         script.wait_until(|script| find_activity(script, 0, "late") == Some(true));
         assert_eq!(list_events(script, "late"), BTreeSet::from(["best:new".to_owned()]));
     });
+}
+
+/// The first member logs the acknowledgements of the old events, and every member logs the activation.
+#[test]
+fn group_receives_no_old_event_after_all_disks_but_one_are_lost() {
+    for survivor in 1..4 {
+        let settings = Settings { checkpoint_interval_ms: 8_000, ..Settings::default() };
+        run_scripts(&[4], &settings, |script| {
+            assert_eq!(script.run_update(survivor, "best:old", FIRING_UPDATE), None);
+            let checkpoint_count = script.get_status(survivor).counters.checkpoints;
+            while script.get_status(survivor).counters.checkpoints == checkpoint_count {
+                script.run_for(100 * MILLISECOND);
+            }
+            script.run_admin_request(0, build_request("late")).unwrap();
+            let nodes = [0, 1, 2, 3];
+            stop_nodes(script, &nodes);
+            script.cluster.suspend_region_checks(0, true);
+            nodes.into_iter().filter(|&node| node != survivor).for_each(|node| wipe_disk(script, node));
+            start_nodes(script, &nodes);
+            script.wait_until(|script| count_loss_alarms(script) == nodes.len());
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.wait_until(|script| script.run_admin_request(0, AdminRequest::AcceptLoss).is_ok());
+            script.wait_until(|script| find_activity(script, 0, "late") == Some(true));
+            assert_eq!(script.run_update(0, "best:new", FIRING_UPDATE), None);
+            assert_eq!(script.get_status(0).key_count, 2);
+            assert_eq!(list_events(script, "late"), BTreeSet::from(["best:new".to_owned()]));
+        });
+    }
 }
 
 #[test]
