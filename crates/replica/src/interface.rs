@@ -73,7 +73,7 @@ pub enum Input {
         peer: ReplicaId,
         version: u32,
     },
-    /// The result of a `CatalogRequested` at a replica of this cluster that is not in the catalog here.
+    /// The result of a `CatalogRequested` at a replica of this cluster that is not in the catalog here, or cannot be dialed.
     UnknownPeerCatalog {
         message: Bytes,
     },

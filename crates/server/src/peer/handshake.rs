@@ -7,7 +7,8 @@
 //! The two need a common wire version. The catalog selects the one in use, which can change while a connection is open.
 //!
 //! A replica with an empty disk may know none of the present members. Its rejection of an unknown dialer then asks for the
-//! catalog, which is the only message that it reads from that connection.
+//! catalog, which is the only message that it reads from that connection. It asks a known member in the same way if it cannot
+//! dial that one, whose address may have changed.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -186,6 +187,14 @@ pub(super) async fn accept_handshake(
                         .push_event(Event::Input(Input::RemovedPeerAcceptsUpdates { peer: preamble.source }));
                 }
                 Err(REMOVED_VERDICT.to_owned())
+            }
+            Ok(())
+                if let Some(version) = empty_catalog_version
+                    && transport.catalog_sources.lock().unwrap().remove(&preamble.source)
+                    && transport.may_lack_address(preamble.source) =>
+            {
+                is_catalog_requested = true;
+                Err(CatalogRequested { version }.to_string())
             }
             verdict => verdict,
         },

@@ -15,7 +15,7 @@ use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinHandle, yield_now};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
@@ -27,6 +27,8 @@ use crate::engine::Event;
 use crate::socket::{Stream, accept_connection};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An empty replica that cannot dial the source of a connection this old asks it for the catalog. A reconnection takes less.
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A rejected peer retries several times a second.
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -123,11 +125,23 @@ impl Acceptor {
             biased;
             () = replaced.cancelled() => {}
             _ = members.wait_for(|members| !matches!(members.get(source_index), Some(Some(_)))) => {}
+            () = self.wait_for_missing_address(preamble.source), if preamble.lane == Lane::Control => {
+                self.transport.catalog_sources.lock().unwrap().insert(preamble.source);
+            }
             _ = send_acknowledgements(writer, &progress), if preamble.requests_acknowledgements => {}
             error = self.forward_messages(reader, &progress, &options, preamble) => {
                 if error.kind() == io::ErrorKind::InvalidData {
                     self.record_rejection(address, &error);
                 }
+            }
+        }
+    }
+
+    async fn wait_for_missing_address(&self, peer: ReplicaId) {
+        loop {
+            sleep(ADDRESS_CHECK_INTERVAL).await;
+            if self.transport.may_lack_address(peer) {
+                return;
             }
         }
     }

@@ -13,7 +13,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -80,6 +80,8 @@ pub(crate) struct Transport {
     newest_peer_versions: Mutex<HashMap<ReplicaId, u16>>,
     /// The catalog version of this replica while its disk is empty. Only unknown members may then be left to repair it.
     empty_catalog_version: Mutex<Option<u32>>,
+    /// The members whose next handshake is answered with a request for the catalog, if `may_lack_address` still holds.
+    catalog_sources: Mutex<HashSet<ReplicaId>>,
     /// The name of a member that has rejected this replica as removed.
     removal_informant: SetOnce<String>,
 }
@@ -110,6 +112,7 @@ impl Transport {
             writers: TaskTracker::new(),
             newest_peer_versions: Mutex::default(),
             empty_catalog_version: Mutex::default(),
+            catalog_sources: Mutex::default(),
             removal_informant: SetOnce::new(),
         }
     }
@@ -132,6 +135,16 @@ impl Transport {
 
     fn is_removed(&self, id: ReplicaId) -> bool {
         self.members.borrow().get(usize::from(id.0)).is_some_and(Option::is_none)
+    }
+
+    /// Whether this replica has an empty disk, and cannot dial `peer`. Its catalog may then predate the address of `peer`.
+    fn may_lack_address(&self, peer: ReplicaId) -> bool {
+        if self.empty_catalog_version.lock().unwrap().is_none() {
+            return false;
+        }
+        let links = self.links.lock().unwrap();
+        let Some(Some(peer_links)) = links.get(usize::from(peer.0)) else { return false };
+        peer_links.writers[Lane::Control as usize][0].as_ref().is_some_and(|writer| writer.link.is_failing())
     }
 
     /// Returns the name of a member or of a removed member.

@@ -46,6 +46,8 @@ pub(super) struct Link {
     connection_index: u8,
     /// Whether the peer has accepted the current connection.
     is_connected: AtomicBool,
+    /// Whether an attempt has failed, and the peer has accepted no connection since.
+    is_failing: AtomicBool,
     queue: Mutex<VecDeque<Frame>>,
     /// Covers the frames in `queue` and those that are being written.
     budget: ByteBudget,
@@ -80,6 +82,7 @@ impl Link {
             lane,
             connection_index,
             is_connected: false.into(),
+            is_failing: false.into(),
             queue: Mutex::default(),
             budget,
             wakeup: Notify::new(),
@@ -97,6 +100,10 @@ impl Link {
 
     pub fn is_connected(&self) -> bool {
         self.is_connected.load(Ordering::Relaxed)
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
     }
 
     pub fn has_frames(&self) -> bool {
@@ -155,6 +162,7 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
             return;
         }
 
+        link.is_failing.store(true, Ordering::Relaxed);
         transport.metrics.failed_peer_connections.inc();
         transport.metrics.dropped_peer_messages[lane as usize].inc_by(link.take_frames().frames.len() as u64);
         // The replica has its own timeouts. It needs to hear only of failures that the peer's machine reported.
@@ -206,6 +214,7 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
             return Err(error);
         }
         link.is_connected.store(true, Ordering::Relaxed);
+        link.is_failing.store(false, Ordering::Relaxed);
         tracing::debug!(peer = link.peer_name, lane = ?link.lane, "peer is connected");
         monitor.read_acknowledgements(&mut reader, || link.has_frames()).await
     });

@@ -262,6 +262,22 @@ async fn empty_acceptor_requests_the_catalog_only_from_a_certificate_of_an_unkno
 }
 
 #[tokio::test]
+async fn empty_acceptor_requests_the_catalog_once_from_a_member_that_it_cannot_dial() {
+    let mut fixture = Fixture::new(true);
+    fixture.start_acceptor();
+    fixture.acceptor.sender.set_empty_catalog_version(Some(7));
+    // The address of `DIALER` leads to the acceptor itself.
+    fixture.acceptor.sender.queue_message(&[DIALER], Lane::Control, "probe".into());
+    fixture.acceptor.sender.wake_writers();
+    fixture.acceptor.wait_for_events().await;
+
+    let preamble = fixture.get_preamble();
+    assert_closed(fixture.run_handshake(&fixture.dialer, preamble).await.unwrap()).await;
+    fixture.assert_rejected(&fixture.dialer, preamble, "catalog version 7").await;
+    assert!(fixture.run_handshake(&fixture.dialer, preamble).await.is_ok());
+}
+
+#[tokio::test]
 async fn binds_each_certificate_to_one_replica_of_one_cluster() {
     let mut fixture = Fixture::new(true);
     fixture.start_acceptor();
