@@ -7,5 +7,5 @@
 - **Fix:** a replica remembers the requests that ended with an undecided proposal. While that is undecided, every error of their repetition is `UNKNOWN`.
   A command whose last error is transient also reports `UNKNOWN` if an earlier attempt did.
 - **Rejected:** `UNKNOWN` for every error while any proposal is undecided. A mistyped request would then wait for its timeout whenever seals are stuck.
-- **Limit:** a repetition at another replica, or after a restart, can still get `ERR`.
+- **Limit:** a repetition at another replica, or after a restart, could get `ERR` until a [later fix](move_is_rejected_at_other_replica.md).
 - **Tests:** `promise/move_is_rejected_but_happens` and `repeated_move_is_not_refused_while_its_first_proposal_is_undecided`.

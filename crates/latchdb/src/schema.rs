@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::Schema;
 
 use crate::confirmation::require_confirmation;
@@ -123,7 +123,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .send_request(request.clone())
             .inspect_err(|error| is_outcome_unknown |= error.code == ErrorCode::Unknown)
     };
-    match retry_until_timeout(connection.get_timeout(), send_request)? {
+    let is_read_only = matches!(request, AdminRequest::GetSchema | AdminRequest::PlanSchema { .. });
+    let response = match retry_until_timeout(connection.get_timeout(), send_request) {
+        // The last attempt may have reached a replica that is cut off from the proposal of an earlier one.
+        Err(error) if is_outcome_unknown && !is_read_only && error.code != ErrorCode::Unknown => {
+            let message = format!("an earlier attempt may take effect, and the last one failed: {}", error.message);
+            Err(CommandError::new(ErrorCode::Unknown, message))
+        }
+        result => result,
+    };
+    match response? {
         AdminResponse::Schema(schema) => println!("{}", schema.trim_end()),
         AdminResponse::Done(changes) if changes.is_empty() && is_outcome_unknown => println!("The change is complete."),
         AdminResponse::Done(changes) if changes.is_empty() => println!("No changes."),

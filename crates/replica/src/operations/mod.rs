@@ -28,7 +28,7 @@ pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
 use self::task::Task;
-use self::undecided_requests::UndecidedRequests;
+use self::undecided_requests::adjust_error;
 use self::upgrade::VersionActivation;
 use crate::catalog::CatalogChange;
 use crate::departure::check_home_regions;
@@ -82,7 +82,6 @@ pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
     key_mover: KeyMover,
-    undecided_requests: UndecidedRequests,
     pub relay: RequestRelay,
     /// See `VersionActivation::plan_step`.
     removed_before_voters: Vec<ReplicaId>,
@@ -96,7 +95,6 @@ impl Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
-            undecided_requests: UndecidedRequests::default(),
             relay: RequestRelay::default(),
             removed_before_voters: Vec::new(),
             memory_limit_bytes,
@@ -205,7 +203,7 @@ impl Operations {
                     Ok(false) => Err(operation.timeout_error.clone()),
                     Err(error) => Err(error),
                 };
-            let response = response.map_err(|error| self.undecided_requests.adjust_error(state, operation, error));
+            let response = response.map_err(|error| adjust_error(state, &operation.request, error));
             outbox.send_admin_response(operation.id, response);
             false
         });

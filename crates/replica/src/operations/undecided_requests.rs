@@ -1,40 +1,67 @@
 //! Keeps the repetition of a request from being rejected while the proposal of an earlier attempt can still take effect.
-
-use std::collections::VecDeque;
+//! Another replica or process may have made that attempt, so only the proposal itself identifies it.
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
+use latchdb_schema::SchemaChange;
 
-use super::{CatalogOperation, MAX_OPERATION_COUNT};
+use crate::catalog::{CatalogChange, format_catalog_key};
 use crate::state::ReplicatedState;
 
-/// The last requests that ended with a proposal for the successor of `catalog_version`.
-#[derive(Default)]
-pub(super) struct UndecidedRequests {
-    catalog_version: u32,
-    requests: VecDeque<AdminRequest>,
+/// Returns the error for the client of `request`, which has ended with `error`.
+pub(super) fn adjust_error(state: &ReplicatedState, request: &AdminRequest, error: CommandError) -> CommandError {
+    let values = state.get_store().list_catalog_values(&format_catalog_key(state.get_catalog().get_version() + 1));
+    let mut proposals = values.iter().filter_map(|value| postcard::from_bytes(value).ok());
+    if error.code == ErrorCode::Unknown || !proposals.any(|change| is_proposal_of_request(state, &change, request)) {
+        return error;
+    }
+    CommandError::new(ErrorCode::Unknown, format!("an earlier attempt is not final yet, and {}", error.message))
 }
 
-impl UndecidedRequests {
-    /// Records that `operation` has ended with `error`, and returns the error for its client.
-    pub fn adjust_error(
-        &mut self,
-        state: &mut ReplicatedState,
-        operation: &CatalogOperation,
-        error: CommandError,
-    ) -> CommandError {
-        let catalog_version = state.get_catalog().get_version();
-        if std::mem::replace(&mut self.catalog_version, catalog_version) != catalog_version {
-            self.requests.clear();
+fn is_proposal_of_request(state: &ReplicatedState, change: &CatalogChange, request: &AdminRequest) -> bool {
+    match (change, request) {
+        (CatalogChange::Schema(changes), AdminRequest::ApplySchema { schema, backfill }) => {
+            let regions = state.get_catalog().list_home_regions();
+            (state.get_store().get_schema().plan_changes(schema, &regions, *backfill))
+                .is_ok_and(|planned| planned == *changes)
         }
-        let is_repetition = self.requests.contains(&operation.request);
-        if !is_repetition && operation.task.has_proposal() {
-            self.requests.truncate(MAX_OPERATION_COUNT - 1);
-            self.requests.push_front(operation.request.clone());
+        (CatalogChange::Schema(changes), _) => changes.iter().any(|change| is_change_of_request(change, request)),
+        (CatalogChange::AddReplicas(added), AdminRequest::AddReplicas { replicas }) => {
+            added.iter().all(|member| replicas.contains(member))
         }
-        if error.code == ErrorCode::Unknown || !is_repetition || !state.has_catalog_proposal() {
-            return error;
+        (CatalogChange::SetAddresses(addresses), AdminRequest::SetAddresses { replicas }) => {
+            (addresses.iter()).all(|(name, address)| {
+                replicas.iter().any(|member| member.name == *name && member.peer_address == *address)
+            })
         }
-        CommandError::new(ErrorCode::Unknown, format!("an earlier attempt is not final yet, and {}", error.message))
+        (
+            CatalogChange::BeginDrain(region) | CatalogChange::FinishDrain { region, .. },
+            AdminRequest::DrainRegion { region: name },
+        ) => state.get_catalog().get_regions().get(usize::from(region.0)) == Some(name),
+        (
+            CatalogChange::ActivateWireVersion(proposed),
+            AdminRequest::ActivateWireVersion { version, is_dry_run: false },
+        ) => proposed == version,
+        (CatalogChange::DropInitialVoters(_), AdminRequest::ActivateWireVersion { is_dry_run: false, .. })
+        | (CatalogChange::SetHoldEnd(_), AdminRequest::AcceptLoss) => true,
+        _ => false,
+    }
+}
+
+fn is_change_of_request(change: &SchemaChange, request: &AdminRequest) -> bool {
+    match (change, request) {
+        (
+            SchemaChange::BeginMove { source: proposed_source, destination: proposed_destination, .. },
+            AdminRequest::MoveKeyspace { source, destination, .. },
+        ) => proposed_source == source && proposed_destination == destination,
+        (
+            SchemaChange::BeginRetirement { keyspace: proposed } | SchemaChange::RetireKeyspace { keyspace: proposed },
+            AdminRequest::RetireKeyspace { keyspace, .. },
+        )
+        | (SchemaChange::BeginSeal { keyspace: proposed }, AdminRequest::SealKeyspace { keyspace })
+        | (SchemaChange::CancelMove { source: proposed }, AdminRequest::CancelMove { source: keyspace }) => {
+            proposed == keyspace
+        }
+        _ => false,
     }
 }

@@ -294,6 +294,7 @@ fn repeated_move_is_not_refused_while_its_first_proposal_is_undecided() {
             matches!(script.wait_for_reply(first_attempt), Reply::Admin(Err(error)) if error.code == ErrorCode::Unknown)
         );
         assert_eq!(script.run_admin_request(0, build_move("best", "max")).unwrap_err().code, ErrorCode::Unknown);
+        assert_eq!(script.run_admin_request(1, build_move("best", "max")).unwrap_err().code, ErrorCode::Unknown);
         assert_eq!(script.run_admin_request(0, build_move("rounds", "slots(1)")).unwrap_err().code, ErrorCode::Refused);
         script.heal(&FIRST_REGION, &SECOND_REGION);
         wait_for_keyspace(script, 0, "best", |source| source.is_retired);
