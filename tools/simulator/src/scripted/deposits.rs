@@ -84,6 +84,11 @@ fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
         script.heal(&[0], &[1]);
         start_nodes(script, &[1]);
         assert!(!write_and_truncate(script, 0));
+        script.cluster.begin_shutdown(1);
+        script.run_for(SECOND);
+        stop_nodes(script, &[1]);
+        start_nodes(script, &[1]);
+        assert!(!write_and_truncate(script, 0), "a process without a vote has deposited one");
 
         script.heal(&[2], &[0, 1]);
         script.wait_for_keys();
