@@ -1,0 +1,12 @@
+# Urgent updates are not shed for a slow replica (open)
+
+**Found by** the project itself, as what [an earlier fix](slowest_replica_backlog_grows.md) left.
+
+**Symptom.** With 500,000 updates a second to a sealable leaderboard at two replicas, a throttled third one lacked 8.5 million after 20 s. None was refused.
+
+**Cause.** A replica that keeps up sheds only bulk updates for a peer.
+
+**Rejected attempt.** Shedding urgent updates too kept the backlog to 1.1 million. But the region then applied 2.0 million updates instead of 10.0 million, in one run each.
+One slow machine would thus stop most prizes and rounds, which a stopped one does not.
+
+**Tests.** `promise/slowest_replica_urgent_backlog_grows`, which is expected to fail.
