@@ -15,4 +15,4 @@ keyspace behind its requests in flight once it uses several writers.
 **Cost.** In an open race, each increment is tested against the threshold. Finishers on alternating routes take a commit each.
 
 **Tests.** `wrong/old_writer_loses_race_in_pipeline`, `only_a_finisher_waits_for_increments_on_another_route` and
-`updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay`.
+`increments_in_a_race_wait_together_for_those_of_other_writers`.

@@ -16,4 +16,4 @@ Allowing one request in flight for each such keyspace was not built: a shared co
 
 The order could still differ in a [failover](failover_reorders_race_finishers.md), whose fix does allow only one request in flight.
 
-**Tests.** `wrong/pipeline_reorders_race_finishers` and `updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay`.
+**Tests.** `wrong/pipeline_reorders_race_finishers` and `increments_in_a_race_wait_together_for_those_of_other_writers`.

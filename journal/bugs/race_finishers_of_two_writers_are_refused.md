@@ -17,4 +17,6 @@ therefore exclude each other. The right winners take precedence, and a refusal h
 then, and have an unknown outcome instead of a refusal. Revalidating less of the rest saves CPU, but no commit. The manual now names this
 cause of `REFUSED`. A client library is not affected, since it sends each batch of a keyspace with one writer.
 
+A later run got 1,748 `OK`, 251 `REFUSED` and one `UNKNOWN` in 7.07 s. The script sends two pipelines of 1,000, so that time covers two timeouts.
+
 **Tests.** `promise/race_finishers_of_two_writers_are_refused`, which is expected to fail.

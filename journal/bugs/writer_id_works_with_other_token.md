@@ -25,4 +25,14 @@ What remains is the creator's name in the registration, the writer table, and th
 writers would have to be registered for each token. That was not built. The owner's increment gets `ERR` and does not count, so it can be
 sent again. Another token can make it get `OK` only by making the same increment, which needs the right, or `DUPLICATE` by 16,384 further ones.
 
+That design, worked out against the code:
+
+- `Registration` and `Writer` get a 64-bit hash of the creator's token name, as they got `alias_stream`. An alias copies it. Writers of 0.2.0 have none, and stay unbound.
+- Each token's rights list the hashes of the tokens in the same file that may write a keyspace that it may not. That list goes with each
+  request and `Forward`, and `DotValidator::open_run` replies `NOPERM` for a writer of one of them.
+- A rotation to the same rights works at once, and one to fewer rights once the old token is deleted.
+
+It changes batches, checkpoints, backups and two peer messages, and was left out because no independent test of those could precede the release.
+It also refuses the hand-over of a retry to a token with fewer rights, which cannot be told from the misuse.
+
 **Tests.** `crash/writer_id_works_with_other_token`, which is expected to fail.

@@ -9,7 +9,6 @@ use latchdb_command::{CommandError, NO_RULING_HAS_WON, Update};
 use crate::open_requests::{OpenRequests, Part, RequestKind};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::RULING_TIMEOUT;
 
 /// Returns `None` until `update` can be answered.
 fn find_result(state: &ReplicatedState, update: &Update<'_>) -> Option<Result<(), CommandError>> {
@@ -55,7 +54,9 @@ impl AwaitedRulings {
     }
 
     pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
-        self.answer_parts(state, outbox, open, |state, part| state.get_time() >= part.received_at + RULING_TIMEOUT);
+        self.answer_parts(state, outbox, open, |state, part| {
+            state.get_time() >= part.received_at + part.ruling_timeout
+        });
     }
 
     fn answer_parts(

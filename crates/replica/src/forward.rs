@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::open_requests::{OpenRequests, Part};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::{REQUEST_TIMEOUT, RULING_TIMEOUT};
+use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::PeerMessage;
 
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
@@ -165,6 +165,7 @@ impl Forwarder {
             // One of the two copies that the target has confirmed may be on a disk that was since declared destroyed.
             if answered.sent.removed_count == state.get_membership().get_removed_count() {
                 state.claim_frontier(&answered.frontier);
+                open.record_forwarded_part(&answered.sent.part);
                 open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
             } else {
                 open.fail_part(state, outbox, &answered.sent.part, &NOT_CONFIRMED);
@@ -193,7 +194,7 @@ impl Forwarder {
 
 fn is_expired(part: &Part, now: Micros) -> bool {
     let has_ruling = || part.updates.iter().any(|update| matches!(update.operation, Operation::Rule(_)));
-    now >= part.received_at + RULING_TIMEOUT || (now >= part.received_at + REQUEST_TIMEOUT && !has_ruling())
+    now >= part.received_at + part.ruling_timeout || (now >= part.received_at + REQUEST_TIMEOUT && !has_ruling())
 }
 
 #[cfg(test)]

@@ -6,13 +6,14 @@
 //! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress, apart
 //! from those that wait for the finality of other keys.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
     CommandError, ErrorCode, Frontier, Operation, PackedUpdates, RefusalKind, ReplicaId, Response, ResponseBody,
-    Update, UpdatePacker,
+    Update, UpdatePacker, get_keyspace,
 };
 use latchdb_replication::Micros;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
+use crate::timing::RULING_TIMEOUT;
 use crate::wire::PeerMessage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +75,8 @@ struct OpenRequest {
     open_part_count: u32,
     /// Whether an acknowledgement reveals that a ruling has won.
     has_ruling: bool,
+    /// Whether another replica has answered a part.
+    has_forwarded_part: bool,
     /// A stack: a part that is blocked later was split from updates that precede those of the parts below it.
     blocked_parts: Vec<Part>,
     /// The parts that wait for finality, and the number of their updates to each key.
@@ -80,18 +84,29 @@ struct OpenRequest {
     awaited_keys: BTreeMap<Vec<u8>, u32>,
 }
 
-impl OpenRequest {
-    /// Returns the keys with a `SEAL` or a `FILL` that has failed, and that the client may retry.
-    fn list_retried_keys(&self) -> BTreeSet<&[u8]> {
-        let failures = self.failures.iter().filter(|failure| failure.1.code.is_transient());
-        let indexes = BTreeSet::from_iter(failures.map(|failure| failure.0));
-        let updates = self.updates.iter().zip(0..indexes.last().map_or(0, |last| last + 1));
-        let is_closing = |update: &Update<'_>| matches!(update.operation, Operation::Seal | Operation::Fill { .. });
-        updates
-            .filter(|(update, index)| is_closing(update) && indexes.contains(index))
-            .map(|(update, _)| update.key)
-            .collect()
-    }
+/// The error of an update that has waited for a key of `list_retried_keys`.
+pub const EARLIER_CLOSE_FAILED: CommandError =
+    CommandError { code: ErrorCode::Refused, message: Cow::Borrowed("an earlier SEAL or FILL of the key has failed") };
+
+/// Returns the keys of `updates` with a `SEAL` or a `FILL` that is among `failures`, and that the client may retry.
+pub fn list_retried_keys<'a, 'b>(
+    updates: &'a PackedUpdates,
+    failures: impl IntoIterator<Item = (u32, &'b CommandError)>,
+) -> BTreeSet<&'a [u8]> {
+    let failures = failures.into_iter().filter(|failure| failure.1.code.is_transient());
+    let indexes = BTreeSet::from_iter(failures.map(|failure| failure.0));
+    let updates = updates.iter().zip(0..indexes.last().map_or(0, |last| last + 1));
+    let is_closing = |update: &Update<'_>| matches!(update.operation, Operation::Seal | Operation::Fill { .. });
+    updates
+        .filter(|(update, index)| is_closing(update) && indexes.contains(index))
+        .map(|(update, _)| update.key)
+        .collect()
+}
+
+/// Returns the names of the home regions of the keyspaces of `updates`.
+fn list_home_regions<'a>(state: &'a ReplicatedState, updates: &PackedUpdates) -> BTreeSet<&'a String> {
+    let schema = state.get_store().get_schema();
+    updates.iter().filter_map(|update| schema.find_keyspace(get_keyspace(update.key))?.home_region.as_ref()).collect()
 }
 
 /// Updates of one request that share their fate.
@@ -100,6 +115,8 @@ pub(crate) struct Part {
     pub received_at: Micros,
     /// Whether `received_at` includes time that the request spent in its connection.
     pub is_backdated: bool,
+    /// `RULING_TIMEOUT`, less the time in its connection that `received_at` omits.
+    pub ruling_timeout: Micros,
     pub updates: PackedUpdates,
     /// The index of each update in the request; `None` if the part is the whole request.
     indexes: Option<Vec<u32>>,
@@ -189,6 +206,7 @@ impl OpenRequests {
             failures: Vec::new(),
             open_part_count: 1,
             has_ruling: false,
+            has_forwarded_part: false,
             blocked_parts: Vec::new(),
             awaiting_part_count: 0,
             awaited_keys: BTreeMap::new(),
@@ -198,6 +216,7 @@ impl OpenRequests {
             request: self.next_key,
             received_at,
             is_backdated: false,
+            ruling_timeout: RULING_TIMEOUT,
             updates,
             indexes: None,
             excluded: Vec::new(),
@@ -257,6 +276,10 @@ impl OpenRequests {
         self.get_request(part).has_ruling = true;
     }
 
+    pub fn record_forwarded_part(&mut self, part: &Part) {
+        self.get_request(part).has_forwarded_part = true;
+    }
+
     /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.
     pub fn block_part(&mut self, part: Part) {
         self.get_request(&part).blocked_parts.push(part);
@@ -310,17 +333,16 @@ impl OpenRequests {
 
     /// Refuses the updates that would overtake the retry of an update that can close their key.
     fn unblock_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
-        let retried_keys = self.get_request(&part).list_retried_keys();
+        let request = self.get_request(&part);
+        let retried_keys =
+            list_retried_keys(&request.updates, request.failures.iter().map(|(index, error)| (*index, error)));
         if retried_keys.is_empty() {
             return self.unblocked_parts.push(part);
         }
         let (mut failures, mut offsets) = (Vec::new(), Vec::new());
         for (update, offset) in part.updates.iter().zip(0..) {
             match retried_keys.contains(update.key) {
-                true => failures.push((
-                    offset,
-                    CommandError::new(ErrorCode::Refused, "an earlier SEAL or FILL of the key has failed"),
-                )),
+                true => failures.push((offset, EARLIER_CLOSE_FAILED)),
                 false => offsets.push(offset),
             }
         }
@@ -386,7 +408,7 @@ impl OpenRequests {
     }
 
     fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
-        let OpenRequest { requester, updates, mut failures, has_ruling, .. } = request;
+        let OpenRequest { requester, updates, mut failures, has_ruling, has_forwarded_part, .. } = request;
         let update_count = updates.get_count();
         failures.sort_by_key(|failure| failure.0);
         let reveals_state = has_ruling || failures.iter().any(|failure| failure.1.code.reveals_state());
@@ -408,14 +430,21 @@ impl OpenRequests {
                 outbox.push_response(id, Response { body, token });
             }
             Requester::Peer { source, issuer, id, .. } => {
-                // Updates from another region have their home here, so only batches of this region can contain them.
+                // Only batches of this region can contain updates from another one, except for the increments that
+                // their home region has sent to the region of their writer, and that were forwarded back.
                 // Finality, and a learner's redundant update, can rest on any region's.
                 let mut frontier = token.frontier.clone();
                 if !state.is_local(source)
                     && !has_ruling
                     && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed)
                 {
-                    frontier.retain(|stream, _| state.is_local(stream.get_origin()));
+                    let home_regions =
+                        if has_forwarded_part { list_home_regions(state, &updates) } else { BTreeSet::new() };
+                    let is_in_home_region =
+                        |origin| home_regions.contains(&state.get_catalog().get_member(origin).region);
+                    frontier.retain(|stream, _| {
+                        state.is_local(stream.get_origin()) || is_in_home_region(stream.get_origin())
+                    });
                 }
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }

@@ -38,7 +38,7 @@ use crate::outbox::Outbox;
 use crate::settings::Settings;
 use crate::shedding::OverloadDetector;
 use crate::state::{ReplicatedState, UpdatePermissions};
-use crate::timing::{REQUEST_TIMEOUT, RULING_TIMEOUT};
+use crate::timing::REQUEST_TIMEOUT;
 
 /// About a millisecond of validation.
 const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
@@ -176,6 +176,7 @@ impl UpdatePipeline {
         let counted_delay = context.delay.min(REQUEST_TIMEOUT).saturating_sub(MAX_UNCOUNTED_DELAY);
         let mut part = self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
         part.is_backdated = counted_delay > 0;
+        part.ruling_timeout -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_part(state, outbox, part);
     }
 
@@ -461,7 +462,7 @@ impl UpdatePipeline {
         for (scope, offsets) in rulings.filter(|(_, offsets)| !offsets.is_empty()) {
             self.open.record_ruling(part);
             let mut selected = self.open.select_updates(part, &offsets);
-            allow_short_wait(state, &mut selected, scope, RULING_TIMEOUT);
+            allow_short_wait(state, &mut selected, scope, part.ruling_timeout);
             self.rulings.add_part(self.open.begin_finality_wait(selected));
         }
         if !repeated_offsets.is_empty() {

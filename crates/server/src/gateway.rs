@@ -138,8 +138,12 @@ impl Gateway {
         let (mut denied_items, mut has_unknown_trigger) = (Vec::new(), false);
         let (is_update, allowed_count) = match &mut request {
             Request::Updates(updates) => {
-                if !rights.allows_all_updates(updates) {
-                    denied_items = list_errors(updates.iter().map(|update| rights.authorize_update(&update)));
+                if !rights.allows_all_updates(updates) || !delivery.refused_indexes.is_empty() {
+                    denied_items = list_errors(updates.iter().zip(0..).map(|(update, index)| {
+                        rights.authorize_update(&update)?;
+                        let is_refused = delivery.refused_indexes.binary_search(&index).is_ok();
+                        if is_refused { Err(latchdb_replica::EARLIER_CLOSE_FAILED) } else { Ok(()) }
+                    }));
                 }
                 if !denied_items.is_empty() {
                     let mut packer = UpdatePacker::default();
@@ -162,7 +166,8 @@ impl Gateway {
             }
         };
         if !denied_items.is_empty() {
-            self.metrics.denied_commands.inc_by(denied_items.len() as u64);
+            let denials = denied_items.iter().filter(|item| item.1.code == ErrorCode::NoPerm);
+            self.metrics.denied_commands.inc_by(denials.count() as u64);
             if allowed_count == 0 && denied_items.iter().all(|item| item.1 == denied_items[0].1) {
                 return Err(denied_items.swap_remove(0).1);
             }

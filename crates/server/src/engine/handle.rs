@@ -95,6 +95,8 @@ pub(crate) struct Delivery {
     /// Whether a wait may end early.
     pub can_fail_over: bool,
     pub update_context: UpdateContext,
+    /// The sorted indexes of the updates that get `EARLIER_CLOSE_FAILED`, and are not submitted.
+    pub refused_indexes: Vec<u32>,
     pub result_reservation: Option<SharedReservation>,
 }
 

@@ -12,6 +12,8 @@ pub(crate) struct TriggerIndex {
     pub keyspace_names: HashSet<Vec<u8>>,
     /// The names of the keyspaces that have a trigger with `first`.
     pub race_keyspaces: HashSet<Vec<u8>>,
+    /// The home region of each of `race_keyspaces` that has one.
+    pub race_home_regions: HashMap<Vec<u8>, String>,
     /// The triggers of the schema below this index need no further update.
     pub settled_trigger_count: usize,
 }
@@ -26,7 +28,11 @@ impl TriggerIndex {
             self.keyspace_by_trigger.insert(named.name.clone(), keyspaces[named.keyspace_index as usize].name.clone());
         }
         let races = triggers.iter().filter(|trigger| trigger.winner_count.is_some());
-        self.race_keyspaces.extend(races.map(|race| keyspaces[race.keyspace_index as usize].name.clone().into_bytes()));
+        for keyspace in races.map(|race| &keyspaces[race.keyspace_index as usize]) {
+            let name = keyspace.name.as_bytes();
+            self.race_keyspaces.insert(name.to_vec());
+            self.race_home_regions.extend(keyspace.home_region.clone().map(|region| (name.to_vec(), region)));
+        }
         let is_moving = triggers.iter().map(|trigger| keyspaces[trigger.keyspace_index as usize].is_receiving_keys());
         self.settled_trigger_count += is_moving.take_while(|is_moving| !is_moving).count();
     }

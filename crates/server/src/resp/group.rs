@@ -74,6 +74,19 @@ impl Group {
         }
     }
 
+    /// Returns the index and the error of each update that has failed.
+    pub fn list_update_errors(&self) -> Vec<(u32, &CommandError)> {
+        match &self.state {
+            GroupState::Answered(ResponseBody::Failed(error), _) => {
+                (0..self.item_count).map(|index| (index, error)).collect()
+            }
+            GroupState::Answered(ResponseBody::Updates { failures }, _) => {
+                failures.iter().map(|(index, error)| (*index, error)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Whether an update has waited for seals until its timeout.
     pub fn has_finality_timeout(&self) -> bool {
         let is_timeout = |error: &CommandError| *error == NOT_FINAL || *error == NO_RULING_HAS_WON;

@@ -4,7 +4,7 @@
 //!
 //! - The replica keeps the order of each key's updates within a request. A group of updates is submitted at once,
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
-//! - Two groups with updates to races always conflict.
+//! - Two groups with updates to races whose home is another region always conflict.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
 //! - The queries that did not fit the reply to their group are submitted again, once the earlier replies are written.
@@ -22,12 +22,12 @@ use latchdb_command::{
     get_keyspace,
 };
 use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
-use latchdb_replica::{Input, RequestId, UpdateContext};
+use latchdb_replica::{Input, RequestId, UpdateContext, list_retried_keys};
 
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::UpdatesInFlight;
+use super::update_order::{PendingKinds, PendingWriters, UpdatesInFlight};
 use crate::engine::{Delivery, Event, RequestKind, TriggerIndex};
 
 /// Bounds the memory of a response whose answers may each be a page.
@@ -53,6 +53,7 @@ struct QueryGroup {
 struct UpdateGroup {
     index: GroupIndex,
     is_order_sensitive: bool,
+    /// Whether it has an update to a race whose home is another region.
     has_race_update: bool,
     /// Since when it conflicts with a group in flight.
     held_since: Option<Instant>,
@@ -92,7 +93,11 @@ pub(super) struct Pipeline {
     updates: UpdatePacker,
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
-    /// The schema at the opening of `open_updates`, if it has a race.
+    writers: PendingWriters,
+    kinds: PendingKinds,
+    /// The keys whose `SEAL` or `FILL` got a transient error while `open_updates` was held, each with its item count then.
+    retried_keys: HashMap<Vec<u8>, u32>,
+    /// The schema at the opening of `open_updates`, if it has a race with a home region.
     race_triggers: Option<Arc<TriggerIndex>>,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
@@ -186,23 +191,36 @@ impl Pipeline {
     ) -> Result<(), CommandError> {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
-        self.pack_update(update)?;
+        self.pack_update(context, update)?;
         self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
     }
 
     /// Adds `update` to the open group, which is held if `update` conflicts with a group in flight.
     #[inline]
-    fn pack_update(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
+    fn pack_update(&mut self, context: &Context<'_>, update: &Update<'_>) -> Result<(), CommandError> {
         self.updates.push(update)?;
+        let writers = self.writers.include_update(update);
+        self.writers = writers.unwrap_or(self.writers);
+        let follows_other_kind = self.kinds.record_update(update);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
         open.has_race_update = open.has_race_update
-            || self.race_triggers.as_ref().is_some_and(|index| index.race_keyspaces.contains(get_keyspace(update.key)));
+            || self.race_triggers.as_ref().is_some_and(|index| {
+                let home_region = index.race_home_regions.get(get_keyspace(update.key));
+                home_region.is_some_and(|region| *region != context.gateway.identity.region)
+            });
+        // An increment of another writer may take another route, and overtake one that finishes a race.
+        let may_overtake_finisher = || {
+            (writers == Some(PendingWriters::Multiple) || follows_other_kind)
+                && context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(get_keyspace(update.key))
+        };
         let in_flight = &mut self.updates_in_flight;
         if !open.is_held()
             && !in_flight.is_empty()
-            && (open.has_race_update && in_flight.has_race_group() || in_flight.conflicts_with(update))
+            && (open.has_race_update && in_flight.has_race_group()
+                || in_flight.conflicts_with(update)
+                || may_overtake_finisher())
         {
             open.held_since = Some(Instant::now());
         }
@@ -226,7 +244,7 @@ impl Pipeline {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
         for update in updates {
-            self.pack_update(update).expect("the updates fit an empty packer, and this one has room for them");
+            self.pack_update(context, update).expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
         self.push_reply(PendingReply::Combined { group, count, after }, byte_count);
@@ -339,6 +357,12 @@ impl Pipeline {
                 self.get_group(open.index).is_overdue = true;
             }
         }
+        if self.open_updates.is_some_and(|open| open.is_held())
+            && let Some(updates) = self.updates_in_flight.find_order_sensitive_group(index)
+        {
+            let keys = list_retried_keys(updates, self.groups[index - self.first_group].list_update_errors());
+            self.retried_keys.extend(keys.into_iter().map(|key| (key.to_vec(), self.updates.get_count())));
+        }
         if self.updates_in_flight.remove_group(index) {
             self.refusal_period = self.get_group(index).is_refused().then(|| {
                 let now = Instant::now();
@@ -414,8 +438,11 @@ impl Pipeline {
             Some(open) if !self.updates.is_full() => open.index,
             _ => {
                 self.submit_updates(context);
+                if self.updates_in_flight.is_empty() {
+                    (self.writers, self.kinds) = Default::default();
+                }
                 let triggers = context.gateway.engine.triggers.read().unwrap();
-                self.race_triggers = (!triggers.race_keyspaces.is_empty()).then(|| triggers.clone());
+                self.race_triggers = (!triggers.race_home_regions.is_empty()).then(|| triggers.clone());
                 let index = self.create_group(None);
                 self.finality_timeout_at
                     .take_if(|timeout_at| *timeout_at < context.arrivals.get_arrival_time(byte_count));
@@ -437,7 +464,13 @@ impl Pipeline {
             is_overdue: self.get_group(open.index).is_overdue,
             delay: delay.unwrap_or_default().as_micros() as u64,
         };
-        let delivery = Delivery { update_context, ..Delivery::default() };
+        let mut refused_indexes = Vec::new();
+        if !self.retried_keys.is_empty() {
+            let keys = std::mem::take(&mut self.retried_keys);
+            let refused = (0..).zip(updates.iter()).filter(|(index, update)| Some(index) < keys.get(update.key));
+            refused_indexes.extend(refused.map(|(index, _)| index));
+        }
+        let delivery = Delivery { update_context, refused_indexes, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
         if !self.get_group(open.index).is_answered() {
             self.updates_in_flight.insert_group(open.index, updates, open.is_order_sensitive);

@@ -259,9 +259,29 @@ fn holds_only_updates_that_conflict_with_a_request_in_flight() {
 }
 
 #[test]
-fn updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay() {
+fn increments_in_a_race_wait_together_for_those_of_other_writers() {
     let gateway = create_gateway();
     Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"race".to_vec());
+    let mut harness = Harness::new(&gateway);
+    let mut send_increment = |key: &str, issuer, number| {
+        harness.send_input(&format!("INCRBY {key} 1 DOT {} 1\r\n", WriterId::new(ReplicaId(issuer), number).0))
+    };
+    for (key, issuer, number) in
+        [("race:a", 1, 1), ("race:b", 1, 1), ("other:a", 2, 3), ("race:c", 1, 2), ("race:d", 2, 3)]
+    {
+        assert_eq!(send_increment(key, issuer, number), Stop::NeedsInput);
+    }
+    assert_eq!(harness.request_count, 3);
+    harness.take_replies();
+    assert_eq!(harness.request_count, 4);
+}
+
+#[test]
+fn updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay() {
+    let gateway = create_gateway();
+    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap())
+        .race_home_regions
+        .insert(b"race".to_vec(), "other".to_owned());
     let mut harness = Harness::new(&gateway);
     let writer_id = WriterId::new(ReplicaId(1), 1).0;
     let increment = format!("INCRBY race:c 1 DOT {writer_id} 1");

@@ -2,19 +2,70 @@
 //!
 //! Requests take effect in any order, because a replica may defer, repeat or forward each of them. That matters only
 //! between two updates of one key of which at least one can close it or is a `FEEDACK`. All other updates commute,
-//! except that the order of a race's updates decides its winners. A replica keeps that order only within a request:
-//! a failover, or the owner of a writer, can give the next request a faster route.
+//! except that the order of a race's updates decides its winners. A replica keeps that order in a request, and on one route.
+//! The owner of a writer, or a failover in another home region, can give the next request a faster route.
 
 use std::hash::BuildHasher;
 
 use hashbrown::hash_map::Entry;
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
-use latchdb_command::{PackedUpdates, Update};
+use latchdb_command::{Operation, PackedUpdates, Update, WriterId};
 
 use super::group::GroupIndex;
 
 /// The hash of an update's key, and whether the update is order-sensitive. A collision only delays an update.
 type KeyAccess = (u64, bool);
+
+/// The writers of a pipeline's unanswered increments. Each increment goes to the owner of its writer.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum PendingWriters {
+    #[default]
+    None,
+    Single(WriterId),
+    Multiple,
+}
+
+impl PendingWriters {
+    /// Returns the writers that include that of `update`, or `None` if it is no increment.
+    #[inline]
+    pub fn include_update(self, update: &Update<'_>) -> Option<PendingWriters> {
+        let Operation::Increment { dot, .. } = update.operation else { return None };
+        let single = PendingWriters::Single(dot.writer_id);
+        Some(if self == PendingWriters::None || self == single { single } else { PendingWriters::Multiple })
+    }
+}
+
+/// The other kinds of a pipeline's unanswered updates that a later finisher of a race could overtake.
+#[derive(Default)]
+pub(super) struct PendingKinds {
+    /// An increment and another update can add the same member of a map, and take different routes.
+    has_nested_increment: bool,
+    has_other_nested_update: bool,
+    /// A `FEEDACK` can postpone the later updates of its key.
+    has_acknowledgement: bool,
+}
+
+impl PendingKinds {
+    /// Returns whether `update` could overtake one of the earlier updates.
+    #[inline]
+    pub fn record_update(&mut self, update: &Update<'_>) -> bool {
+        match update.operation {
+            Operation::FeedAck { .. } => {
+                self.has_acknowledgement = true;
+                false
+            }
+            _ if update.path.is_root() => self.has_acknowledgement,
+            Operation::Increment { .. } => {
+                self.has_nested_increment = true;
+                self.has_acknowledgement || self.has_other_nested_update
+            }
+            _ => {
+                self.has_other_nested_update = true;
+                self.has_acknowledgement || self.has_nested_increment
+            }
+        }
+    }
+}
 
 /// The groups of updates that are submitted and not answered.
 #[derive(Default)]
@@ -23,8 +74,8 @@ pub(super) struct UpdatesInFlight {
     unindexed_groups: HashMap<GroupIndex, PackedUpdates>,
     indexed_groups: HashMap<GroupIndex, Vec<KeyAccess>>,
     access_counts: HashMap<KeyAccess, u32>,
-    order_sensitive_groups: HashSet<GroupIndex>,
-    /// The groups with an update to a keyspace that has a race.
+    order_sensitive_groups: HashMap<GroupIndex, PackedUpdates>,
+    /// The groups with an update to a race whose home is another region.
     race_groups: HashSet<GroupIndex>,
     key_hasher: DefaultHashBuilder,
 }
@@ -35,10 +86,15 @@ impl UpdatesInFlight {
     }
 
     pub fn insert_group(&mut self, group: GroupIndex, updates: PackedUpdates, is_order_sensitive: bool) {
-        self.unindexed_groups.insert(group, updates);
         if is_order_sensitive {
-            self.order_sensitive_groups.insert(group);
+            self.order_sensitive_groups.insert(group, updates.clone());
         }
+        self.unindexed_groups.insert(group, updates);
+    }
+
+    /// Returns all updates of `group` if any of them is order-sensitive.
+    pub fn find_order_sensitive_group(&self, group: GroupIndex) -> Option<&PackedUpdates> {
+        self.order_sensitive_groups.get(&group)
     }
 
     pub fn mark_race_group(&mut self, group: GroupIndex) {
