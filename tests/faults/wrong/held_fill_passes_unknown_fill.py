@@ -28,7 +28,7 @@ def check_fill_order(cluster: Cluster) -> Verdict:
     replies = (replies[::2], replies[1::2]) if IS_CONTROL else (replies[: len(KEYS)], replies[len(KEYS) :])
     cluster.run_action("resume", "eu-1")
     values = [cluster.execute_command("us-1", "FINAL", key, "WAIT", 500) for key in KEYS]
-    wrong_rounds = [entry for entry in zip(KEYS, *replies, values) if entry[3] not in (["a"], None)]
+    wrong_rounds = [entry for entry in zip(KEYS, *replies, values, strict=True) if entry[3] not in (["a"], None)]
     return Verdict(not wrong_rounds, f"{len(wrong_rounds)} wrong rounds (key, replies, FINAL): {wrong_rounds[:3]}")
 
 

@@ -9,7 +9,7 @@ Promises: B13, G4. Expected: after `OK`, `ATLEAST` replies 1 or `LAGGING`, never
 
 import time
 
-from harness import US_NAMES, Cluster, Verdict, run_checks
+from harness import Cluster, Verdict, run_checks
 from known_support import IS_CONTROL
 from resp import Error
 
