@@ -4,7 +4,7 @@
 //! watermark could pass the close timestamp of a key that the batch still changes.
 
 use bytes::Bytes;
-use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, WriterId};
+use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, WriterId};
 use latchdb_replication::{Micros, Replicator, SECOND};
 use latchdb_store::{Exception, MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
@@ -63,6 +63,10 @@ impl StreamSuccession for AppliedStreams<'_> {
         table
             .list_successors(stream)
             .find(|&stream| !table.is_closed(stream) || self.bulk.has_section_through(stream, u64::MAX))
+    }
+
+    fn has_queued_section(&self, timestamp: Timestamp) -> bool {
+        self.bulk.list_oldest_batches().any(|batch| batch.timestamp <= timestamp)
     }
 }
 

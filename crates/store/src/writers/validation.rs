@@ -26,6 +26,10 @@ pub trait StreamSuccession {
     /// Follows the successors of applied `Close` entries from `stream` to a stream without one. Returns `None` if a
     /// `Close` has no successor.
     fn find_open_stream(&self, stream: StreamId) -> Option<StreamId>;
+    /// Whether the store lacks the bulk section of an applied batch, of any region, whose timestamp is at most `timestamp`.
+    fn has_queued_section(&self, _timestamp: Timestamp) -> bool {
+        false
+    }
 }
 
 /// A region with this genesis stream, in which no stream has closed.
@@ -92,6 +96,11 @@ fn reject_reused_dot(dot: Dot) -> Exception {
 
 fn reject_foreign_dot(dot: Dot) -> Exception {
     reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
+}
+
+fn reject_unjudged_dot(dot: Dot) -> Exception {
+    let problem = "may have counted in the source of a move, whose updates are still queued here: retry this increment";
+    reject_dot(ErrorCode::Refused, dot, problem)
 }
 
 impl<'a> DotValidator<'a> {
@@ -186,6 +195,13 @@ impl<'a> DotValidator<'a> {
         };
         let issued_at = registration.and_then(|registration| registration.issued_at).unwrap_or(issued_at);
         let last_unused = last_unused.min(if keyspace.may_have_copied_increments(issued_at) {
+            // The destination opens with finality, which does not wait for the bulk sections with the dots of the source.
+            if keyspace
+                .find_copy_timestamp()
+                .is_some_and(|timestamp| self.context.streams.has_queued_section(timestamp))
+            {
+                return Err(reject_unjudged_dot(dot));
+            }
             match self.writers.find_source_dot(self.context.region, logged_dot, issued_at) {
                 DotState::Unused { last_unused } => last_unused,
                 DotState::Applied { .. } => return Err(reject_duplicate_dot(dot)),

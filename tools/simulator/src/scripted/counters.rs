@@ -1,7 +1,9 @@
 //! Counter writers across restarts.
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
-use latchdb_command::{Answer, Dot, Operation, Path, Query, RegionId, Request, Update, UpdatePacker, WriterId};
+use latchdb_command::{
+    Answer, Dot, ErrorCode, Operation, Path, Query, RegionId, Request, Update, UpdatePacker, WriterId,
+};
 use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, run_scripts};
@@ -132,5 +134,30 @@ fn only_the_alias_stream_of_a_writer_registers_its_alias() {
             script.wait_for_acknowledgement(id);
         }
         assert_hit_count(script, 1);
+    });
+}
+
+#[test]
+fn retry_at_the_destination_of_a_move_counts_once_while_its_first_attempt_is_in_a_bulk_backlog() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let dot = create_counter_dot(script);
+        let replicator = script.cluster.get_replica(3).unwrap().get_replicator();
+        let genesis = replicator.get_membership().get_genesis_descriptor(RegionId(1));
+        let owner = NodeIndex::from(replicator.get_table().find_open_successor(genesis.stream).unwrap().get_origin().0);
+        script.cluster.pause_bulk_joins(owner, true);
+        commit_increment(script, 0, dot);
+        let schema = "keyspaces.moved = { type = 'counter', home_region = 'r1', progress_cap = 10 }".to_owned();
+        let request = AdminRequest::MoveKeyspace { source: "hits".to_owned(), destination: "moved".to_owned(), schema };
+        script.wait_until(|script| script.run_admin_request(0, request.clone()).is_ok());
+        script.run_for(SECOND);
+
+        let retry = Operation::Increment { amount: 1, dot };
+        assert_eq!(script.run_update(0, "moved:a", retry), Some(ErrorCode::Refused));
+        script.cluster.pause_bulk_joins(owner, false);
+        assert_eq!(script.run_update(0, "moved:a", retry), Some(ErrorCode::Duplicate));
+        let next = Operation::Increment { amount: 1, dot: Dot { sequence: 2, ..dot } };
+        assert_eq!(script.run_update(0, "moved:a", next), None);
+        let answer = script.run_query(owner, &Query::Progress { key: b"moved:a", path: Path::ROOT });
+        assert_eq!(answer, Ok(Answer::Progress(2)));
     });
 }
