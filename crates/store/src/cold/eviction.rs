@@ -16,6 +16,7 @@ use latchdb_storage::ColdError;
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::{ColdLane, Series, Task};
+use crate::cell::Cell;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
 use crate::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
 use crate::scan::KeyHasher;
@@ -202,10 +203,8 @@ impl Store {
         let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
         let (can_have_stub, can_leave) = match keyspace.get_type() {
             _ if residency == Residency::Unknown => (false, false),
-            // An increment is not a join, so it needs the whole value.
             lattice_type if is_closed => {
-                [!lattice_type.has_counter() || keyspace.is_final(cell) || self.is_final_in_snapshot(keyspace, cell); 2]
-                    .into()
+                [!lattice_type.has_counter() || self.can_evict_counters(keyspace, cell); 2].into()
             }
             // A key that had to be loaded first would enter the race later than the others.
             _ if !keyspace.is_final(cell) && self.has_undecided_race(keyspace, entry.name) => (false, false),
@@ -254,6 +253,19 @@ impl Store {
         let victim =
             Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes, can_leave, lost_trigger_indexes };
         Some((victim, freed_bytes))
+    }
+
+    /// An increment is not a join, so none may follow in a column that the record of the closed `cell` has.
+    ///
+    /// A move copies into a column that gets no increment. A key that closed before its end has no other column, unless
+    /// the hold of a restore has let it accept a replay.
+    fn can_evict_counters(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
+        let copy_timestamp = keyspace.definition.moved_from.map(|source| source.copy_timestamp);
+        let is_copied = |timestamp| keyspace.lacks_keys && self.hold.is_none() && cell.is_final(timestamp);
+        keyspace.is_final(cell)
+            || keyspace.definition.is_receiving_keys()
+            || copy_timestamp.is_some_and(is_copied)
+            || self.is_final_in_snapshot(keyspace, cell)
     }
 
     /// Whether a scan has yet to report `entry`, which is in the current keyspace.

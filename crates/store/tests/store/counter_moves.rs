@@ -1,9 +1,12 @@
 //! The move of a keyspace with counters, whose copy must commute with the increments that follow it.
 
+use std::sync::Arc;
+
 use latchdb_command::{
     Answer, Condition, Dot, ErrorCode, Operation, Path, Query, RegionId, RegionSet, ReplicaId, Threshold, WriterId,
 };
 use latchdb_schema::SchemaChange;
+use latchdb_storage::MemoryFileSystem;
 use latchdb_store::{MoveCursor, OriginContext, PayloadBuilder};
 
 use crate::harness::{
@@ -135,4 +138,40 @@ fn retry_of_an_increment_of_the_source_does_not_count_at_the_destination() {
     home.commit_update("new:a", Operation::Increment { amount: 1, dot }, 8);
     let reused = create_update("new:b", Operation::Increment { amount: 1, dot });
     assert_eq!(home.validate_update(reused), Outcome::Rejected(ErrorCode::Malformed));
+}
+
+#[test]
+fn closed_keys_with_copied_totals_leave_memory_before_the_destination_opens() {
+    for ((options, path), is_finished) in
+        KEYSPACES[1..].iter().flat_map(|&keyspace| [(keyspace, false), (keyspace, true)])
+    {
+        let [mut origin, mut receiver] = [(); 2].map(|()| create_replica(0, options));
+        commit_increment(&mut origin, "old:a", path, 1, 20);
+        origin.commit_update("old:a", Operation::Seal, 3);
+        [&mut origin, &mut receiver].into_iter().for_each(|replica| begin_move(replica, options, 0));
+        let copy = copy_keys(&mut origin);
+        finish_move(&mut origin);
+        let increment = commit_increment(&mut origin, "new:b", path, 2, 5);
+        let later_increment = commit_increment(&mut origin, "new:b", path, 3, 5);
+        let seal = origin.commit_update("new:b", Operation::Seal, 11);
+
+        let finish = SchemaChange::FinishMove { source: "old".into(), copy_timestamp: 5 };
+        receiver.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+        if is_finished {
+            receiver.apply_schema_change(&finish).unwrap();
+            // This key has closed after the move, so it must stay for `later_increment`.
+            receiver.apply_batches([&increment, &seal]);
+        }
+        for _ in 0..2 {
+            receiver.apply_batches([&copy]);
+            receiver.finish_eviction();
+            assert_eq!(receiver.get_cold_statistics().key_count, 1, "{options}, is_finished {is_finished}");
+        }
+        if !is_finished {
+            receiver.apply_schema_change(&finish).unwrap();
+            receiver.apply_batches([&increment, &seal]);
+        }
+        receiver.apply_batches([&later_increment]);
+        assert_eq!(receiver.compute_digest(), origin.compute_digest(), "{options}, is_finished {is_finished}");
+    }
 }
