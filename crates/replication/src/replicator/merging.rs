@@ -162,6 +162,11 @@ impl Replicator {
         if is_deadlocked && region == self.view.region {
             self.merging.refusal_end = self.view.now + MERGE_TIMEOUT;
         }
+        // A merge relies on a reported pin. After a restart without it, this replica would adopt the result.
+        let pins = self.view.table.get_streams().iter().filter(|state| state.is_pin());
+        if !self.checkpoint_frontier(&pins.map(StreamState::get_position).collect()) {
+            return;
+        }
         // A logged batch need not be known as committed here, since a fetch says so.
         entries.retain(|&(stream, sequence)| {
             self.held.find_close(&self.view.table, stream).is_some_and(|close| close.length + 1 == sequence)

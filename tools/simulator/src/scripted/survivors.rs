@@ -279,9 +279,8 @@ fn keyspace_accepts_no_replay_once_the_end_of_its_seal_is_proposed() {
 }
 
 /// Whichever two of these states are merged, the third may have a greater counter column than the result.
-#[test]
-fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
-    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+fn check_merge_of_three_states(checkpoint_interval_ms: u64, inject_fault: fn(&mut Script)) {
+    let mut settings = Settings { checkpoint_interval_ms, ..Settings::default() };
     settings.replication.cache_bytes_per_region = 0;
     run_scripts(&[3, 6], &settings, |script| {
         create_counter_dot(script);
@@ -303,16 +302,36 @@ fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
         script.wait_until(|script| [6, 5, 9].into_iter().zip(0..).all(|(total, node)| has_hits(script, node, total)));
         let declaration = destroy_region(script, 1);
         assert!(script.list_statuses().all(|status| status.key_count < 30));
-        script.run_for(3 * SECOND);
+        script.run_for(2 * SECOND + 2 * checkpoint_interval_ms * MILLISECOND);
         script.heal(&[0], &[1, 2]);
         script.heal(&[1], &[2]);
         script.cluster.submit_admin_request(0, declaration.clone());
+        inject_fault(script);
         script.run_for(20 * SECOND);
         script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
 
         check_recovery(script);
         assert!(script.list_statuses().all(|status| status.key_count > 30));
         assert!((0..3).all(|node| has_hits(script, node, 9) && !has_hits(script, node, 11)));
+    });
+}
+
+#[test]
+fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
+    check_merge_of_three_states(500, |_| {});
+}
+
+#[test]
+fn pin_outlasts_a_crash_during_the_merge_that_relies_on_it() {
+    check_merge_of_three_states(8_000, |script| {
+        let has_pin = |script: &Script, node| get_table(script, node).get_streams().iter().any(StreamState::is_pin);
+        script.wait_until(|script| has_pin(script, 2));
+        let has_merged = (0..3_000).any(|_| {
+            script.run_for(10 * MILLISECOND);
+            has_lost_stream(script, 0)
+        });
+        assert!(has_merged, "node 0 has merged no state within 30 s");
+        script.restart_node(2);
     });
 }
 
