@@ -287,7 +287,13 @@ impl CatalogOperation {
                 plan_additions(state, replicas).map_err(CommandError::new_malformed)
             }
             AdminRequest::SetAddresses { replicas } => {
-                plan_address_changes(state, replicas).map_err(CommandError::new_malformed)
+                let step = plan_address_changes(state, replicas).map_err(CommandError::new_malformed)?;
+                // After a crash, deciding the change again needs the moved replica, which no peer could dial.
+                if matches!(step, Step::Done) && !outbox.sync_catalog(state.get_catalog()) {
+                    let message = "the new addresses are final, but not in this replica's log: repeat the command";
+                    return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
+                }
+                Ok(step)
             }
             AdminRequest::DrainRegion { region } => self.plan_drain(state, outbox, &region.clone()),
             AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {

@@ -384,3 +384,16 @@ fn first_voter_changes_only_if_a_restart_would_cause_a_tie() {
         });
     }
 }
+
+#[test]
+fn acknowledged_address_change_survives_a_power_loss() {
+    let mut settings = Settings::default();
+    settings.replication.broadcast_tick_us = Some(200_000);
+    run_scripts(&[3], &settings, |script| {
+        let replicas = vec![MemberDefinition { peer_address: "n1.invalid:2".to_owned(), ..define_member(1, "r0", 1) }];
+        script.run_admin_request(0, AdminRequest::SetAddresses { replicas }).unwrap();
+        stop_nodes(script, &[0, 1, 2]);
+        start_nodes(script, &[0]);
+        assert_eq!(script.cluster.get_replica(0).unwrap().get_members()[1].peer_address, "n1.invalid:2");
+    });
+}
