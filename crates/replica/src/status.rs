@@ -73,6 +73,8 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
     } else if let Some(name) = replicator.find_holder_of_unapplied_stream().map(|member| state.get_member_name(member))
     {
         Some(format!("the log of {name} has a stream that is not closed yet, and may be on no other disk"))
+    } else if let Some(name) = replicator.find_renewing_peer().map(|peer| state.get_member_name(peer)) {
+        Some(format!("{name} has yet to replace its streams, which could not reveal a rollback of its disk"))
     } else {
         (!replicator.is_majority_without_self())
             .then(|| "the other replicas of this region are no majority of its voters".to_owned())

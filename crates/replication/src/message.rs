@@ -194,6 +194,10 @@ pub enum Message {
     },
     /// Makes the receiver add this stream as a pin, before a merge.
     AddPin(StreamId),
+    /// Precedes each `ProbeReply` of a process whose streams could not reveal a rollback of its disk.
+    AnnounceRenewal {
+        incarnation: u64,
+    },
 }
 
 impl Message {
@@ -210,6 +214,7 @@ impl Message {
         match self {
             Message::Probe { .. }
             | Message::RequestProbe
+            | Message::AnnounceRenewal { .. }
             | Message::QueryCheckpoint { .. }
             | Message::QueryDisk { .. } => true,
             Message::ProbeReply { clock, sent_at, status, .. } => {

@@ -54,7 +54,8 @@ impl LogHistory {
     /// Whether `earlier` has recorded its start in the log of `process`, and this history lacks it.
     pub fn lacks_process(&self, process: Holder, earlier: Holder) -> bool {
         get_log(earlier) == get_log(process)
-            && ProcessTag::from_incarnation(earlier.incarnation).is_some_and(|tag| !self.process_tags.contains(&tag))
+            && ProcessTag::from_incarnation(earlier.incarnation)
+                .is_some_and(|tag| !self.process_tags.iter().any(|stored| stored.includes_tag(tag)))
     }
 
     /// Whether this replica has copied the log of `holder` since a stream with `generation` was opened. Another process

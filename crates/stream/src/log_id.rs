@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 const PROCESS_BITS: u32 = 40;
 /// The lowest of those, if the others are a `ProcessTag`.
 const CHECK_BITS: u32 = 12;
+/// The largest value of a `ProcessTag`. The smallest is 1.
+const MAX_TAG: u32 = (1 << (PROCESS_BITS - CHECK_BITS)) - 1;
+/// The number of tags that follow a stored one, and count as stored with it.
+const SPARE_TAG_COUNT: u32 = 15;
 /// The bit of a `LogId` that is set if its data directory was empty. Release 0.2.0 sets it at random.
 const EMPTY_DIRECTORY_BIT: u32 = 1;
 
@@ -67,6 +71,16 @@ impl ProcessTag {
         (tag.0 != 0 && incarnation % (1 << CHECK_BITS) == tag.compute_check()).then_some(tag)
     }
 
+    /// Returns the tags that the process of this one can use without a write.
+    pub fn list_spare_tags(self) -> Vec<ProcessTag> {
+        (self.0 + 1..=MAX_TAG.min(self.0 + SPARE_TAG_COUNT)).map(ProcessTag).collect()
+    }
+
+    /// Whether `other` is this tag, or one of `list_spare_tags`.
+    pub fn includes_tag(self, other: ProcessTag) -> bool {
+        other.0.checked_sub(self.0).is_some_and(|offset| offset <= SPARE_TAG_COUNT)
+    }
+
     fn compute_check(self) -> u64 {
         u64::from(self.0.wrapping_mul(0x9e37_79b1) >> (u32::BITS - CHECK_BITS))
     }
@@ -75,6 +89,19 @@ impl ProcessTag {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spare_tags_are_valid_and_included_only_in_their_own_tag() {
+        for (value, spare_count) in [(1, 15), (MAX_TAG - 3, 3), (MAX_TAG, 0)] {
+            let (tag, spare_tags) = (ProcessTag(value), ProcessTag(value).list_spare_tags());
+            assert_eq!(spare_tags.len(), spare_count);
+            for spare in spare_tags {
+                assert_eq!(ProcessTag::from_incarnation(LogId(2).create_tagged_incarnation(spare)), Some(spare));
+                assert!(tag.includes_tag(spare) && !spare.includes_tag(tag));
+            }
+        }
+        assert!(!ProcessTag(1).includes_tag(ProcessTag(2 + SPARE_TAG_COUNT)));
+    }
 
     #[test]
     fn only_a_tagged_incarnation_has_a_tag() {

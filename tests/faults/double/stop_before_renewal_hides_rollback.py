@@ -1,9 +1,8 @@
 """A rollback of two disks is detected after a failed sync, as soon as `check-restart` has passed.
 
 Steps: kill eu-2 and eu-3, copy their data directories, and start them. Let the syncs of eu-3 fail for a moment. Stop
-eu-1 as soon as `check-restart` passes, which is before eu-3 renews its incarnation. Fill a round with a and b, and read
-it as final. Kill eu-2 and eu-3, put the copies back, start all three, and fill the round with x and y. CONTROL=1 omits
-the failed sync.
+eu-1 as soon as `check-restart` passes. Fill a round with a and b, and read it as final. Kill eu-2 and eu-3, put the
+copies back, start all three, and fill the round with x and y. CONTROL=1 omits the failed sync.
 Promises: G17, G5. Only snapshots of the last processes are documented as undetectable.
 Expected: no replica gives another final value than a, b before `accept-loss`, and `logs_lost` is raised.
 """

@@ -82,9 +82,10 @@ impl Barrier {
     /// Returns the exposed pairs of which neither member has reported from a log with the records of its named process.
     fn list_unreported_pairs(&self) -> impl Iterator<Item = &[Holder; 2]> {
         let has_reported = |process: &Holder| {
-            let is_match = |&incarnation: &u64| match ProcessTag::from_incarnation(process.incarnation) {
-                Some(_) => incarnation == process.incarnation,
-                None => LogId::from_incarnation(incarnation) == LogId::from_incarnation(process.incarnation),
+            let is_match = |&incarnation: &u64| {
+                let has_tag = |tag| ProcessTag::from_incarnation(incarnation).is_some_and(|own| own.includes_tag(tag));
+                LogId::from_incarnation(incarnation) == LogId::from_incarnation(process.incarnation)
+                    && ProcessTag::from_incarnation(process.incarnation).is_none_or(has_tag)
             };
             self.incarnations.get(&process.replica).is_some_and(|incarnations| incarnations.iter().any(is_match))
         };

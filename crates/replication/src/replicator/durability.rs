@@ -34,6 +34,7 @@ impl Replicator {
         if let Some(tag) = own_tag {
             let log_id = LogId::from_incarnation(self.view.status.incarnation);
             self.view.status.incarnation = log_id.create_tagged_incarnation(tag);
+            self.renewal.spare_tags = tag.list_spare_tags();
         }
     }
 
@@ -85,7 +86,10 @@ impl Replicator {
         // each failed retry.
         if std::mem::replace(&mut self.view.status.can_vote, false) {
             let log_id = LogId::from_incarnation(self.view.status.incarnation);
-            self.view.status.incarnation = log_id.create_incarnation(self.random.random());
+            self.view.status.incarnation = match self.renewal.spare_tags.pop() {
+                Some(tag) => log_id.create_tagged_incarnation(tag),
+                None => log_id.create_incarnation(self.random.random()),
+            };
         }
     }
 

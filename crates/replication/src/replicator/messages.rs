@@ -48,6 +48,8 @@ impl Replicator {
                 let clock = self.origin.clock.read_for_peer(now, self.catch_up.is_serving());
                 let unreachable = list_unreachable_members(view);
                 let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
+                self.announce_renewal(source);
+                let (view, outbox) = (&self.view, &mut self.outbox);
                 outbox.send_message(source, reply);
                 if requests_report {
                     outbox.send_message(source, Message::Gossip(build_gossip(view)));
@@ -144,6 +146,7 @@ impl Replicator {
                 self.report_region(source, survey_id, region, entries, is_deadlocked, &ranges)
             }
             Message::AddPin(pin) => self.add_pin(pin),
+            Message::AnnounceRenewal { incarnation } => self.handle_renewal_announcement(source, incarnation),
             Message::ReportRegion { survey_id, report, batches } => {
                 self.handle_region_report(source, survey_id, *report, batches)
             }
