@@ -1,13 +1,22 @@
-# A keyspace whose move has just begun accepts no replay (open)
+# A keyspace whose move had just begun accepted no replay
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A region is lost within one trip of the start of a move. During `logs_lost`, the source and the destination refuse the replay of its updates, and
-`cancel-move` cannot become final. After `accept-loss` the move ends, and only keys that are still open accept the replay.
+**Symptom.** A region was lost within one trip of the start of a move. During `logs_lost`, the source and the destination refused the replay of its updates, and
+`cancel-move` could not become final. After `accept-loss` the move ended, and only keys that were still open accepted the replay.
 
-**Cause.** The source of a move refuses every update, whatever the loss.
+**Cause.** The source of a move refused every update, whatever the loss.
 
-**Fix.** None has been built. The source could accept replays as a [keyspace that is being sealed](sealing_keyspace_accepts_no_replay.md) does, and the copy
-would start again after the acceptance. But cold keys, race claims and the copy's cursor all assume that the source no longer changes.
+**Fix.** The source accepts replays as a [keyspace that is being sealed](sealing_keyspace_accepts_no_replay.md) does: while the next catalog version can be neither
+`FinishMove` nor the `Void` before it. The move pauses while a loss is suspected or unaccepted, and copies every key again after the acceptance.
 
-**Tests.** `double/moving_keyspace_accepts_no_replay`, which is expected to fail.
+**Failed attempts.**
+
+- Accepting replays while `Void` is proposed needs a second barrier before `FinishMove`. A move then waited for a replica that was cut off during the copy, which `loss/backup_during_move` showed.
+- Without the pause for a suspected loss, the copy could end between `declare-destroyed` and the lossy `Close`, and its `Void` blocked the replay.
+
+**Cost.** It needs wire version 5. After a loss, a move takes a second copy, and up to two more catalog versions.
+
+**Limit.** If `Void` or `FinishMove` was proposed first, there is no replay. The copy then has every update to the source.
+
+**Tests.** `double/moving_keyspace_accepts_no_replay`, `move_copies_a_replay_to_its_source`, `source_of_a_move_accepts_no_replay_once_the_end_of_the_move_is_proposed`.

@@ -66,13 +66,21 @@ pub(crate) enum CatalogChange {
     /// Follows the activation of `VOTERS_WIRE_VERSION`. Every member knew before it that these replicas are removed, so they
     /// had no share in any majority.
     DropInitialVoters(Vec<ReplicaId>),
-    /// The next change finishes no seal, so a keyspace that is being sealed can accept the replay of a loss.
+    /// The next change finishes no seal and no move, so their keyspaces can accept the replay of a loss.
     HoldSeals,
 }
 
 impl CatalogChange {
     pub fn is_finishing_seals(&self) -> bool {
         matches!(self, CatalogChange::Activate { changes, .. } if are_finishing_seals(changes))
+    }
+
+    /// A `FinishMove` can follow a `Void` without another barrier.
+    fn may_finish_move(&self) -> bool {
+        match self {
+            CatalogChange::Schema(changes) => matches!(changes[..], [SchemaChange::FinishMove { .. }]),
+            other => *other == CatalogChange::Void,
+        }
     }
 }
 
@@ -308,11 +316,25 @@ impl Catalog {
     /// Whether a `FinishSeal` is deferred, or may be the next change. If it is neither, the barrier of any `FinishSeal` is for a
     /// later version, and so covers every update that is validated now.
     pub fn may_finish_seals(&self, store: &Store) -> bool {
-        let proposals = store.list_catalog_values(&format_catalog_key(self.get_version() + 1));
-        let is_rival =
-            |value: &Vec<u8>| !postcard::from_bytes(value).is_ok_and(|next| CatalogChange::is_finishing_seals(&next));
         self.deferred_activations.iter().any(|(_, changes)| are_finishing_seals(changes))
-            || !(self.are_seals_held() || proposals.iter().any(is_rival))
+            || self.may_finish_next(store, CatalogChange::is_finishing_seals)
+    }
+
+    /// Like `may_finish_seals`, for a `FinishMove`.
+    pub fn may_finish_moves(&self, store: &Store) -> bool {
+        self.may_finish_next(store, CatalogChange::may_finish_move)
+    }
+
+    /// Whether `Void` was the only proposal for the current version.
+    pub fn is_last_change_uncontested_void(&self, store: &Store) -> bool {
+        store.list_catalog_values(&format_catalog_key(self.get_version())) == [encode_value(&CatalogChange::Void)]
+    }
+
+    /// Whether the next change may satisfy `is_finishing`, which must hold for no change that can follow `HoldSeals`.
+    fn may_finish_next(&self, store: &Store, is_finishing: fn(&CatalogChange) -> bool) -> bool {
+        let proposals = store.list_catalog_values(&format_catalog_key(self.get_version() + 1));
+        let is_rival = |value: &Vec<u8>| !postcard::from_bytes(value).is_ok_and(|next| is_finishing(&next));
+        !(self.are_seals_held() || proposals.iter().any(is_rival))
     }
 
     /// Returns the frontiers that the deferred activations wait for.

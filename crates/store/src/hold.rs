@@ -34,6 +34,8 @@ pub struct LossWatermarks {
     pub regional: Vec<Timestamp>,
     /// Whether a `FinishSeal` that was proposed before the loss may still take effect.
     pub may_finish_seals: bool,
+    /// The same for a `FinishMove`.
+    pub may_finish_moves: bool,
 }
 
 impl FinalityHold {
@@ -133,6 +135,14 @@ impl Store {
         keyspace.index != CATALOG_INDEX
             && self.hold.as_ref().is_none_or(|hold| !cell.is_final(hold.get_watermark_limit(keyspace)))
             && (self.is_restore_unaccepted() || self.is_reopened_by_loss(keyspace, cell))
+    }
+
+    /// Whether `keyspace` is the source of a move, and accepts updates on a globally admitted stream because its copy will
+    /// be repeated after the acceptance of a loss.
+    pub(crate) fn is_move_source_reopened(&self, keyspace: &Keyspace) -> bool {
+        keyspace.definition.moved_to.is_some()
+            && !keyspace.lacks_keys
+            && self.loss_watermarks.as_ref().is_some_and(|watermarks| !watermarks.may_finish_moves)
     }
 
     fn is_restore_unaccepted(&self) -> bool {

@@ -217,7 +217,11 @@ impl<'a> Preparation<'a> {
                 .is_blocked(update.key, target, &update.operation, || self.store.has_open_race(keyspace));
         let mut result = match is_blocked {
             true => Err(Exception::Blocked),
-            false if keyspace.cold.has_files() && !keyspace.is_moving && !self.is_forwarded(update, keyspace) => {
+            false
+                if keyspace.cold.has_files()
+                    && !self.is_closed_by_move(keyspace)
+                    && !self.is_forwarded(update, keyspace) =>
+            {
                 self.prepare_unless_cold(update, keyspace, target)
             }
             false => self.prepare_update(update, target),
@@ -230,6 +234,17 @@ impl<'a> Preparation<'a> {
             self.order.record_result(keyspace, target, &update.operation, &mut result);
         }
         result
+    }
+
+    /// Whether `keyspace` is part of a move, and this request cannot be the replay of a loss to its source.
+    #[inline(always)]
+    fn is_closed_by_move(&self, keyspace: &Keyspace) -> bool {
+        let context = self.context;
+        keyspace.is_moving
+            && (context.is_privileged
+                || context.is_baseline
+                || !context.is_admitted_globally
+                || !self.store.is_move_source_reopened(keyspace))
     }
 
     /// Whether the home region validates `update`. Waiting for a load here would separate it from the other updates of its key.
@@ -285,7 +300,7 @@ impl<'a> Preparation<'a> {
     #[inline(always)]
     fn prepare_update(&mut self, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
-        if keyspace.is_moving {
+        if self.is_closed_by_move(keyspace) {
             return self.prepare_copy(update, keyspace, target);
         }
         // The rows of a baseline and their acknowledgements are refused together, although only some of them allocate.

@@ -3,11 +3,15 @@
 //! A request only proposes `BeginMove`. The member that runs `Completion` then waits until it has applied every update
 //! to the source, and copies the keys. `FinishMove` deletes the source, so it is proposed only once every region has the
 //! copy on disk. After a restart the member copies the keys again, which changes nothing.
+//!
+//! Until a loss is accepted, an origin accepts replays to the source while the next catalog version can be neither
+//! `FinishMove` nor the `Void` before it. Any later one follows a barrier, which shows that loss to the member. It then waits
+//! for the acceptance, and copies again.
 
 use std::ops::ControlFlow;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
 use latchdb_replication::Micros;
 use latchdb_schema::SchemaChange;
 use latchdb_store::MoveCursor;
@@ -15,11 +19,12 @@ use rand_chacha::ChaCha8Rng;
 
 use super::checkpoint_barrier::CheckpointBarrier;
 use super::completion::is_completing_member;
+use super::keyspace_seal::has_open_stream_of_removed_origin;
 use super::task::Task;
 use super::{CatalogOperation, OPERATION_TIMEOUT, Step, convert_schema_error, propose_schema_changes};
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
-use crate::state::ReplicatedState;
+use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 use crate::updates::UpdatePipeline;
 
 /// From this wire version on, a keyspace with a counter can be moved.
@@ -129,11 +134,17 @@ pub(super) fn plan_move_cancellation(
 #[derive(Default)]
 struct CopyProgress {
     destination_index: u32,
+    /// The number of lossy closes in the table at the start, all of them accepted. It is `None` before the start.
+    loss_count: Option<usize>,
+    /// The frontier at the start. It has every replay of those losses, some perhaps in queued bulk sections.
+    start_frontier: Frontier,
     check_cursor: MoveCursor,
     copy_cursor: MoveCursor,
     submitted_updates: Option<PackedUpdates>,
     /// Set once the whole copy is acknowledged.
     copy_timestamp: Option<Timestamp>,
+    /// The catalog version for which `Void` is proposed, if no origin accepts a replay unless that proposal is contested.
+    void_version: Option<u32>,
     /// Starts once finality has passed `copy_timestamp`.
     checkpoint_barrier: Option<CheckpointBarrier>,
 }
@@ -165,15 +176,29 @@ impl KeyMover {
         }
         let (store, progress) = (state.get_store(), &mut self.progress);
         let Some((source, destination)) = store.find_unfinished_move() else { return Ok(()) };
-        if progress.destination_index != destination.index {
-            *progress = CopyProgress { destination_index: destination.index, ..CopyProgress::default() };
+        if state.list_unaccepted_losses().next().is_some() {
+            *progress = CopyProgress::default();
+            self.permit_replays(state);
+            return Ok(());
+        }
+        // A proposal just before a lossy `Close` would keep the source from accepting replays.
+        if has_open_stream_of_removed_origin(state) || state.is_loss_suspected() {
+            return Ok(());
+        }
+        let loss_count = Some(state.get_table().list_lossy_closes().count());
+        if progress.destination_index != destination.index || progress.loss_count != loss_count {
+            let (destination_index, start_frontier) = (destination.index, state.get_table().get_frontier());
+            *progress = CopyProgress { destination_index, loss_count, start_frontier, ..CopyProgress::default() };
         }
         let source_name = source.name.clone();
         if let Some(copy_timestamp) = progress.copy_timestamp {
             self.finish_move(state, outbox, source_name, copy_timestamp);
             return Ok(());
         }
-        if store.is_move_held(source, destination) || self.task.poll_barrier(state, outbox, None).is_some() {
+        if store.is_move_held(source, destination)
+            || self.task.poll_barrier(state, outbox, None).is_some()
+            || !progress.start_frontier.get_positions().iter().all(|&position| state.is_decided(position))
+        {
             return Ok(());
         }
         match store.find_inconvertible_key(source, destination, &mut progress.check_cursor) {
@@ -204,6 +229,17 @@ impl KeyMover {
         Ok(())
     }
 
+    /// Proposes the change that shows every origin that the next catalog version does not finish the move.
+    fn permit_replays(&mut self, state: &ReplicatedState) {
+        if state.get_wire_version() >= LOSS_WIRE_VERSION
+            && state.get_time() >= self.task.backoff_until
+            && !state.get_catalog().are_seals_held()
+            && !state.list_unfilled_acceptance_keys().is_empty()
+        {
+            self.task.propose_change(state, CatalogChange::HoldSeals, Vec::new());
+        }
+    }
+
     /// The proposal can lose to another, and the next attempt must then find the same reason.
     fn cancel_move(&mut self, state: &ReplicatedState, source: String) {
         self.progress = CopyProgress::default();
@@ -219,13 +255,21 @@ impl KeyMover {
         source: String,
         copy_timestamp: Timestamp,
     ) {
-        if self.progress.checkpoint_barrier.is_none() && state.get_finality_watermarks().0 < copy_timestamp {
-            // Idle origins advance finality only for a closed key, such as that of a proposal.
+        let catalog = state.get_catalog();
+        let are_replays_excluded = !catalog.are_seals_held()
+            && (self.progress.void_version == Some(catalog.get_version())
+                && catalog.is_last_change_uncontested_void(state.get_store())
+                || self.task.poll_barrier(state, outbox, None).is_none());
+        // Idle origins advance finality only for a closed key, such as that of a proposal.
+        if self.progress.checkpoint_barrier.is_none() && state.get_finality_watermarks().0 < copy_timestamp
+            || catalog.are_seals_held()
+        {
+            self.progress.void_version = are_replays_excluded.then_some(catalog.get_version() + 1);
             return self.task.propose_change(state, CatalogChange::Void, Vec::new());
         }
         let barrier = (self.progress.checkpoint_barrier)
             .get_or_insert_with(|| CheckpointBarrier::new(state, self.task.draw_id()));
-        if barrier.poll_completion(state, outbox) {
+        if barrier.poll_completion(state, outbox) && are_replays_excluded {
             let change = SchemaChange::FinishMove { source, copy_timestamp };
             self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
         }

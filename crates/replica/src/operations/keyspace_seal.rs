@@ -19,7 +19,7 @@ pub(super) fn is_finality_held(state: &ReplicatedState) -> bool {
 }
 
 /// No member may hold such a stream, so a barrier does not wait to see whether it closes with a loss.
-fn has_open_stream_of_removed_origin(state: &ReplicatedState) -> bool {
+pub(super) fn has_open_stream_of_removed_origin(state: &ReplicatedState) -> bool {
     let membership = state.get_membership();
     let mut streams = membership.list_regions().flat_map(|region| state.get_table().list_open_streams(region));
     streams.any(|open| !open.descriptor.is_genesis() && !membership.is_member(open.descriptor.stream.get_origin()))

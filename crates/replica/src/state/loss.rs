@@ -133,6 +133,7 @@ impl ReplicatedState {
             global: find_limit(Scope::Global, self.region),
             regional: self.get_membership().list_regions().map(|region| find_limit(Scope::Regional, region)).collect(),
             may_finish_seals: self.catalog.may_finish_seals(&self.store),
+            may_finish_moves: self.catalog.may_finish_moves(&self.store),
         })
     }
 
