@@ -96,6 +96,12 @@ impl Store {
         self.decide_proposals(&mut budget);
     }
 
+    /// Lets the keys of the catalog keyspace become final up to `watermark`, even beyond the global watermark. It takes
+    /// effect with the next `advance_finality`.
+    pub fn advance_catalog_finality(&mut self, watermark: Timestamp) {
+        self.catalog_watermark = self.catalog_watermark.max(watermark);
+    }
+
     /// Returns the newest timestamp that finality has to pass for some answer to be decided, or 0.
     pub fn get_awaited_timestamp(&self) -> Timestamp {
         let newest_keys = self.keyspaces.iter_resident().filter_map(|keyspace| keyspace.closed_keys.last());

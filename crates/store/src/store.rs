@@ -54,6 +54,8 @@ pub struct Store {
     pub(crate) retired_record_count: usize,
     pub(crate) wall_clock: Timestamp,
     pub(crate) global_watermark: Timestamp,
+    /// See `advance_catalog_finality`.
+    pub(crate) catalog_watermark: Timestamp,
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
     pub(crate) hold: Option<FinalityHold>,
@@ -117,6 +119,7 @@ impl Store {
             retired_record_count: 0,
             wall_clock: 0,
             global_watermark: 0,
+            catalog_watermark: 0,
             regional_watermarks: Vec::new(),
             hold: None,
             loss_watermarks: None,
@@ -169,7 +172,8 @@ impl Store {
 
     fn assign_watermarks_from(&mut self, first_index: usize) {
         self.keyspaces.modify_resident_from(first_index, |keyspace| {
-            let watermarks = (self.global_watermark, &self.regional_watermarks[..]);
+            let minimum = if keyspace.index == CATALOG_INDEX { self.catalog_watermark } else { 0 };
+            let watermarks = (self.global_watermark.max(minimum), &self.regional_watermarks[..]);
             let watermark = compute_watermark(keyspace, watermarks, self.restored_timestamp, self.hold.as_ref());
             (keyspace.lacks_keys, keyspace.watermark) = (watermark.is_none(), watermark.unwrap_or(0));
             keyspace.is_moving = keyspace.lacks_keys || keyspace.definition.moved_to.is_some();

@@ -10,7 +10,7 @@ use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::state::ReplicatedState;
 
-fn plan_fills(keys: impl IntoIterator<Item = impl AsRef<[u8]>>, value: &[u8]) -> Result<Step, CommandError> {
+pub(super) fn plan_fills(keys: impl IntoIterator<Item = impl AsRef<[u8]>>, value: &[u8]) -> Result<Step, CommandError> {
     let mut packer = UpdatePacker::default();
     for key in keys {
         packer.push(&Update { key: key.as_ref(), path: Path::ROOT, operation: Operation::Fill { index: 0, value } })?;

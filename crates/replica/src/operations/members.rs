@@ -6,6 +6,7 @@ use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replication::VoterChange;
 
+use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::departure::find_other_region;
@@ -55,6 +56,15 @@ pub(super) fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefiniti
             }
             _ => {}
         }
+    }
+    let has_single_group = |member| {
+        membership.has_single_failure_group(member)
+            && added.iter().any(|replica| replica.region == catalog.get_member(member).region)
+    };
+    // Such a region accepts no replay, so this change cannot wait for `accept-loss`.
+    let release_keys = state.list_unfilled_catalog_release_keys();
+    if !release_keys.is_empty() && membership.list_members().any(has_single_group) {
+        return plan_fills(release_keys, b"").map_err(|error| error.message.into_owned());
     }
     let description =
         added.iter().map(|replica| format!("added replica {} to region {}", replica.name, replica.region)).collect();

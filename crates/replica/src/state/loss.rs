@@ -6,6 +6,9 @@
 //! From wire version 5 on, a key that has closed above that limit accepts replayed updates, and the hold ends like a seal.
 //! An origin that has applied the acceptance reopens no key. Once the acceptance is final, every origin has stopped, and
 //! all that they accepted is applied here. That includes their repetitions of lost updates.
+//!
+//! A region with one failure group accepts no replay before it has new members. A second key of each stream therefore ends
+//! the hold in the same way, but only for the catalog keyspace, whose keys are never reopened.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +35,10 @@ pub(crate) struct PairStatus {
 
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {
     format!("{CATALOG_KEYSPACE}:loss-{:x}", stream.0).into_bytes()
+}
+
+fn format_catalog_release_key(stream: StreamId) -> Vec<u8> {
+    format!("{CATALOG_KEYSPACE}:release-catalog-{:x}", stream.0).into_bytes()
 }
 
 impl ReplicatedState {
@@ -106,24 +113,47 @@ impl ReplicatedState {
         self.list_replayable_streams().map(format_acceptance_key).collect()
     }
 
+    fn find_catalog_release_timestamp(&self, stream: StreamId) -> Option<Timestamp> {
+        let release = self.store.find_catalog_close_timestamp(&format_catalog_release_key(stream));
+        release.into_iter().chain(self.find_acceptance_timestamp(stream)).min()
+    }
+
+    /// Returns the keys that must be filled for the catalog to change before the losses are accepted.
+    pub fn list_unfilled_catalog_release_keys(&self) -> Vec<Vec<u8>> {
+        let streams = self.list_replayable_streams().filter(|_| self.get_wire_version() >= LOSS_WIRE_VERSION);
+        let held = streams.filter(|&stream| self.find_catalog_release_timestamp(stream).is_none());
+        held.map(format_catalog_release_key).collect()
+    }
+
     pub(super) fn update_accepted_losses(&mut self) {
         let streams = Vec::from_iter(self.list_unaccepted_losses().map(|descriptor| descriptor.stream));
         let find_acceptance = |&stream: &StreamId| Some((stream, self.find_acceptance_timestamp(stream)?));
         let mut acceptances = BTreeMap::from_iter(streams.iter().filter_map(find_acceptance));
         if self.get_wire_version() >= LOSS_WIRE_VERSION {
-            // A stream that stays unaccepted may have lost a replayed update from before another acceptance.
-            let mut watermark = self.get_table().get_finality_watermark(Scope::Global, self.region);
-            loop {
-                let remaining = streams.iter().copied().filter(|stream| !acceptances.contains_key(stream));
-                watermark = watermark.min(self.find_lowest_watermark(remaining, Scope::Global, self.region));
-                if acceptances.extract_if(.., |_, timestamp| *timestamp > watermark).count() == 0 {
-                    break;
-                }
+            self.retain_final_releases(&streams, &mut acceptances);
+            if !streams.is_empty() {
+                let find_release = |&stream: &StreamId| Some((stream, self.find_catalog_release_timestamp(stream)?));
+                let releases = &mut BTreeMap::from_iter(streams.iter().filter_map(find_release));
+                self.store.advance_catalog_finality(self.retain_final_releases(&streams, releases));
             }
             self.store.enable_ruling_replacement();
             self.store.set_loss_watermarks(self.compute_loss_watermarks());
         }
         self.accepted_losses.extend(acceptances.into_keys());
+    }
+
+    /// Keeps those of `releases` that are final while the other `streams` limit finality, and returns that global watermark.
+    /// Each of `releases` is the timestamp of a key that ends the hold of its stream.
+    fn retain_final_releases(&self, streams: &[StreamId], releases: &mut BTreeMap<StreamId, Timestamp>) -> Timestamp {
+        // A stream that stays unaccepted may have lost a replayed update from before another acceptance.
+        let mut watermark = self.get_table().get_finality_watermark(Scope::Global, self.region);
+        loop {
+            let remaining = streams.iter().copied().filter(|stream| !releases.contains_key(stream));
+            watermark = watermark.min(self.find_lowest_watermark(remaining, Scope::Global, self.region));
+            if releases.extract_if(.., |_, timestamp| *timestamp > watermark).count() == 0 {
+                return watermark;
+            }
+        }
     }
 
     fn compute_loss_watermarks(&self) -> Option<LossWatermarks> {
