@@ -18,4 +18,5 @@ of no use for that region until its next checkpoint. Making answers wait would p
 them depend on two replicas. That was not built.
 
 **Tests.** `double/crashed_survivors_forget_lost_region`, `survivors_keep_the_updates_of_a_region_that_is_lost_together_with_their_power`.
-`double/survivors_with_slow_disks_forget_lost_region` is expected to fail.
+`double/survivors_with_slow_disks_forget_lost_region` is expected to fail. `double/power_loss_contradicts_no_answer` shows that such survivors raise `logs_lost`,
+answer no `NEVER` before `accept-loss`, and accept the replay.

@@ -10,10 +10,11 @@ Expected: the counter is 4 at every replica.
 
 import time
 
-from harness import Cluster, Verdict, require_equal, run_checks, wait_until
+from harness import Cluster, Verdict, run_checks
 from known_support import (
     IS_CONTROL,
     SIX_NAMES,
+    create_writer,
     heal_without_bytes_in_flight,
     partition_network,
     retry_update,
@@ -23,17 +24,6 @@ SCHEMA = 'keyspaces.best.type = "max"\nkeyspaces.hits = { type = "counter", prog
 # The last replica of each side survives.
 SIDES = (("eu-1", "eu-2", "eu-3"), ("eu-4", "eu-6", "eu-5"))
 LOST_NAMES = [name for side in SIDES for name in side[:2]]
-
-
-def create_writer(cluster: Cluster, name: str) -> str:
-    replies = []
-
-    def request_writer() -> bool:
-        replies.append(cluster.execute_command(name, "WRITER"))
-        return isinstance(replies[-1], str)
-
-    require_equal(wait_until(request_writer, 20), True, f"success of WRITER at {name}")
-    return replies[-1]
 
 
 def check_counter(cluster: Cluster) -> Verdict:

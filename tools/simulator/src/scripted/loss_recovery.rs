@@ -6,9 +6,10 @@ use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, ResponseBody, Ruling, Threshold};
 use latchdb_replica::Settings;
 
-use super::script::{Script, run_scripts};
+use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::{NodeIndex, StopKind};
+use crate::scenario::define_member;
 use crate::time::SECOND;
 
 const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
@@ -38,7 +39,11 @@ fn query_final_value(script: &mut Script, node: NodeIndex, key: &str) -> Result<
 }
 
 fn has_score(script: &mut Script, node: NodeIndex) -> bool {
-    let condition = Condition::Threshold { key: b"best:ada", path: Path::ROOT, threshold: Threshold::AtLeast(99) };
+    has_score_in_key(script, node, b"best:ada")
+}
+
+fn has_score_in_key(script: &mut Script, node: NodeIndex, key: &[u8]) -> bool {
+    let condition = Condition::Threshold { key, path: Path::ROOT, threshold: Threshold::AtLeast(99) };
     script.run_query(node, &Query::Condition(condition)) == Ok(Answer::Yes)
 }
 
@@ -234,6 +239,121 @@ fn keyspace_that_is_being_sealed_accepts_a_replay() {
             script.wait_until(|script| script.run_admin_request(0, seal.clone()).is_ok());
             script.wait_until(|script| survivors.iter().all(|&node| has_score(script, node)));
             assert_eq!(script.run_update(2, "best:ada", Operation::Max(100)), Some(ErrorCode::Sealed));
+        });
+    }
+}
+
+fn build_move() -> AdminRequest {
+    let schema = "keyspaces.moved.type = 'max'".to_owned();
+    AdminRequest::MoveKeyspace { source: "best".to_owned(), destination: "moved".to_owned(), schema }
+}
+
+fn lose_second_region(script: &mut Script) {
+    destroy_second_region(script);
+    declare_destroyed(script, &SECOND_REGION, 0);
+    script.wait_until(|script| count_loss_alarms(script) == 3);
+    script.run_for(3 * SECOND);
+}
+
+fn finish_move(script: &mut Script) {
+    accept_loss(script, 0);
+    script.wait_until(|script| script.run_admin_request(0, build_move()).is_ok());
+}
+
+#[test]
+fn move_copies_a_replay_to_its_source() {
+    for has_copy_begun in [false, true] {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            write_scores(script, 0, 10);
+            if has_copy_begun {
+                script.cluster.submit_admin_request(0, build_move());
+                let deadline = script.cluster.get_time() + TIMEOUT;
+                while script.get_status(0).key_count < 2 * script.key_count as u64 {
+                    assert!(script.cluster.get_time() < deadline, "node 0 has not copied the keys");
+                    script.run_for(200);
+                }
+                // Node 0 crashes before it proposes `Void`.
+                stop_nodes(script, &[0]);
+                script.cut(&FIRST_REGION, &SECOND_REGION);
+                start_nodes(script, &[0]);
+                script.run_for(4 * SECOND);
+            } else {
+                // The barrier waits for node 5, which fails only after the request has checked that every member answers.
+                script.cluster.submit_admin_request(0, build_move());
+                script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+                script.cut(&[5], &[0, 1, 2, 3, 4]);
+                script.run_for(4 * SECOND);
+            }
+            assert_eq!(script.run_update(2, "best:ada", Operation::Max(99)), Some(ErrorCode::Refused));
+            lose_second_region(script);
+
+            assert_eq!(script.run_update(2, "moved:ada", Operation::Max(99)), Some(ErrorCode::Refused));
+            assert_eq!(script.run_update(2, "best:ada", Operation::Max(99)), None);
+            finish_move(script);
+            script
+                .wait_until(|script| FIRST_REGION.into_iter().all(|node| has_score_in_key(script, node, b"moved:ada")));
+        });
+    }
+}
+
+#[test]
+fn source_of_a_move_accepts_no_replay_once_the_end_of_the_move_is_proposed() {
+    // The changes of a move are `BeginMove`, `Void` and `FinishMove`.
+    for decided_count in [1, 2] {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            write_scores(script, 0, 10);
+            let catalog_version = script.get_status(0).catalog_version + decided_count;
+            script.cluster.submit_admin_request(0, build_move());
+            script.wait_until(|script| script.get_status(0).catalog_version == catalog_version);
+            script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+            script.cut(&FIRST_REGION, &SECOND_REGION);
+            lose_second_region(script);
+            assert_eq!(script.get_status(0).catalog_version, catalog_version);
+            assert_eq!(script.run_update(2, "best:ada", Operation::Max(99)), Some(ErrorCode::Refused));
+            finish_move(script);
+        });
+    }
+}
+
+#[test]
+fn region_with_one_failure_group_gets_members_and_a_replay_before_the_loss_is_accepted() {
+    for region_sizes in [&[3][..], &[3, 3]] {
+        run_scripts(region_sizes, &Settings::default(), |script| {
+            wait_for_checkpoints(script);
+            let node_count = script.cluster.get_node_count();
+            script.cluster.suspend_region_checks(0, true);
+            script.destroy_node(2);
+            script.run_for(3 * SECOND);
+            // Node 1 closes the round, and is lost before it shows a later watermark.
+            let update = script.submit_update(1, "rounds:1", Operation::Fill { index: 0, value: b"ada" });
+            while !script.has_reply(update) {
+                script.run_for(20);
+            }
+            script.destroy_node(1);
+            script.wait_for_acknowledgement(update);
+            declare_destroyed(script, &[1, 2], 0);
+            script.wait_until(|script| count_loss_alarms(script) == node_count - 2);
+            assert_eq!(fill_round(script, 0, "rounds:1", b"bob"), Some(ErrorCode::Refused));
+
+            let replicas = Vec::from_iter((0..2).map(|index| define_member(node_count + index, "r0", 1 + index)));
+            let addition = AdminRequest::AddReplicas { replicas: replicas.clone() };
+            script.wait_until(|script| script.run_admin_request(0, addition.clone()).is_ok());
+            let join_catalog = script.cluster.get_replica(0).unwrap().encode_join_catalog();
+            script.cluster.add_nodes(replicas, &join_catalog);
+            start_nodes(script, &[node_count, node_count + 1]);
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.restart_node(0);
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            assert_eq!(count_loss_alarms(script), node_count);
+            assert_eq!(query_final_value(script, node_count, "rounds:1"), Ok(Answer::Pending));
+            assert_eq!(fill_round(script, node_count, "rounds:1", b"bob"), None);
+
+            accept_loss(script, 0);
+            assert_eq!(query_final_value(script, 0, "rounds:1"), Err(ErrorCode::Conflict));
+            script.wait_until(|script| count_loss_alarms(script) == 0);
+            script.key_count = 0;
+            script.run_for(3 * SECOND);
+            script.wait_for_keys();
         });
     }
 }
