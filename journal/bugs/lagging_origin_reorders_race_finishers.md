@@ -1,0 +1,13 @@
+# A lagging origin reorders the race finishers of one pipeline (open)
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A pipeline with the writers of two replicas finished two keys at a replica that lacked an earlier increment of the second. The second key won.
+
+**Cause.** `FinisherOrder::record_update` orders only the increments that finish a key in the local state. Any other is forwarded at once, and
+overtakes a blocked finisher.
+
+**Fix.** None was built. Blocking every increment after a blocked finisher should pass the script, but an earlier finisher that the origin does not
+recognize could still be overtaken. Ordering all increments [commits them one by one](race_increments_commit_one_by_one.md).
+
+**Tests.** `wrong/lagging_origin_reorders_race_finishers`, which is expected to fail.
