@@ -1,6 +1,6 @@
 # A group without backfill got old events after two lost disks
 
-- **Found by** the simulator, as seed 4502 at `101762b` and `663be8a` (`old_events_are_excluded`).
+- **Found by** the simulator, as seed 4502 at `101762b` and `663be8a` (`old_events_are_excluded`). Seed 20020267 at `d0034f9` has the same sequence.
 - **Symptom:** a group was added without backfill. Two of four disks were wiped 1.7 s after its activation, the other two replicas restarted, and the loss was
   accepted. The group then got the event of a round that was decided before it was added. Release 0.2.0 does the same on real processes.
 - **Cause:** the acknowledgements of the old events were only in the logs of the first member and its mirror, while every member had logged the activation.

@@ -10,4 +10,5 @@
 - **Limit:** the rounds with damaged cold files lose no other disk, since `check-restart` cannot know of damage that nothing has read.
 - **Results:** they found [a stalled state delta](second_scan_stalls_state_delta.md), [a lasting alarm](failed_discard_leaves_replica_damaged.md), and
   [a false error](moved_counter_retry_gets_false_error.md) for an increment that is retried at a destination. Their clients still resend one only under its first name. An unclaimed finisher of a
-  race whose home region is lost counts as a closed key until its keyspace is moved, which the check of stalled seals now allows.
+  race whose home region is lost counts as a closed key until its keyspace is moved, so the check of stalled seals subtracts exactly those finishers. Its first
+  exemption also covered undecided rulings and claims of every other keyspace.

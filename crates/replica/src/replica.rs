@@ -197,6 +197,13 @@ impl Replica {
         self.state.get_replicator()
     }
 
+    /// Returns the number of race finishers that can get no claim, because their home region has no member.
+    pub fn count_unclaimable_finishers(&self) -> u64 {
+        let membership = self.state.get_membership();
+        let regions = membership.list_regions().filter(|&region| membership.get_region_members(region).is_empty());
+        regions.map(|region| self.state.get_store().count_due_claims(region) as u64).sum()
+    }
+
     /// Returns the value of `StartOptions::join_catalog` for the members that this replica knows.
     pub fn encode_join_catalog(&self) -> Vec<u8> {
         JoinCatalog::encode(&self.state).into()

@@ -192,6 +192,11 @@ impl Store {
             })
     }
 
+    /// Returns the number of finishers that await a claim by an origin of `home_region`.
+    pub fn count_due_claims(&self, home_region: RegionId) -> usize {
+        self.iter_due_claims(|region| region == Some(home_region)).count()
+    }
+
     /// Whether `prepare_claims` would add a claim.
     pub fn has_due_claims(&self, is_counted: impl Fn(Option<RegionId>) -> bool) -> bool {
         self.iter_due_claims(is_counted).next().is_some()

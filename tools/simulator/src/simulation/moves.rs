@@ -10,14 +10,12 @@ use latchdb_schema::{Keyspace as Definition, SealState};
 use super::Simulation;
 use crate::operator::OPERATION_KINDS;
 use crate::operator::OperationKind::RetireKeyspace;
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, SECOND};
 use crate::violation::{Violation, ensure, violation};
 use crate::workload::keyspaces::{Keyspace, Leaf};
 
 /// The reasons for which a move may be rejected: a limit of the scenario, or a change by another operator.
 const EXPECTED_REJECTIONS: [&str; 3] = ["memory_limit_bytes", "is not active yet", "sealed"];
-
-const DECISION_TIMEOUT: Micros = 3 * SECOND;
 
 impl Simulation {
     fn find_definition(&self, name: &str) -> Option<&Definition> {
@@ -30,17 +28,6 @@ impl Simulation {
             let definition = self.find_definition(self.clients.names.get_current_name(keyspace.name))?;
             (!definition.is_retired).then_some((keyspace, definition))
         })
-    }
-
-    /// Whether a race has lost its home region, and every other proposal has had `DECISION_TIMEOUT`. A finisher without a claim
-    /// counts as a closed key until its keyspace is moved.
-    pub(super) fn may_have_stranded_finishers(&self) -> bool {
-        let is_recent_update = |event: &Event| matches!(event, Event::Update(update) if self.cluster.get_time() < update.complete_us + DECISION_TIMEOUT);
-        let is_live =
-            |name: &str| self.cluster.list_nodes().any(|node| self.cluster.get_definition(node).region == name);
-        self.list_live_keyspaces().any(|(keyspace, definition)| {
-            keyspace.has_race() && definition.home_region.as_deref().is_some_and(|name| !is_live(name))
-        }) && !self.clients.history.iter().any(is_recent_update)
     }
 
     pub(super) fn run_move_round(&mut self) -> Result<(), Violation> {

@@ -71,7 +71,7 @@ impl Simulation {
                 Some(violation!("not_ready", "{name}: {}", status.refusal_reason.as_deref().unwrap_or("not admitted")))
             } else if replica.get_replicator().is_in_minority() && has_all_members {
                 Some(violation!("not_ready", "{name} reaches only a minority of its region"))
-            } else if closed_key_count > 0 && (status.seal_wait_ms > 0 || !self.may_have_stranded_finishers()) {
+            } else if closed_key_count > replica.count_unclaimable_finishers() {
                 Some(violation!(
                     "seals_stalled",
                     "{name} has {closed_key_count} closed keys: {:?}",
