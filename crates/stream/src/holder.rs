@@ -227,12 +227,14 @@ impl HeldStreams {
         checkpointed + self.streams.get(&stream).map_or(0, |held| held.list_batches_after(checkpointed).count() as u64)
     }
 
-    /// Whether this log has the first entry of `stream`, or a descriptor that names `replica` as a holder.
+    /// Whether this log has the first entry of `stream`, a descriptor that names `replica` as a holder, or an accepted
+    /// `Close`, which its ballot may have decided.
     pub fn can_begin_or_close(&self, stream: StreamId, replica: ReplicaId) -> bool {
         let is_holder =
             |descriptor: Descriptor| !descriptor.is_placeholder() && descriptor.find_holder(replica).is_some();
         self.get_committed_entry(stream, 1).is_some()
-            || self.streams.get(&stream).is_some_and(|held| held.descriptor.is_some_and(is_holder))
+            || (self.streams.get(&stream))
+                .is_some_and(|held| held.accepted.is_some() || held.descriptor.is_some_and(is_holder))
     }
 
     /// Returns the entry at `sequence` if it is stored and known to be committed.

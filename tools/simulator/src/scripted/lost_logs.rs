@@ -264,3 +264,27 @@ fn rollback_of_a_process_that_a_survivor_has_seen_only_briefly_raises_the_alarm(
         });
     }
 }
+
+/// The sequence of seed 20014534 at `d0034f9`. The forced close of a substitute and the search for streams that no member knows both
+/// wait for the last member.
+#[test]
+fn substitute_with_an_accepted_close_is_not_closed_as_unknown() {
+    for heal_delay in (0..600).step_by(50).map(|delay_ms| delay_ms * SECOND / 1000) {
+        run_scripts(&[9, 3], &Settings::default(), |script| {
+            let (pair, others) = ([6, 7], [0, 1, 2, 3, 4, 5, 8, 9, 10]);
+            stop_nodes(script, &pair);
+            script.run_for(3 * SECOND);
+            script.cluster.suspend_region_checks(0, true);
+            pair.iter().for_each(|&node| script.destroy_node(node));
+            script.cut(&[11], &others);
+            let declaration = AdminRequest::DeclareDestroyed { names: pair.map(|node| format!("n{node}")).to_vec() };
+            script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+            script.run_for(3 * SECOND + heal_delay);
+            script.heal(&[11], &others);
+            script.run_for(5 * SECOND);
+            assert_eq!(count_loss_alarms(script), 10, "with a heal after {heal_delay} us");
+            let closes = Vec::from_iter(get_table(script, 0).list_lossy_closes());
+            assert!(others.iter().all(|&node| get_table(script, node).list_lossy_closes().eq(closes.iter().copied())));
+        });
+    }
+}
