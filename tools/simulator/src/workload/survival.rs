@@ -13,6 +13,8 @@ use crate::time::Micros;
 struct Basis {
     /// What the replica had applied, and what its token covered.
     state: Frontier,
+    /// Each `Close` without a loss that the replica had applied. A token omits those of retired streams.
+    closes: Frontier,
     /// The batches with updates that were first logged while the request was open.
     concurrent_batches: Frontier,
 }
@@ -29,7 +31,11 @@ impl ReplyBases {
         let invariants = cluster.get_invariants();
         let basis = self.0.entry((cluster.get_time(), cluster.get_name(node).to_owned())).or_default();
         basis.state.join(token);
-        basis.state.join(&invariants.get_batch_counts(replica.get_replicator().get_table()));
+        let table = replica.get_replicator().get_table();
+        basis.state.join(&invariants.get_batch_counts(table));
+        let mut closes = table.get_full_frontier();
+        closes.retain(|stream, _| table.get_close(stream).is_some_and(|close| close.loss.is_none()));
+        basis.closes.join(&closes);
         basis.concurrent_batches.join(&invariants.list_update_batches()[first_batch_index..].iter().copied().collect());
     }
 
@@ -41,8 +47,11 @@ impl ReplyBases {
             |frontier: &Frontier| has_lost_batch(&cluster.get_invariants().find_last_updates(frontier));
         match event {
             Event::Query(query) => self.0.get(&(query.complete_us, query.replica.clone())).is_none_or(|basis| {
-                // Any other answer may rest on the watermark of an empty batch.
-                if query.answer == Answer::Yes { has_lost_update(&basis.state) } else { has_lost_batch(&basis.state) }
+                // Any other answer may rest on the watermark of an empty batch, or on a `Close`.
+                match query.answer {
+                    Answer::Yes => has_lost_update(&basis.state),
+                    _ => has_lost_batch(&basis.state) || has_lost_batch(&basis.closes),
+                }
             }),
             Event::Update(update) => {
                 self.0.get(&(update.complete_us, update.replica.clone())).is_none_or(|basis| {
