@@ -7,11 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
 use latchdb_replication::Micros;
+use latchdb_store::CATALOG_KEYSPACE;
 
 use crate::outbox::Outbox;
 use crate::peer_reports::REQUEST_INTERVAL;
 use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 use crate::wire::PeerMessage;
+
+/// Returns the catalog key by which `replica accept-loss` gives up the log of `removed`, unless the store has that key.
+pub(crate) fn find_unfilled_removal_key(state: &ReplicatedState, removed: ReplicaId) -> Option<Vec<u8>> {
+    let key = format!("{CATALOG_KEYSPACE}:lost-replica-{}", removed.0).into_bytes();
+    state.get_store().find_catalog_close_timestamp(&key).is_none().then_some(key)
+}
 
 #[derive(Default)]
 pub(crate) struct ConfirmedRemovals {

@@ -20,7 +20,7 @@ use latchdb_stream::{CopiedLog, Descriptor, Holder, LogHistory, LogId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::confirmed_removals::ConfirmedRemovals;
+use crate::confirmed_removals::{ConfirmedRemovals, find_unfilled_removal_key};
 use crate::encoding::encode_value;
 use crate::outbox::Outbox;
 use crate::state::{LOSS_WIRE_VERSION, PairStatus, ReplicatedState};
@@ -307,8 +307,16 @@ impl DiskLossTracker {
         let is_needed = state.get_wire_version() >= LOSS_WIRE_VERSION
             && state.get_replicator().find_open_genesis().is_none()
             && state.list_unaccepted_losses().next().is_none();
+        // An old disk can have a pair that the others have dropped because of a loss that is accepted by now.
+        let is_accepted = |&(peer, log_id): &PeerLog| {
+            find_unfilled_removal_key(state, peer).is_none()
+                && log_id != LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)
+        };
         self.lost_pairs.retain(|logs| {
-            is_needed && !logs.iter().all(is_reported) && !table.is_closed(build_substitute(*logs).stream)
+            is_needed
+                && !logs.iter().all(is_accepted)
+                && !logs.iter().all(is_reported)
+                && !table.is_closed(build_substitute(*logs).stream)
         });
         if let Some(&logs) = self.lost_pairs.first()
             && state.get_time() >= self.next_close_request_at

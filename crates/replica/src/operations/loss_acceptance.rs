@@ -8,6 +8,7 @@ use latchdb_store::CATALOG_KEYSPACE;
 
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
+use crate::confirmed_removals::find_unfilled_removal_key;
 use crate::state::ReplicatedState;
 
 pub(super) fn plan_fills(keys: impl IntoIterator<Item = impl AsRef<[u8]>>, value: &[u8]) -> Result<Step, CommandError> {
@@ -34,7 +35,9 @@ impl CatalogOperation {
         let plan_wait = |message| Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
         let (store, acceptance_keys) = (state.get_store(), state.list_unfilled_acceptance_keys());
         if !acceptance_keys.is_empty() {
-            return plan_fills(acceptance_keys, b"accepted");
+            let removed = state.get_membership().list_removed().into_iter();
+            let removal_keys = removed.filter_map(|replica| find_unfilled_removal_key(state, replica));
+            return plan_fills(removal_keys.chain(acceptance_keys), b"accepted");
         }
         if state.is_loss_suspected() {
             return plan_wait(
