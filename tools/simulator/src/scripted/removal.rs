@@ -9,7 +9,7 @@ use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::list_links;
-use crate::time::SECOND;
+use crate::time::{MILLISECOND, SECOND};
 
 const MAJORITY: [usize; 4] = [1, 2, 3, 5];
 
@@ -205,5 +205,38 @@ fn removal_is_refused_if_every_witness_was_down_during_the_loss() {
             stop_nodes(script, &MAJORITY);
             start_nodes(script, &MAJORITY);
         }
+    });
+}
+
+/// The stream names n1, n5 and n0. It is in no stream table, and its `Close` needs n0 once n1 has restarted.
+#[test]
+fn removal_names_the_origin_of_an_uncommitted_stream_that_blocks_it() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        stop_nodes(script, &[0]);
+        script.run_for(3 * SECOND);
+        let list_own_streams = |script: &Script, node| {
+            let held = script.cluster.get_replica(node).unwrap().get_replicator().get_held_streams();
+            Vec::from_iter(held.list_streams().filter(|stream| stream.get_origin().0 == 1))
+        };
+        let earlier_streams = [list_own_streams(script, 1), list_own_streams(script, 5)].concat();
+        script.cut(&[1, 5], &[2, 3, 4]);
+        let deadline = script.cluster.get_time() + 5 * SECOND;
+        while list_own_streams(script, 1).iter().all(|stream| earlier_streams.contains(stream)) {
+            assert!(script.cluster.get_time() < deadline, "n1 has opened no stream with the mirror n5");
+            script.run_for(MILLISECOND / 100);
+        }
+        script.cut(&[1], &[5]);
+        script.run_for(20 * MILLISECOND);
+        stop_nodes(script, &[1]);
+        script.run_for(SECOND);
+        script.heal(&[1], &[5]);
+        script.heal(&[1, 5], &[2, 3, 4]);
+        start_nodes(script, &[1]);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.time_seal(2);
+        script.run_for(3 * SECOND);
+        let refusal = script.run_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() }).unwrap_err();
+        assert!(refusal.message.contains("in a stream of n1"), "{refusal}");
+        assert!(refusal.message.contains("holds an open stream"), "{refusal}");
     });
 }
