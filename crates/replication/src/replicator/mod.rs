@@ -111,6 +111,8 @@ pub struct Replicator {
     truncator: Truncator,
     /// Since when this replica has had a reason to become the first voter.
     tie_breaker_lost_since: Option<Micros>,
+    /// The first voter at the start of this process, or the last one that it has reached in that role.
+    reached_tie_breaker: Option<ReplicaId>,
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
     refiller: LogRefiller,
@@ -195,6 +197,7 @@ impl Replicator {
             renewal: IncarnationRenewal::default(),
             truncator: Truncator::default(),
             tie_breaker_lost_since: None,
+            reached_tie_breaker: None,
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),
             refiller: LogRefiller::default(),

@@ -48,6 +48,11 @@ impl Replicator {
     }
 
     pub(super) fn update_tie_breaker_timer(&mut self) {
+        let first =
+            self.view.membership.get_voters(self.view.region).and_then(|voters| voters.current.first().copied());
+        if self.reached_tie_breaker.is_none() || first.is_some_and(|voter| self.view.is_live(voter)) {
+            self.reached_tie_breaker = first;
+        }
         let (is_needed, since) = (self.plan_tie_breaker_move().is_some(), self.tie_breaker_lost_since);
         self.tie_breaker_lost_since = is_needed.then(|| since.unwrap_or(self.view.now));
     }
@@ -58,6 +63,8 @@ impl Replicator {
         let (view, membership) = (&self.view, &self.view.membership);
         let voters = &membership.get_voters(view.region).filter(|voters| voters.next.is_none())?.current;
         let mut live_voters = voters.iter().copied().filter(|&voter| view.is_live(voter));
+        // A voter that took the role while it was unreachable runs behind a partial cut, and would take it back.
+        self.reached_tie_breaker.filter(|reached| voters.first() == Some(reached))?;
         // While a region is unreachable, no catalog change becomes final.
         if live_voters.clone().any(|voter| membership.is_same_failure_group(voter, voters[0]))
             || !self.is_voter_coordinator()
