@@ -4,7 +4,7 @@
 //!
 //! - The replica keeps the order of each key's updates within a request. A group of updates is submitted at once,
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
-//! - Two groups with updates to races whose home is another region always conflict.
+//! - Two groups with updates to one race whose home is another region always conflict.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
 //! - The queries that did not fit the reply to their group are submitted again, once the earlier replies are written.
@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_PAGE_COUNT, MAX_REQUEST_ITEMS};
 use latchdb_command::{
     CommandError, Operation, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
@@ -53,8 +53,6 @@ struct QueryGroup {
 struct UpdateGroup {
     index: GroupIndex,
     is_order_sensitive: bool,
-    /// Whether it has an update to a race whose home is another region.
-    has_race_update: bool,
     /// Since when it conflicts with a group in flight.
     held_since: Option<Instant>,
 }
@@ -99,6 +97,8 @@ pub(super) struct Pipeline {
     retried_keys: HashMap<Vec<u8>, u32>,
     /// The schema at the opening of `open_updates`, if it has a race with a home region.
     race_triggers: Option<Arc<TriggerIndex>>,
+    /// The keyspaces that `open_updates` updates, if they have a race and their home is another region.
+    open_race_keyspaces: HashSet<Vec<u8>>,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
     /// When an update last waited for seals until its timeout.
@@ -205,11 +205,15 @@ impl Pipeline {
         let follows_other_kind = self.kinds.record_update(update);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
-        open.has_race_update = open.has_race_update
-            || self.race_triggers.as_ref().is_some_and(|index| {
-                let home_region = index.race_home_regions.get(get_keyspace(update.key));
-                home_region.is_some_and(|region| *region != context.gateway.identity.region)
-            });
+        let mut follows_race_group = false;
+        if let Some(index) = &self.race_triggers
+            && let keyspace = get_keyspace(update.key)
+            && index.race_home_regions.get(keyspace).is_some_and(|region| *region != context.gateway.identity.region)
+            && !self.open_race_keyspaces.contains(keyspace)
+        {
+            self.open_race_keyspaces.insert(keyspace.to_vec());
+            follows_race_group = self.updates_in_flight.has_race_group(keyspace);
+        }
         // An increment of another writer may take another route, and overtake one that finishes a race.
         let may_overtake_finisher = || {
             (writers == Some(PendingWriters::Multiple) || follows_other_kind)
@@ -218,9 +222,7 @@ impl Pipeline {
         let in_flight = &mut self.updates_in_flight;
         if !open.is_held()
             && !in_flight.is_empty()
-            && (open.has_race_update && in_flight.has_race_group()
-                || in_flight.conflicts_with(update)
-                || may_overtake_finisher())
+            && (follows_race_group || in_flight.conflicts_with(update) || may_overtake_finisher())
         {
             open.held_since = Some(Instant::now());
         }
@@ -447,8 +449,7 @@ impl Pipeline {
                 self.finality_timeout_at
                     .take_if(|timeout_at| *timeout_at < context.arrivals.get_arrival_time(byte_count));
                 self.get_group(index).is_overdue = self.finality_timeout_at.is_some();
-                self.open_updates =
-                    Some(UpdateGroup { index, is_order_sensitive: false, has_race_update: false, held_since: None });
+                self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, held_since: None });
                 index
             }
         }
@@ -459,6 +460,7 @@ impl Pipeline {
         assert!(!open.is_held() || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
         let updates = self.updates.finish();
         self.race_triggers = None;
+        let race_keyspaces = std::mem::take(&mut self.open_race_keyspaces);
         let delay = open.held_since.map(|since| since.elapsed()).filter(|&delay| delay > MAX_UNREPORTED_DELAY);
         let update_context = UpdateContext {
             is_overdue: self.get_group(open.index).is_overdue,
@@ -474,8 +476,8 @@ impl Pipeline {
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
         if !self.get_group(open.index).is_answered() {
             self.updates_in_flight.insert_group(open.index, updates, open.is_order_sensitive);
-            if open.has_race_update {
-                self.updates_in_flight.mark_race_group(open.index);
+            if !race_keyspaces.is_empty() {
+                self.updates_in_flight.mark_race_group(open.index, race_keyspaces);
             }
         }
     }

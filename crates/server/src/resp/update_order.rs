@@ -75,8 +75,8 @@ pub(super) struct UpdatesInFlight {
     indexed_groups: HashMap<GroupIndex, Vec<KeyAccess>>,
     access_counts: HashMap<KeyAccess, u32>,
     order_sensitive_groups: HashMap<GroupIndex, PackedUpdates>,
-    /// The groups with an update to a race whose home is another region.
-    race_groups: HashSet<GroupIndex>,
+    /// The keyspaces that each group updates, if they have a race and their home is another region.
+    race_groups: HashMap<GroupIndex, HashSet<Vec<u8>>>,
     key_hasher: DefaultHashBuilder,
 }
 
@@ -97,12 +97,12 @@ impl UpdatesInFlight {
         self.order_sensitive_groups.get(&group)
     }
 
-    pub fn mark_race_group(&mut self, group: GroupIndex) {
-        self.race_groups.insert(group);
+    pub fn mark_race_group(&mut self, group: GroupIndex, keyspaces: HashSet<Vec<u8>>) {
+        self.race_groups.insert(group, keyspaces);
     }
 
-    pub fn has_race_group(&self) -> bool {
-        !self.race_groups.is_empty()
+    pub fn has_race_group(&self, keyspace: &[u8]) -> bool {
+        self.race_groups.values().any(|keyspaces| keyspaces.contains(keyspace))
     }
 
     /// Returns whether `group` was in flight.
