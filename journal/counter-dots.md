@@ -44,7 +44,7 @@ hashes, indexed by dot, would fail retries at random. Logging each hash would ad
 
 ## Model
 
-`experiments/protocol-models`, `stream_writers`: three streams, uncommitted entries that a `Close` discards, state deltas,
+`tools/models`, `stream_writers`: three streams, uncommitted entries that a `Close` discards, state deltas,
 and replicas that forget anything at any time. No search found a violation.
 
 | Search | States |

@@ -13,7 +13,7 @@ The last result closed a round at once, so a contradiction 50 ms later got `SEAL
 | In a companion `slots(1)` key, or in the catalog | Not built. Two referees would make that key a conflict too, and the catalog decides one change at a time. |
 | A table that keeps the lowest `(timestamp, ruling)` of each key | Chosen. It is a lattice, and races share it. |
 
-`experiments/protocol-models` gave the rules: a ruling needs a final key and an admitted stream, and wins once finality has reached
+`tools/models` gave the rules: a ruling needs a final key and an admitted stream, and wins once finality has reached
 its timestamp. Only the origin validates it. Another replica may apply it before the key is final there, and must not drop it.
 
 Wrong guesses:

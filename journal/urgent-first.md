@@ -21,7 +21,7 @@ sections, and lists the rules. Five of them differ from the first design:
 A full queue, or one that has not been empty for 30 s, is emptied, and deferral is suspended. Checkpoints and state deltas thus
 keep working at a replica that is always behind.
 
-`experiments/protocol-models`, `batch_sections`, found no violation in 9,385,699 states of two streams with two batches, or in
+`tools/models`, `batch_sections`, found no violation in 9,385,699 states of two streams with two batches, or in
 300,000 random executions with three. Each of 11 mutants has a counterexample. One needed an invariant of its own, since only a third
 replica could observe its fault.
 

@@ -9,4 +9,4 @@
 - **Rejected:** refusing an `Accept` below the applied sequence. The next ballot must adopt the value that the others have accepted.
 - **Cost:** it needs wire version 5. A stream whose forced ballot is overtaken by another `Close` waits for a checkpoint of some member.
 - **Tests:** `batch_after_a_forced_promise_waits_until_some_member_has_it_on_disk`,
-  `refuses_a_snapshot_with_batches_that_its_forced_promise_has_not_covered`, the simulator's `applied_beyond_close`, and the model `superseded_close` in `experiments/protocol-models`.
+  `refuses_a_snapshot_with_batches_that_its_forced_promise_has_not_covered`, the simulator's `applied_beyond_close`, and the model `superseded_close` in `tools/models`.

@@ -8,7 +8,7 @@
 counted, but behind their inherited watermark until the heal.
 
 **Fix.** Every counted stream logs claims. Admission protects closed keys, and a claim changes no key. Its timestamp exceeds every bound that
-its stream has inherited or shown, so no watermark passes it before it is applied. `first_k` in `experiments/protocol-models` has the rule, and
+its stream has inherited or shown, so no watermark passes it before it is applied. `first_k` in `tools/models` has the rule, and
 rejects the old one as `ClaimOnlyOnAdmittedStream`. The model checks that a finishing win can be claimed next; it has no real time.
 [An origin without a counted stream](race_order_lost_while_seals_wait.md) refuses that win.
 

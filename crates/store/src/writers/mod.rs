@@ -5,7 +5,7 @@
 //! and no value depends on the tables here: they serve the replica that owns a writer, now or later. Each replica
 //! bounds its tables by itself, and refuses a dot that it can no longer judge.
 //!
-//! `experiments/protocol-models` checks these rules. `journal/counter-dots.md` has the alternatives.
+//! `tools/models` checks these rules. `journal/counter-dots.md` has the alternatives.
 
 mod moves;
 mod other_regions;

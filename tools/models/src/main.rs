@@ -1,4 +1,4 @@
-//! Runs every scenario whose name contains the first argument, and fails if any result is unexpected.
+//! Runs every scenario whose name contains the first argument, one on each core, and fails if any result is unexpected.
 
 mod batch_sections;
 mod counter_dots;
@@ -16,6 +16,7 @@ mod watermarks;
 use std::process::ExitCode;
 
 use explorer::Scenario;
+use rayon::iter::{ParallelBridge, ParallelIterator};
 
 fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
     let models = [
@@ -42,6 +43,8 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
 fn run_scenario(scenario: &Scenario) -> bool {
     let report = (scenario.run_search)();
     let is_expected = scenario.is_expected(&report);
+    // Keeps the lines of one scenario together.
+    let _stdout_lock = std::io::stdout().lock();
     println!(
         "{} {}: {} (states={} goal_states={})",
         if is_expected { "EXPECTED" } else { "UNEXPECTED" },
@@ -63,11 +66,7 @@ fn main() -> ExitCode {
         eprintln!("no scenario name contains {name_filter:?}");
         return ExitCode::FAILURE;
     }
-    let unexpected_count = scenarios.iter().filter(|scenario| !run_scenario(scenario)).count();
+    let unexpected_count = scenarios.iter().par_bridge().filter(|scenario| !run_scenario(scenario)).count();
+    println!("{} passed, {unexpected_count} failed", scenarios.len() - unexpected_count);
     if unexpected_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
-}
-
-#[test]
-fn finds_violation_in_every_mutant() {
-    assert!(list_scenarios("/mutant/").iter().all(run_scenario));
 }
