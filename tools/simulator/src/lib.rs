@@ -39,4 +39,4 @@ pub use coverage::Coverage;
 pub use faults::{FAULT_KINDS, FaultKind};
 pub use load::{LoadOptions, LoadReport, run_load};
 pub use runner::{CampaignOptions, Outcome, Summary, run_campaign, run_schedule};
-pub use violation::Violation;
+pub use violation::{Violation, ViolationKind};

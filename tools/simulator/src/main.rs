@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use latchdb_simulator::{CampaignOptions, Summary, run_campaign, run_schedule};
+use latchdb_simulator::{CampaignOptions, Summary, ViolationKind, run_campaign, run_schedule};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -99,6 +99,15 @@ fn print_summary(summary: &Summary, elapsed: Duration, is_coverage_shown: bool) 
         summary.max_seal_delay / 1_000,
     );
     if let Some((seed, _)) = summary.failures.first() {
+        let (mut safety_count, mut hang_count, mut slow_count) = (0, 0, 0);
+        for (_, violation) in &summary.failures {
+            match violation.kind {
+                ViolationKind::Safety => safety_count += 1,
+                ViolationKind::Hang { .. } => hang_count += 1,
+                ViolationKind::Slow { .. } => slow_count += 1,
+            }
+        }
+        println!("failures by kind: {safety_count} safety, {hang_count} hang, {slow_count} slow");
         println!("replay with: --seed {seed} --trace");
     }
 }

@@ -3,13 +3,14 @@
 use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_command::admin::AdminRequest;
 
+use super::deadline::Deadline;
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{NodeIndex, StopKind};
 use crate::faults::FaultKind;
 use crate::operator::OperationKind;
 use crate::scenario::OutageExtent;
 use crate::time::{Micros, SECOND};
-use crate::violation::{Violation, ensure, violation};
+use crate::violation::{Violation, violation};
 
 /// How long the operator watches for a further alarm. A stream that no member knows is found lost within this time.
 const ALARM_DELAY: Micros = 5 * SECOND;
@@ -94,7 +95,7 @@ impl Simulation {
         self.clients.start_workload(&mut self.cluster);
         self.resender.is_running = true;
         let mut quiet_since = self.cluster.get_time();
-        let deadline = quiet_since + 2 * CONVERGENCE_LIMIT_US;
+        let mut deadline = Deadline::new(quiet_since, 2 * CONVERGENCE_LIMIT_US);
         while self.cluster.get_time() < quiet_since + ALARM_DELAY {
             let has_alarm = |&(node, remedy): &(NodeIndex, usize)| {
                 let status = self.cluster.get_replica(node).map(|replica| replica.get_status(None));
@@ -109,12 +110,14 @@ impl Simulation {
                 continue;
             };
             let (command, request, counter) = REMEDIES[remedy].clone();
-            ensure!(self.cluster.get_time() < deadline, "accept_loss_failed", "n{node} still asks for `{command}`");
+            let obstacle = violation!("accept_loss_failed", "n{node} still asks for `{command}`");
+            deadline.record_obstacle(self.cluster.get_time(), obstacle)?;
             if self.run_admin_request(node, request)?.is_ok() {
                 self.cluster.coverage.count_event(counter);
             }
             quiet_since = self.cluster.get_time();
         }
+        self.finish_deadline(deadline, quiet_since);
         self.resender.is_running = false;
         self.clients.stop_workload(&mut self.cluster);
         Ok(())
@@ -122,13 +125,15 @@ impl Simulation {
 
     /// Repeats `replica accept-loss` until it succeeds.
     pub(super) fn accept_loss(&mut self) -> Result<(), Violation> {
-        let deadline = self.cluster.get_time() + 2 * CONVERGENCE_LIMIT_US;
+        let mut deadline = Deadline::new(self.cluster.get_time(), 2 * CONVERGENCE_LIMIT_US);
         loop {
             let node = self.choose_victims(OutageExtent::Replica)[0];
             let Err(error) = self.run_admin_request(node, AdminRequest::AcceptLoss)? else { break };
-            ensure!(self.cluster.get_time() < deadline, "accept_loss_failed", "n{node} answers {error}");
+            let obstacle = violation!("accept_loss_failed", "n{node} answers {error}");
+            deadline.record_obstacle(self.cluster.get_time(), obstacle)?;
             self.run_for(POLL_INTERVAL)?;
         }
+        self.finish_deadline(deadline, self.cluster.get_time());
         self.cluster.coverage.count_event("operator.loss_accepted");
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Runs the rounds of one schedule, and checks its history.
 
 mod cold_damage;
+mod deadline;
 mod disk_loss;
 mod moves;
 mod outage;
@@ -39,6 +40,8 @@ pub struct Simulation {
     faults: FaultInjector,
     /// The request that `run_admin_request` waits for, and its reply.
     admin_call: (RequestId, Option<Reply>),
+    /// The first deadline of the current round whose condition held too late.
+    missed_deadline: Option<Violation>,
     max_convergence_time: Micros,
     max_seal_delay: Micros,
 }
@@ -55,13 +58,15 @@ impl Simulation {
             random,
             scenario,
             admin_call: (0, None),
+            missed_deadline: None,
             max_convergence_time: 0,
             max_seal_delay: 0,
         }
     }
 
     pub fn run(mut self) -> Outcome {
-        let violation = self.run_rounds().and_then(|()| self.check_history()).err();
+        let violation =
+            self.run_rounds().map_or_else(Some, |missed_deadline| self.check_history().err().or(missed_deadline));
         if violation.is_some() {
             self.trace_replicas();
         }
@@ -75,13 +80,15 @@ impl Simulation {
         }
     }
 
-    fn run_rounds(&mut self) -> Result<(), Violation> {
+    /// Returns the first deadline whose condition held too late.
+    fn run_rounds(&mut self) -> Result<Option<Violation>, Violation> {
         // No cluster can form without the three initial disks of a region, so none of them is lost before it has.
         self.faults.allow_disk_loss(&self.cluster, !self.scenario.has_faults_at_genesis);
         self.faults.start_stopped_nodes(&mut self.cluster)?;
         if !self.scenario.has_faults_at_genesis {
             self.wait_until_ready()?;
         }
+        let mut missed_deadline = None;
         for (index, round) in self.scenario.rounds.clone().into_iter().enumerate() {
             self.cluster.trace_phase(|| format!("round {round:?}"));
             if index > 0 {
@@ -103,9 +110,12 @@ impl Simulation {
                 Round::RegionRemoval => self.run_region_removal_round(),
                 Round::HomeLoss(kind) => self.run_home_loss_round(kind),
             };
-            result.map_err(|Violation { check, detail }| violation!(check, "in {round:?}: {detail}"))?;
+            let add_round =
+                |violation: Violation| Violation { detail: format!("in {round:?}: {}", violation.detail), ..violation };
+            result.map_err(add_round)?;
+            missed_deadline = missed_deadline.or(self.missed_deadline.take().map(add_round));
         }
-        Ok(())
+        Ok(missed_deadline)
     }
 
     fn run_fault_round(&mut self, duration: Micros, operations: &[OperationKind]) -> Result<(), Violation> {

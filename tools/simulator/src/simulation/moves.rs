@@ -61,7 +61,8 @@ impl Simulation {
             let (name, invoke_us) =
                 (self.clients.names.get_current_name(keyspace.name).to_owned(), self.cluster.get_time());
             let request = AdminRequest::RetireKeyspace { keyspace: name, discard_events: true };
-            (self.repeat_admin_request(&Vec::from_iter(self.cluster.list_nodes()), &request, CONVERGENCE_LIMIT_US)?)
+            let nodes = Vec::from_iter(self.cluster.list_nodes());
+            (self.decide_admin_request(&nodes, &request, CONVERGENCE_LIMIT_US, "schema_change_stalled")?)
                 .map_err(|error| violation!("schema_change_stalled", "{request:?} fails with {error}"))?;
             self.clients.history.push(Event::Retirement(Retirement {
                 keyspace: keyspace.name.to_owned(),
@@ -109,7 +110,7 @@ impl Simulation {
             self.run_for(delay)?;
             request = AdminRequest::CancelMove { source: source.clone() };
         }
-        let result = self.complete_admin_request(&nodes, &request, request_period)?;
+        let result = self.complete_admin_request(&nodes, &request, request_period, "move_stalled")?;
         // The request of the move may still be open, and nobody awaits it.
         self.run_for(if is_cancelled { 5 * SECOND } else { 0 })?;
         self.wait_until_converged()?;

@@ -4,6 +4,7 @@ use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_checker::history::{Answer, Event, Request};
 
 use super::Simulation;
+use super::deadline::Deadline;
 use crate::cluster::{NodeIndex, StopKind, list_two_way_links};
 use crate::scenario::OutageExtent;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -35,15 +36,24 @@ impl Simulation {
 
     /// Waits until every replica has checkpointed the frontier that all of them are at.
     pub(super) fn wait_until_checkpointed(&mut self) -> Result<(), Violation> {
-        for _ in 0..MAX_CHECKPOINT_WAIT_COUNT {
+        let (started_at, mut deadline) = (self.cluster.get_time(), None);
+        for wait_count in 1.. {
             self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
             let logged_batch_count = self.cluster.logged_batch_count;
             self.wait_for_checkpoints()?;
             if self.cluster.logged_batch_count == logged_batch_count && self.find_different_position().is_none() {
-                return Ok(());
+                break;
+            }
+            if wait_count >= MAX_CHECKPOINT_WAIT_COUNT {
+                let now = self.cluster.get_time();
+                let deadline = deadline.get_or_insert(Deadline::new(started_at, now - started_at));
+                deadline.record_obstacle(now, violation!("not_quiet", "the replicas keep logging batches"))?;
             }
         }
-        Err(violation!("not_quiet", "the replicas keep logging batches"))
+        if let Some(deadline) = deadline {
+            self.finish_deadline(deadline, self.cluster.get_time());
+        }
+        Ok(())
     }
 
     /// Isolates one replica, and then another as the first returns. Seals must resume each time.
@@ -101,8 +111,12 @@ impl Simulation {
         let (failed_at, first_event) = (self.cluster.get_time(), self.clients.history.len());
         let key = format!("{}:{failed_at}", PROBE_KEYSPACE.name);
         let request = Request::Final { key: key.clone(), path: Vec::new() };
-        self.clients.send_probe_queries(&mut self.cluster, nodes, &key, (limit / MILLISECOND) as u32);
-        while self.cluster.get_time() < failed_at + limit {
+        let (mut deadline, mut next_query_at) = (Deadline::new(failed_at, limit), failed_at);
+        loop {
+            if self.cluster.get_time() >= next_query_at {
+                self.clients.send_probe_queries(&mut self.cluster, nodes, &key, (limit / MILLISECOND) as u32);
+                next_query_at += limit;
+            }
             self.clients.send_probe_update(&mut self.cluster, nodes, &key);
             self.run_for(PROBE_RETRY_INTERVAL)?;
             let find_final_time = |&node: &NodeIndex| {
@@ -114,11 +128,14 @@ impl Simulation {
                 })
             };
             let last_time = nodes.iter().try_fold(failed_at, |last, node| Some(last.max(find_final_time(node)?)));
-            if let Some(last_time) = last_time.filter(|&time| time <= failed_at + limit) {
-                return Ok(last_time - failed_at);
+            if last_time.is_none_or(|time| time > failed_at + limit) {
+                let obstacle = violation!("seals_stalled", "{key} is not final everywhere after a failure");
+                deadline.record_obstacle(self.cluster.get_time(), obstacle)?;
+            }
+            if let Some(last_time) = last_time {
+                return Ok(self.finish_deadline(deadline, last_time));
             }
         }
-        Err(violation!("seals_stalled", "{key} is not final everywhere {limit} us after a failure"))
     }
 
     /// Repeats the request until the replacements of `nodes` run.

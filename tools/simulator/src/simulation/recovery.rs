@@ -3,6 +3,7 @@
 use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_replica::Replica;
 
+use super::deadline::Deadline;
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{Cluster, Node};
 use crate::durability::has_removed;
@@ -34,18 +35,17 @@ impl Simulation {
         timeout: Micros,
         mut find_obstacle: impl FnMut(&mut Simulation) -> Obstacle,
     ) -> Result<Micros, Violation> {
-        let (mut started_at, mut node_count) = (self.cluster.get_time(), self.cluster.get_node_count());
+        let mut deadline = Deadline::new(self.cluster.get_time(), timeout);
+        let mut node_count = self.cluster.get_node_count();
         while let Some(obstacle) = find_obstacle(self) {
-            let remaining = (started_at + timeout).saturating_sub(self.cluster.get_time());
-            if remaining == 0 {
-                return Err(obstacle);
-            }
-            self.run_for(POLL_INTERVAL.min(remaining))?;
+            let now = self.cluster.get_time();
+            deadline.record_obstacle(now, obstacle)?;
+            self.run_for(deadline.find_remaining_time(now).unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL))?;
             if std::mem::replace(&mut node_count, self.cluster.get_node_count()) != node_count {
-                started_at = self.cluster.get_time();
+                deadline.restart_timeout(self.cluster.get_time());
             }
         }
-        Ok(self.cluster.get_time() - started_at)
+        Ok(self.finish_deadline(deadline, self.cluster.get_time()))
     }
 
     pub(super) fn list_replicas(&self) -> impl Iterator<Item = &Replica> {

@@ -5,6 +5,7 @@ use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, ErrorCode};
 
 use super::Simulation;
+use super::deadline::Deadline;
 use crate::cluster::{NodeIndex, StopKind};
 use crate::scenario::{DestructionKind, OutageExtent};
 use crate::time::{Micros, SECOND};
@@ -24,7 +25,7 @@ impl Simulation {
     }
 
     /// Repeats `request` at any of `nodes` until it succeeds or is rejected, or until `timeout` has passed.
-    pub(super) fn repeat_admin_request(
+    fn repeat_admin_request(
         &mut self,
         nodes: &[NodeIndex],
         request: &AdminRequest,
@@ -40,6 +41,25 @@ impl Simulation {
         }
     }
 
+    /// Repeats `request` at any of `nodes` until it succeeds or is rejected. `check` fails if that exceeds `timeout`.
+    pub(super) fn decide_admin_request(
+        &mut self,
+        nodes: &[NodeIndex],
+        request: &AdminRequest,
+        timeout: Micros,
+        check: &'static str,
+    ) -> Result<AdminResult, Violation> {
+        let mut deadline = Deadline::new(self.cluster.get_time(), timeout);
+        loop {
+            let result = self.repeat_admin_request(nodes, request, 0)?;
+            if is_decided(&result) {
+                self.finish_deadline(deadline, self.cluster.get_time());
+                return Ok(result);
+            }
+            deadline.record_obstacle(self.cluster.get_time(), violation!(check, "{request:?} gets {result:?}"))?;
+        }
+    }
+
     /// Repeats `request` for up to `fault_period`, ends the fault phase, and repeats it further if necessary. The cluster
     /// then has the time of one convergence for itself, and as much for the request.
     pub(super) fn complete_admin_request(
@@ -47,6 +67,7 @@ impl Simulation {
         nodes: &[NodeIndex],
         request: &AdminRequest,
         fault_period: Micros,
+        check: &'static str,
     ) -> Result<AdminResult, Violation> {
         let result = self.repeat_admin_request(nodes, request, fault_period)?;
         let delay = self.random.draw_range(1..=SECOND);
@@ -55,7 +76,7 @@ impl Simulation {
         if is_decided(&result) {
             Ok(result)
         } else {
-            self.repeat_admin_request(nodes, request, 2 * CONVERGENCE_LIMIT_US)
+            self.decide_admin_request(nodes, request, 2 * CONVERGENCE_LIMIT_US, check)
         }
     }
 
@@ -85,7 +106,8 @@ impl Simulation {
                 if !std::mem::replace(&mut is_healed, true) {
                     self.end_fault_phase()?;
                 }
-                result = self.repeat_admin_request(&survivors, &request, 2 * CONVERGENCE_LIMIT_US)?;
+                result =
+                    self.decide_admin_request(&survivors, &request, 2 * CONVERGENCE_LIMIT_US, "removal_stalled")?;
             }
             result.map_err(|error| violation!("removal_stalled", "{request:?} fails with {error}"))?;
         }
@@ -127,7 +149,7 @@ impl Simulation {
         self.faults.allow_disk_loss(&self.cluster, false);
         self.begin_fault_phase(before_request + request_period);
         self.run_for(before_request)?;
-        (self.complete_admin_request(&peers, &request, request_period)?)
+        (self.complete_admin_request(&peers, &request, request_period, "address_change_stalled")?)
             .map_err(|error| violation!("address_change_stalled", "{request:?} fails with {error}"))?;
 
         self.begin_fault_phase(after_restart);
