@@ -299,8 +299,13 @@ fn compute_backoff_factor(round: u64) -> u64 {
 
 /// Whether the stream has no `Close`, or an unapplied one whose batches may be lost with the logs of two holders.
 fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) -> bool {
-    // The stream of a region with one failure group has one holder.
-    let may_be_lost = || count_missing_logs(view, descriptor) >= descriptor.list_known_holders().count().clamp(1, 2);
+    let may_be_lost = || {
+        // A holder with incarnation 0 can log the tail of a `Close`, and no probe shows the loss of that log. The stream of
+        // a region with one failure group has one holder.
+        let known_count = descriptor.list_known_holders().count();
+        let is_every_loss_visible = known_count >= descriptor.list_replicas().len().max(2);
+        count_missing_logs(view, descriptor) >= if is_every_loss_visible { 2 } else { 1 }
+    };
     !view.table.is_closed(descriptor.stream)
         && (held.find_close(&view.table, descriptor.stream).is_none() || may_be_lost())
 }

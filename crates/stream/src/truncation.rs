@@ -110,8 +110,8 @@ impl CheckpointRound<'_> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Pending {
     frontier: Frontier,
-    /// The result of step 2, and the replicas that it came from.
-    required: Option<(Frontier, Vec<ReplicaId>)>,
+    /// The result of step 2.
+    required: Option<Frontier>,
 }
 
 /// One holder's progress through the three steps.
@@ -129,18 +129,19 @@ impl Truncation {
         if !round.is_quorum(|member| reports.contains_key(&member)) {
             return None;
         }
-        let required = self.pending.iter().flat_map(|pending| &pending.required).map(|(frontier, _)| frontier);
+        let required = self.pending.iter().flat_map(|pending| &pending.required);
         let named = reports.values().chain(required).flat_map(Frontier::list_streams);
         let streams = BTreeSet::from_iter(named.chain(round.list_streams(held)));
         let expand_frontier = |frontier| round.table.expand_frontier(frontier, streams.iter().copied());
         let expanded: BTreeMap<ReplicaId, Frontier> =
             reports.iter().map(|(&member, frontier)| (member, expand_frontier(frontier))).collect();
         if let Some(pending) = &mut self.pending {
-            // What only an absent replica has applied may never reach a majority, so step 2 is then repeated.
-            pending.required.take_if(|(_, sources)| sources.iter().any(|source| !reports.contains_key(source)));
-            let (required, _) = pending
-                .required
-                .get_or_insert_with(|| (round.join_reports(&pending.frontier), reports.keys().copied().collect()));
+            // What only an absent replica or a lost disk has applied may never reach a majority, so step 2 is then repeated.
+            let is_reported = |&(stream, sequence): &(StreamId, u64)| {
+                expanded.values().any(|frontier| frontier.get_sequence(stream) >= sequence)
+            };
+            pending.required.take_if(|required| !required.get_positions().iter().all(is_reported));
+            let required = pending.required.get_or_insert_with(|| round.join_reports(&pending.frontier));
             if !round.is_quorum(|member| expanded.get(&member).is_some_and(|frontier| frontier.dominates(required))) {
                 return None;
             }
@@ -182,6 +183,6 @@ impl VoterHandover {
     /// Whether step 3 waits for a newer checkpoint than `checkpoint`.
     pub fn is_outdated(&self, table: &StreamTable, checkpoint: &Frontier) -> bool {
         let mut required = self.0.pending.iter().flat_map(|pending| &pending.required);
-        required.any(|(joined, _)| !table.expand_frontier(checkpoint, joined.list_streams()).dominates(joined))
+        required.any(|joined| !table.expand_frontier(checkpoint, joined.list_streams()).dominates(joined))
     }
 }

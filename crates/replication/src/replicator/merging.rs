@@ -94,7 +94,9 @@ impl Replicator {
         if view.membership.list_members().next() != Some(view.replica) {
             return;
         }
-        let regions = self.find_evicted_regions().union(self.inbox.get_regions_awaiting_snapshot());
+        // The request for a marker awaits a snapshot of a region that does not exist.
+        let regions = (self.find_evicted_regions().union(self.inbox.get_regions_awaiting_snapshot()))
+            .intersection(view.membership.list_regions().collect());
         self.merging.stalled.take_if(|stalled| now >= stalled.stalled_at + SURVEY_DELAY);
         if self.merging.stalled.is_none() && self.inbox.get_paused_regions().is_empty() {
             self.merging.collected.clear();
@@ -199,7 +201,7 @@ impl Replicator {
         stalled.has_new_batches |= !batches.is_empty();
         let collected = self.merging.collected.entry(stalled.region).or_default();
         collected.0.extend(batches.into_iter().map(|batch| ((batch.stream, batch.sequence), batch)));
-        if !view.membership.list_members().eq(survey.reports.keys().copied()) {
+        if !BTreeSet::from_iter(view.membership.list_members()).iter().eq(survey.reports.keys()) {
             return;
         }
         stalled.next_survey_at = view.now + if stalled.has_new_batches { 0 } else { SURVEY_INTERVAL };

@@ -394,6 +394,23 @@ impl StorageModel {
     fn get_logged_batches(&self, state: &State) -> BatchSet {
         self.list_replicas(state).fold(0, |logged, replica| logged | replica.logged)
     }
+
+    /// Whether all replicas report the same checkpoint, and the rounds of one of them never truncate its batches.
+    fn is_truncation_stalled(&mut self, state: &State) -> bool {
+        let applied = self.replicas[state.replicas[0]].applied;
+        if self.bounds.member_change.is_some()
+            || self.list_replicas(state).any(|replica| replica.applied != applied || !replica.is_voter())
+        {
+            return false;
+        }
+        let checkpoints = std::array::from_fn(|index| (index < self.bounds.replica_count).then_some(applied));
+        (0..self.bounds.replica_count).any(|index| {
+            // The first round finishes the pending frontier, and the second the current one.
+            let finish_round = |state, _| self.apply_input(state, index, Input::FinishRound { checkpoints }).1;
+            let replica = (0..2).fold(*state, finish_round).replicas[index];
+            self.replicas[replica].logged & applied != 0
+        })
+    }
 }
 
 impl Model for StorageModel {
@@ -476,6 +493,8 @@ impl Model for StorageModel {
         let logged = self.get_logged_batches(state);
         if self.list_replicas(state).any(|replica| replica.counter != replica.applied) {
             Some("counter_is_exact")
+        } else if self.is_truncation_stalled(state) {
+            Some("truncation_can_finish")
         } else {
             // Otherwise that replica can replay what it lacks, and the others can adopt its state.
             self.list_replicas(state)
@@ -540,6 +559,14 @@ fn region_survives_each_disk_loss_that_follows_a_passed_audit() {
 #[test]
 fn three_streams_survive_successive_disk_losses() {
     assert_safe(StorageModel::new(Bounds { disk_loss_count: 2, is_truncation_atomic: true, ..THREE_STREAMS }, None));
+}
+
+/// The lost checkpoint may be the only one with a position that step 2 has read.
+#[test]
+fn truncation_finishes_after_a_disk_loss_between_its_steps() {
+    let streams = &THREE_STREAMS.streams[..2];
+    let bounds = Bounds { streams, disk_loss_count: 1, requires_all_reports: true, ..THREE_STREAMS };
+    assert_safe(StorageModel::new(bounds, None));
 }
 
 #[test]
