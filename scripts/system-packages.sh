@@ -15,6 +15,18 @@ unpack_package() {
   (cd "target/$1" && rm -f ./*.deb && apt-get -qq download "$2" && dpkg-deb --extract ./*.deb .)
 }
 
+# Puts the server $1 on the PATH. If it is missing, unpacks the package of that name, and installs only its libraries.
+provide_server() {
+  export PATH="$PATH:$PWD/target/$1/usr/sbin"
+  "$1" -v &>/dev/null && return
+  require_apt "$1"
+  run_apt_get update
+  unpack_package "$1" "$1"
+  local libraries
+  libraries="$(dpkg-deb --field "target/$1"/*.deb Depends | tr ',' '\n' | grep '^ *lib' | paste --serial --delimiters ,)"
+  run_apt_get satisfy --yes --no-install-recommends "$libraries"
+}
+
 require_apt() {
   command -v apt-get >/dev/null && return
   echo "apt-get is not available. Install the equivalent of these Debian packages: $*" >&2
@@ -33,14 +45,11 @@ command -v chromium >/dev/null || missing_packages+=(chromium)
 command -v npm >/dev/null || missing_packages+=(nodejs npm)
 command -v c++ >/dev/null || missing_packages+=(g++)
 command -v curl >/dev/null || missing_packages+=(curl)
+command -v openssl >/dev/null || missing_packages+=(openssl)
+command -v ip >/dev/null || missing_packages+=(iproute2)
 [[ -f /usr/share/i18n/locales/en_US ]] || missing_packages+=(locales)
 python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
 install_packages "${missing_packages[@]}"
 
-export PATH="$PATH:$PWD/target/haproxy/usr/sbin"
-if ! haproxy -v &>/dev/null; then
-  require_apt haproxy
-  run_apt_get update
-  unpack_package haproxy haproxy
-  run_apt_get satisfy --yes --no-install-recommends "$(dpkg-deb --field target/haproxy/*.deb Depends)"
-fi
+provide_server haproxy
+provide_server nginx
