@@ -13,13 +13,14 @@ other's old log, so the alarm, `accept-loss`, seals of keyspaces and backups nee
 
 The substitute is not counted, and holds no key back. An unknown stream was not admitted, and had no sealable update.
 
-A replica with a new log joins no barrier in its first 1.5 s, so that a waiting `schema seal` does not finish before its peers notice.
+A replica with a new log joins no barrier in its first 1.5 s, so that a waiting `schema seal` does not finish before its peers notice. That is only a timeout, so a barrier now also
+[waits for every noted pair](rolling_restart_hides_rolled_back_pair.md).
 
 **Failed attempts.** Pairing every two log IDs that changed before a repair was confirmed, and then only those that a replica had known at the same time. A witness that
 restarts often misses changes, and paired logs that had never run together. The simulator now checks for such a `false_loss_alarm`.
 
 **Cost.** The alarm also comes if the pair wrote nothing, which no survivor can know. It needs wire version 5.
 
-**Limit.** Two learners that write while all other failure groups are down are missed. The barrier's wait is a timeout. If no replica that knew both old logs reaches the pair by then, a waiting seal can finish before the alarm.
+**Limit.** Two learners that write while all other failure groups are down are missed.
 
-**Tests.** `double/two_lost_disks_raise_no_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.
+**Tests.** `double/two_lost_disks_raise_no_alarm`, `double/waiting_seal_precedes_loss_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.
