@@ -1,7 +1,8 @@
 """The data directories and backups that release 0.3.0 wrote at wire version 5 give the answers that it gave.
 
-Steps: as in released_data_opens_whole. A third fixture is region eu without region us, whose updates it has only in its
-`remote-N` files. CONTROL=1 deletes those files, and expects the updates to be missing.
+Steps: as in released_data_opens_whole, also for the cluster of lib/operations_fixture.py. The last fixture is region eu
+without region us, whose updates it has only in its `remote-N` files. CONTROL=1 deletes those files, and expects the
+updates to be missing.
 Expected: every replica has the recorded replies and rows, and the updates of region us.
 """
 
@@ -27,5 +28,6 @@ def check_remote_files(cluster: Cluster) -> Verdict:
 run_checks(
     partial(check_fixture, "release-0.3.0/original"),
     partial(check_fixture, "release-0.3.0/restored"),
+    partial(check_fixture, "release-0.3.0/operations"),
     check_remote_files,
 )
