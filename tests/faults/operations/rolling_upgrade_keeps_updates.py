@@ -11,8 +11,8 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import harness
-from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, require_equal, run_checks, wait_until
+from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, run_checks, wait_until
+from upgrade_support import list_race_positions, replace_executable, use_executable
 
 OLD_BINARY = os.environ["LATCHDB_0_2_0"]
 NAMES = (*EU_NAMES, *US_NAMES)
@@ -38,31 +38,9 @@ def apply_load(cluster, stop):
     return count
 
 
-def replace_executable(cluster, name, binary):
-    is_safe = wait_until(lambda: cluster.try_latchdb("replica", "check-restart", at=name)[0], 120)
-    require_equal(is_safe, True, f"check-restart at {name}")
-    if name in cluster.processes:
-        cluster.processes[name].terminate()
-        cluster.processes[name].wait()
-    cluster.kill_replicas(name)
-    harness.BINARY = binary
-    cluster.start_replicas(name)
-    harness.BINARY = BINARY
-    cluster.require_readiness(name)
-
-
-def list_race_positions(cluster, name):
-    connection, cursor, positions = cluster.open_session(name), "0", {}
-    while isinstance(page := connection.execute_command("FEED", "race", "payer", "CURSOR", cursor), list) and page[1]:
-        cursor = page[0]
-        positions |= {key: position for key, _, position in page[1]}
-    return positions
-
-
 def check_upgrade(cluster: Cluster) -> Verdict:
-    harness.BINARY = OLD_BINARY
-    cluster.start_regions("eu,us", "--no-proxy", schema=SCHEMA)
-    harness.BINARY = BINARY
+    with use_executable(OLD_BINARY):
+        cluster.start_regions("eu,us", "--no-proxy", schema=SCHEMA)
     stop = threading.Event()
     with ThreadPoolExecutor(1) as executor:
         load = executor.submit(apply_load, cluster, stop)
