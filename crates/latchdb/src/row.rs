@@ -38,8 +38,8 @@ pub const POSITION_STATE: &str = "position";
 /// Every `state` that an export can have.
 pub const EXPORT_STATES: [&str; 7] =
     [OPEN_STATE, FINAL_STATE, CONFLICT_STATE, NEVER_STATE, INCOMPLETE_STATE, RULING_STATE, POSITION_STATE];
-/// In CSV, the total of a tally is in this column instead of `value`. It thus remains recognizable as part of an export
-/// after other columns are deleted.
+/// The total of a tally is in this column, so that it remains recognizable as part of an export after `state` is deleted.
+/// JSON Lines has it in `value` too.
 pub const TALLY_TOTAL_COLUMN: &str = "tally_total";
 /// The `encoding` of a row whose key, path, member or slot value has no plain form. All of those are then in base64.
 pub const BASE64_ENCODING: &str = "base64";

@@ -60,10 +60,10 @@ const EXPECTED_ROWS: &str = r#"{"key":"best:ada","value":"-7","state":"open"}
 {"key":"rounds:2","index":1,"value":"eve","state":"open"}
 {"key":"seasons:1","path":["ada","badges"],"member":"gold","state":"final"}
 {"key":"seasons:1","path":["ada","fastest"],"value":"31","state":"final"}
-{"key":"seasons:1","path":["ada","wins"],"value":"1","state":"final"}
+{"key":"seasons:1","path":["ada","wins"],"value":"1","state":"final","tally_total":"1"}
 {"key":"shots:ada","value":"11","state":"open"}
-{"key":"wins:ada","value":"2","state":"open"}
-{"key":"wins:bob","value":"2","state":"open"}"#;
+{"key":"wins:ada","value":"2","state":"open","tally_total":"2"}
+{"key":"wins:bob","value":"2","state":"open","tally_total":"2"}"#;
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1").join(name)

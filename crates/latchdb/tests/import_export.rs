@@ -166,8 +166,8 @@ async fn reads_csv_as_spreadsheets_save_it() {
     for content in [&utf16[..], "\u{feff}Value ; Key\r\n120;ada\r\n;\r\n".as_bytes(), b"key;value\rada;5\r"] {
         import_file(&cluster, "wins.csv --keyspace wins --event-id redis --deliver-events", content).unwrap();
     }
-    let expected = r#"{"key":"wins:ada","value":"120","state":"open"}
-{"key":"wins:zoë","value":"3","state":"open"}
+    let expected = r#"{"key":"wins:ada","value":"120","state":"open","tally_total":"120"}
+{"key":"wins:zoë","value":"3","state":"open","tally_total":"3"}
 "#;
     assert_eq!(export_sorted_rows(&cluster), expected);
     assert_eq!(
@@ -195,8 +195,8 @@ async fn maps_the_columns_of_another_system() {
         value=aces --ignore odds";
     import_file(&cluster, arguments, r#"{"Player":"ada","aces":5,"odds":[1.5]}"#).unwrap();
     let expected = r#"{"key":"seasons:1","path":["ada","best"],"value":"5","state":"open"}
-{"key":"wins:ada","value":"2","state":"open"}
-{"key":"wins:zoë","value":"1","state":"open"}
+{"key":"wins:ada","value":"2","state":"open","tally_total":"2"}
+{"key":"wins:zoë","value":"1","state":"open","tally_total":"1"}
 "#;
     assert_eq!(export_sorted_rows(&cluster), expected);
 }
@@ -438,10 +438,56 @@ async fn writes_nothing_from_file_with_one_bad_row() {
     assert_contains(&error, "line 2: value \" ada\" starts or ends with white space");
     for row in ["rounds:1,1,bob", "rounds:1,1,\"bob\""] {
         let error = import_file(&cluster, "bad.csv", format!("key,index,value\nrounds:1,0,ada\n{row}")).unwrap_err();
-        assert_contains(&error, "line 3 has no line end");
+        assert_contains(&error, "line 3: the row has no line end");
     }
     assert_contains(&import_file(&cluster, "bad.csv", "key,wins\n").unwrap_err(), "has the column \"wins\"");
     assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 0);
+}
+
+#[tokio::test]
+async fn accepts_a_row_without_line_end_if_the_complete_row_would_repair_it() {
+    let cluster = start_cluster().await;
+    for (content, is_repairable) in [
+        ("key,event_id,value\nwins:ada,a,13", true),
+        ("key,value,event_id\nwins:ada,13,a", false),
+        ("key,value,event_id\nwins:ada,13,", false),
+        ("value,key\n13,wins:ada", false),
+        ("key,member,value\nleaders:may,ada,13", true),
+        ("key,member,value\nleaders:may,ada,-13", false),
+        ("key,path,value\nseasons:1,\"[\"\"ada\"\",\"\"best\"\"]\",13", true),
+        ("key,path,value\nseasons:1,\"[\"\"ada\"\",\"\"fastest\"\"]\",13", false),
+        ("key,value,path\nseasons:1,13,\"[\"\"ada\"\",\"\"fastest\"\"]\"", true),
+        ("key,member\nfriends:ada,bob", false),
+        ("key,index,value,note\nrounds:1,0,ada,che", true),
+        ("key,index,value,state\nrounds:1,0,ada,open", true),
+        ("key,index,value,state\nrounds:1,0,ada,rul", false),
+    ] {
+        let arguments = "rows.csv --event-id redis --deliver-events --ignore-others --dry-run";
+        match import_file(&cluster, arguments, content) {
+            Ok(_) => assert!(is_repairable, "{content}"),
+            Err(error) => assert!(!is_repairable && error.contains("--allow-missing-line-end"), "{content}: {error}"),
+        }
+        import_file(&cluster, &format!("{arguments} --allow-missing-line-end"), content).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn takes_a_null_marker_for_data_only_if_it_is_declared_literal() {
+    let cluster = start_cluster().await;
+    for marker in [r"\N", "NULL", "null", "NA", "#N/A", "nan", "None", "<NA>", "(nil)", "[NULL]", "#REF!", "TBD", "-"] {
+        for (options, rows) in [
+            ("", format!("key,index,value\nrounds:1,0,{marker}\n")),
+            ("", format!("key,member\nfriends:ada,\"{marker}\"\n")),
+            (" --keyspace friends", format!("key,member\n{marker},ada\n")),
+            (" --template event_id=cup/{id} --deliver-events", format!("key,id,value\nwins:ada,{marker},1\n")),
+        ] {
+            let arguments = format!("rows.csv --dry-run{options}");
+            assert_contains(&import_file(&cluster, &arguments, &rows).unwrap_err(), "marks a missing value");
+            import_file(&cluster, &format!("{arguments} --literal {marker}"), &rows).unwrap();
+        }
+    }
+    import_file(&cluster, "rows.csv --ignore note", "key,member,note\nfriends:ada,Nana,NULL\n").unwrap();
+    import_file(&cluster, "export.csv", "key,member,state\nfriends:ada,NULL,open\n").unwrap();
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ target/release/latchdb is that release. Never rewrite the fixtures of a release.
 """
 
 import json
+import re
 import shutil
 import sys
 import time
@@ -50,7 +51,9 @@ def read_contents(cluster: Cluster, name: str) -> dict[str, Reply]:
     export_path = cluster.directory / "rows.jsonl"
     export_path.unlink(missing_ok=True)
     cluster.run_latchdb("export", "--output-file", export_path, at=name)
-    return contents | {"export": sorted(export_path.read_text().splitlines())}
+    # Releases up to 0.3.0 do not repeat the `value` of a tally in `tally_total`.
+    rows = re.sub(r'("value":("\d+").*),"tally_total":\2', r"\1", export_path.read_text())
+    return contents | {"export": sorted(rows.splitlines())}
 
 
 def write_initial_data(cluster: Cluster) -> str:

@@ -5,6 +5,7 @@ mod writer;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -72,7 +73,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let row_count = match output_file {
         Some(output_file) => {
-            let file = File::create_new(output_file.get_partial_path()).context("cannot create the export")?;
+            let file = File::options().write(true).create_new(true).mode(0o600).open(output_file.get_partial_path());
+            let file = file.context("cannot create the export")?;
             let row_count =
                 write_rows(&header, &store, &arguments.keyspaces, format, &file).context("cannot write the export")?;
             file.sync_all()?;

@@ -29,8 +29,8 @@ struct TextRow {
     state: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     encoding: Option<&'static str>,
-    #[serde(skip)]
-    tally_total: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tally_total: Option<String>,
 }
 
 impl TextRow {
@@ -38,11 +38,11 @@ impl TextRow {
         let mut tally_total = None;
         let (member, slot, number) = match row.content {
             Content::Empty => (None, None, None),
-            Content::TallyTotal(total) if format == Format::Csv => {
-                tally_total = Some(total);
-                (None, None, None)
+            Content::TallyTotal(total) => {
+                tally_total = Some(total.to_string());
+                (None, None, (format == Format::Jsonl).then_some(total))
             }
-            Content::Number(number) | Content::TallyTotal(number) => (None, None, Some(number)),
+            Content::Number(number) => (None, None, Some(number)),
             Content::Member(member) => (Some(member), None, None),
             Content::Score(member, score) => (Some(member), None, Some(score)),
             Content::Slot(index, value) => (None, Some((index, value)), None),

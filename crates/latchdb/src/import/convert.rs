@@ -166,6 +166,12 @@ impl<'a> Converter<'a> {
         if let Some(name) = fields.find_unused_field() {
             bail!("{name} is set, but type {leaf_type} has none");
         }
+        ensure!(
+            self.options.allow_missing_line_end
+                || fields.row.unterminated_cell.is_none_or(|cell| cell.is_repairable(&operation)),
+            "the row has no line end, so its last cell may be truncated, which no later import could correct: check that \
+             the file is complete, and pass --allow-missing-line-end"
+        );
         let update = Update { key: &key, path, operation };
         validate_update(&update).map_err(|error| anyhow!(error.message))?;
         visit(&update)

@@ -7,6 +7,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use super::csv_records::{Record, RecordReader};
 use super::input::MAX_LINE_BYTES;
 use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
+use super::null_markers::is_null_marker;
 use super::template::normalize_column_name;
 use crate::row::{find_damage_indicator, has_outer_white_space, unescape_formula};
 
@@ -65,15 +66,11 @@ pub fn visit_csv_rows(
             "line {line_number} is a second header with other columns: import each file by itself"
         );
         let is_export = layout.is_export_row(&cells);
-        let row =
-            check_cell_count(&cells, &layout, mapping).and_then(|()| layout.build_row(&CsvCells { cells, is_export }));
-        let row = row.with_context(|| format!("line {line_number}"))?;
-        ensure!(
-            has_line_end,
-            "line {line_number} has no line end, so its last cell may be truncated: check that the file is complete, and \
-             append one in an editor, or with `echo >> FILE` if it is UTF-8"
-        );
-        visit(line_number, Row { may_have_padding: !row.has_export_state(), ..row })?;
+        let unterminated_cell = (!has_line_end).then(|| layout.classify_last_cell(&cells));
+        let row = check_cell_count(&cells, &layout, mapping)
+            .and_then(|()| layout.build_row(&CsvCells { cells, is_export, literals: &mapping.literals }))
+            .with_context(|| format!("line {line_number}"))?;
+        visit(line_number, Row { may_have_padding: !row.has_export_state(), unterminated_cell, ..row })?;
     }
     Ok(repeated_header_count)
 }
@@ -124,13 +121,14 @@ fn is_total_label(cell: &str) -> bool {
     !label.contains(':') && TOTAL_LABELS.contains(&last_word.to_lowercase().as_str())
 }
 
-struct CsvCells {
+struct CsvCells<'a> {
     cells: Vec<String>,
     is_export: bool,
+    literals: &'a [String],
 }
 
 /// An empty cell is an absent value.
-impl Cells for CsvCells {
+impl Cells for CsvCells<'_> {
     fn get_text(&self, index: usize, usage: CellUsage) -> anyhow::Result<Option<String>> {
         let Some(cell) = self.cells.get(index).filter(|cell| !cell.is_empty()) else { return Ok(None) };
         if let Some(character) = find_damage_indicator(cell) {
@@ -147,6 +145,10 @@ impl Cells for CsvCells {
         ensure!(
             usage == CellUsage::Content || !has_outer_white_space(cell),
             "{cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it"
+        );
+        ensure!(
+            self.is_export || !is_null_marker(cell) || self.literals.contains(cell),
+            "'{cell}' usually marks a missing value: remove the row or empty the cell, or pass --literal '{cell}' if it is data"
         );
         let text = unescape_formula(cell);
         ensure!(

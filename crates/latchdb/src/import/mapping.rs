@@ -3,6 +3,7 @@
 use anyhow::{Context, anyhow, bail, ensure};
 
 use super::template::{Part, Template, iter_columns, normalize_column_name, parse_template};
+use super::truncation::UnterminatedCell;
 use crate::row::{EXPORT_STATES, OPEN_STATE, TALLY_TOTAL_COLUMN};
 
 /// A column with one of these names gives that field, unless an option says otherwise.
@@ -25,6 +26,8 @@ pub struct Row {
     pub state: Option<String>,
     /// Whether white space around `value` may belong to the delimiters.
     pub may_have_padding: bool,
+    /// `None` if the row is known to be complete.
+    pub unterminated_cell: Option<UnterminatedCell>,
 }
 
 impl Row {
@@ -49,6 +52,9 @@ pub struct Mapping {
     /// Skip every column that no option uses, and whose name is not that of a field.
     #[arg(long)]
     pub ignore_others: bool,
+    /// Take CSV cells with exactly this text as data, although it usually marks a missing value, as NULL or NA does.
+    #[arg(long = "literal", value_name = "TEXT", allow_hyphen_values = true)]
+    pub literals: Vec<String>,
 }
 
 fn split_assignment(text: &str) -> anyhow::Result<(&'static str, &str)> {
@@ -175,6 +181,24 @@ impl Layout {
         let indexes = assignments.flat_map(|assignment| iter_columns(&assignment.1)).chain(&self.hidden_state_index);
         let mut states = indexes.filter_map(|&index| cells.get(index));
         self.tally_total_index.is_some() || states.any(|state| EXPORT_STATES.contains(&state.as_str()))
+    }
+
+    /// Returns what the last of `cells` gives.
+    pub fn classify_last_cell(&self, cells: &[String]) -> UnterminatedCell {
+        let (index, cell) = (cells.len() - 1, cells.last().expect("a record has a cell"));
+        let is_partial_state = EXPORT_STATES.iter().any(|state| state != cell && state.starts_with(cell));
+        let is_affected = |(field, template): &&Assignment<usize>| {
+            template.contains(&Part::Column(index)) && (*field != "state" || is_partial_state)
+        };
+        match Vec::from_iter(self.assignments.iter().filter(is_affected))[..] {
+            [("value", template)] if template.len() == 1 => UnterminatedCell::Value,
+            [_, ..] => UnterminatedCell::OtherField,
+            [] if self.tally_total_index == Some(index) && !cell.is_empty() => UnterminatedCell::Value,
+            // Any other prefix of a JSON array is invalid.
+            [] if self.path_index == Some(index) && cell.is_empty() => UnterminatedCell::OtherField,
+            [] if self.hidden_state_index == Some(index) && is_partial_state => UnterminatedCell::OtherField,
+            [] => UnterminatedCell::Irrelevant,
+        }
     }
 
     pub fn iter_used_columns(&self) -> impl Iterator<Item = &String> {

@@ -8,8 +8,10 @@ mod input;
 mod joint_events;
 mod json_rows;
 mod mapping;
+mod null_markers;
 mod rulings;
 mod template;
+mod truncation;
 mod upload;
 
 use std::path::PathBuf;
@@ -63,6 +65,9 @@ struct Interpretation {
     /// Deliver the events that imported values fire.
     #[arg(long)]
     deliver_events: bool,
+    /// The CSV file is complete, although its last row has no line end.
+    #[arg(long)]
+    allow_missing_line_end: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -74,10 +79,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
-    let mut joint_events = JointEvents::new(&schema);
+    let (mut joint_events, mut lacks_line_end) = (JointEvents::new(&schema), false);
     let repeated_header_count = input
         .visit_rows(mapping, |line_number, row| {
             read_count += 1;
+            lacks_line_end = row.unterminated_cell.is_some();
             let is_ruling = row.state.as_deref() == Some(RULING_STATE);
             let record_update = |update: &Update<'_>| {
                 row_count += 1;
@@ -98,6 +104,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "nothing was imported: --acknowledge-events for a trigger that several rows fire together needs `latchdb replica \
          activate-version {JOINT_EVENT_WIRE_VERSION}`"
     );
+    if lacks_line_end && !interpretation.allow_missing_line_end {
+        eprintln!(
+            "warning: the last row has no line end: if the file is truncated, import the complete one afterwards"
+        );
+    }
     if repeated_header_count > 0 {
         println!("Skipped {repeated_header_count} lines that repeat the header.");
     }

@@ -74,7 +74,7 @@ async fn restored_cluster_holds_finality_and_accepts_replays_until_loss_is_accep
     }
     assert_contains(&run_operator_command(&restored, "eu-1", "explain rounds:closed").await.unwrap(), "accept-loss");
     let rows = run_operator_command(&restored, "eu-1", "export --keyspace scores").await.unwrap();
-    assert_contains(&rows, r#"{"key":"scores:closed","value":"0","state":"open"}"#);
+    assert_contains(&rows, r#"{"key":"scores:closed","value":"0","state":"open","tally_total":"0"}"#);
 
     let connection = RespConnection::open(&restored, "eu-2").await;
     for update in lost_updates {

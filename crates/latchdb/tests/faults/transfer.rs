@@ -78,7 +78,9 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     let rows = run_operator_command(&run.cluster, "eu-1", "export --output-file wins.jsonl --keyspace all_wins").await;
     assert!(rows.unwrap().contains("Exported 59700 rows"));
     let rows = std::fs::read_to_string(run.cluster.get_directory().join("wins.jsonl")).unwrap();
-    assert!(rows.contains(&format!(r#"{{"key":"{}","value":"99","state":"open"}}"#, format_key(98))));
+    assert!(
+        rows.contains(&format!(r#"{{"key":"{}","value":"99","state":"open","tally_total":"99"}}"#, format_key(98)))
+    );
     run.check_history().await;
 }
 
