@@ -113,9 +113,9 @@ def run_operator_commands(cluster: LocalCluster, _: random.Random) -> None:
     run_command("schema", "apply", write_schema("awards", ["payer", "mailer"]), "--no-backfill")
     cluster.run_commands("eu-1", "TALLY awards:new match")
     cluster.run_action("stop", "eu-1")
-    run_command("replica", "remove", "eu-1")
+    run_command("replica", "remove", "eu-1", "--no-cluster-directory")
     cluster.run_action("kill", "us-2")
-    run_command("replica", "declare-destroyed", "us-2", "--yes", at="us-1")
+    run_command("replica", "declare-destroyed", "us-2", "--yes", "--no-cluster-directory", at="us-1")
     run_command("schema", "move", "awards", "moved", "--schema", write_schema("moved", ["payer", "mailer"]), "--yes")
     names = [name for name in cluster.replicas if name not in ("eu-1", "us-2")]
     cluster.run_action("kill", *names)

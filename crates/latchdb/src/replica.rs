@@ -97,10 +97,27 @@ struct TopologyChange {
 }
 
 #[derive(Args)]
+#[group(required = true, multiple = false)]
 struct Removal {
     /// The output directory of `latchdb init`, whose join-catalog.bin then records the removal.
     #[arg(long, value_name = "DIRECTORY")]
     cluster_directory: Option<PathBuf>,
+    /// That directory is unavailable. Until join-catalog.bin is updated, an empty replica can trust the removed ones.
+    #[arg(long)]
+    no_cluster_directory: bool,
+}
+
+impl Removal {
+    fn send_requests(&self, connection: &Connection, requests: &[AdminRequest]) -> anyhow::Result<()> {
+        remove_replicas(connection, requests, self.cluster_directory.as_deref())?;
+        if self.no_cluster_directory {
+            eprintln!(
+                "warning: join-catalog.bin lacks this removal, so a replica that loses its disk can copy from the removed \
+                 ones. Keep them off, and repeat this command with --cluster-directory."
+            );
+        }
+        Ok(())
+    }
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -117,10 +134,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
             let requests =
                 [AdminRequest::DrainRegion { region: region.clone() }, AdminRequest::RemoveRegion { region }];
-            remove_replicas(&connection, &requests, removal.cluster_directory.as_deref())?
+            removal.send_requests(&connection, &requests)?
         }
         Action::Remove { name, removal } => {
-            remove_replicas(&connection, &[AdminRequest::RemoveReplica { name }], removal.cluster_directory.as_deref())?
+            removal.send_requests(&connection, &[AdminRequest::RemoveReplica { name }])?
         }
         Action::Replace { name, addition, start_timeout_seconds } => {
             let is_member = connection.get_status()?.members.iter().any(|member| member.name == name);
@@ -145,11 +162,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if !yes {
                 require_confirmation(&describe_destruction(&names), &names.join(" "))?;
             }
-            remove_replicas(
-                &connection,
-                &[AdminRequest::DeclareDestroyed { names }],
-                removal.cluster_directory.as_deref(),
-            )?;
+            removal.send_requests(&connection, &[AdminRequest::DeclareDestroyed { names }])?;
             if is_loss_held {
                 println!(
                     "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \

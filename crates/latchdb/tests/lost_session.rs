@@ -25,7 +25,7 @@ async fn session_is_told_that_its_updates_were_lost() {
     assert_contains(&get_error().await, "this replica is behind the session token");
 
     wait_until("the disks are declared destroyed", async || {
-        run_against_cluster(&cluster, "replica declare-destroyed eu-2 eu-3 --yes")
+        run_against_cluster(&cluster, "replica declare-destroyed --no-cluster-directory eu-2 eu-3 --yes")
     })
     .await;
     wait_until("the error names the loss", async || {

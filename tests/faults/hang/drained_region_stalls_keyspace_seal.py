@@ -17,7 +17,16 @@ DRAINED_REGION, REMAINING_REPLICA = ("us", "eu-1") if IS_CONTROL else ("eu", "us
 def check_seal(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu,us", "--round-trip-ms", 400, schema='keyspaces.wins.type = "tally"')
     address, drained_name = cluster.get_address(REMAINING_REPLICA), f"{DRAINED_REGION}-1"
-    command = [BINARY, "replica", "remove-region", DRAINED_REGION, "--yes", "--address", address]
+    command = [
+        BINARY,
+        "replica",
+        "remove-region",
+        DRAINED_REGION,
+        "--yes",
+        "--no-cluster-directory",
+        "--address",
+        address,
+    ]
     removal = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     is_draining = wait_until(lambda: "removed" in (cluster.get_status(drained_name).get("refusal_reason") or ""), 30)
     removal.kill()

@@ -75,7 +75,9 @@ async fn moves_rounds_away_from_a_destroyed_home_region() {
     }
     connection.retry_update("FEEDACK sealed payer rounds:final").await;
     cluster.kill_replicas(&["us"]).unwrap();
-    run_operator_command(&cluster, "eu-1", "replica declare-destroyed us-1 us-2 us-3 --yes").await.unwrap();
+    run_operator_command(&cluster, "eu-1", "replica declare-destroyed --no-cluster-directory us-1 us-2 us-3 --yes")
+        .await
+        .unwrap();
     run_operator_command(&cluster, "eu-1", "replica accept-loss --yes").await.unwrap();
     let error = move_keyspace(&cluster, "rounds", "type = 'slots(2)', home_region = 'us'").await.unwrap_err();
     assert_contains(&error, "home_region \"us\"");

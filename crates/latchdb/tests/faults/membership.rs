@@ -18,14 +18,14 @@ async fn list_member_names(run: &Run, name: &str) -> Vec<String> {
 #[tokio::test(flavor = "multi_thread")]
 async fn adds_replica_and_removes_another() {
     let mut run = Run::start_in_regions(&["eu", "us"]).await;
-    let removal = "replica remove eu-1 --timeout-seconds 1";
+    let removal = "replica remove --no-cluster-directory eu-1 --timeout-seconds 1";
     assert!(run_operator_command(&run.cluster, "eu-2", removal).await.unwrap_err().contains("stop it first"));
     add_replicas(&mut run, "us-1", "eu", &[("eu-4", "eu-a")]).await;
     run.apply_load(1).await;
 
     run.record_fault("stop", &["eu-1"]);
     run.cluster.stop_replicas(&["eu-1"]).await.unwrap();
-    run_operator_command(&run.cluster, "eu-2", "replica remove eu-1").await.unwrap();
+    run_operator_command(&run.cluster, "eu-2", "replica remove --no-cluster-directory eu-1").await.unwrap();
     // The command has returned, so the removal must not depend on the disk of the replica that made it.
     run.kill_replicas(&run.names.clone());
     wipe_disk(&run, "eu-2");
@@ -46,7 +46,9 @@ async fn replaces_dead_replica_of_secure_cluster() {
     let mut run = Run::start_with_options(&options, |_| {}).await;
     run.kill_replicas(&["eu-3"]);
     run.apply_load(2).await;
-    let removal = run_operator_command(&run.cluster, "eu-1", "replica remove eu-3 --timeout-seconds 1").await;
+    let removal =
+        run_operator_command(&run.cluster, "eu-1", "replica remove --no-cluster-directory eu-3 --timeout-seconds 1")
+            .await;
     assert!(removal.unwrap_err().contains("fewer than 3 failure groups"));
 
     let addition = prepare_addition(&run, "eu", &[("eu-4", "eu-c")]).await;
@@ -94,7 +96,13 @@ async fn adds_replicas_and_a_region_after_4096_removals() {
         }));
         let names = Vec::from_iter(replicas.iter().map(|replica| replica.name.as_str())).join(" ");
         client.send_admin_request(AdminRequest::AddReplicas { replicas }).await.unwrap();
-        run_operator_command(&run.cluster, "eu-1", &format!("replica declare-destroyed {names} --yes")).await.unwrap();
+        run_operator_command(
+            &run.cluster,
+            "eu-1",
+            &format!("replica declare-destroyed --no-cluster-directory {names} --yes"),
+        )
+        .await
+        .unwrap();
     }
     add_replicas(&mut run, "eu-1", "eu", &[("eu-4", "eu-a")]).await;
     add_replicas(&mut run, "eu-1", "us", &[("us-1", "us-a"), ("us-2", "us-b"), ("us-3", "us-c")]).await;
@@ -118,7 +126,7 @@ async fn resumes_seals_after_two_failure_groups_are_declared_destroyed() {
     client.fill_slot(&key, 0, "value").await.into_result().unwrap();
     assert_eq!(client.get_final(&key, Duration::from_secs(3)).await.unwrap(), Finality::Pending);
 
-    let command = "replica declare-destroyed us-2 us-3";
+    let command = "replica declare-destroyed --no-cluster-directory us-2 us-3";
     let refusal = run_operator_command(&run.cluster, "us-1", command).await.unwrap_err();
     assert!(refusal.contains("gives up every acknowledged update") && refusal.contains("--yes"));
     assert_eq!(list_member_names(&run, "us-1").await.len(), 6);
@@ -138,7 +146,9 @@ async fn rebuilds_lost_region() {
     options.schema += "\n[keyspaces.us_rounds]\ntype = 'slots(1)'\nhome_region = 'us'\n";
     let mut run = Run::start_with_options(&options, |workload| workload.client_options.addresses.truncate(3)).await;
     run.kill_replicas(&["us"]);
-    run_operator_command(&run.cluster, "eu-1", "replica declare-destroyed us-1 us-2 us-3 --yes").await.unwrap();
+    run_operator_command(&run.cluster, "eu-1", "replica declare-destroyed --no-cluster-directory us-1 us-2 us-3 --yes")
+        .await
+        .unwrap();
     run_operator_command(&run.cluster, "eu-1", "replica accept-loss --yes").await.unwrap();
     run.wait_for_seal("eu-2", GLOBAL_PROBES).await;
     add_replicas(&mut run, "eu-1", "us", &[("us-4", "us-a"), ("us-5", "us-b"), ("us-6", "us-c")]).await;

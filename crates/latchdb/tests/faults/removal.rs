@@ -50,7 +50,7 @@ async fn refuses_to_remove_a_replica_that_may_still_acknowledge_updates() {
     cluster.partition_network(&["eu-1,eu-5", "eu-2,eu-3,eu-4,eu-6"]).await.unwrap();
     write_score(&cluster, "eu-1", "scores:ada", 100).await;
     for name in ["eu-1", "eu-5"] {
-        let command = format!("replica remove {name} --timeout-seconds 5");
+        let command = format!("replica remove --no-cluster-directory {name} --timeout-seconds 5");
         wait_until("the removal fails although the replica seems stopped", async || {
             let refusal = run_operator_command(&cluster, "eu-3", &command).await.unwrap_err();
             (refusal.contains("no answer came from") || refusal.contains("open stream")).then_some(()).ok_or(refusal)
@@ -60,7 +60,9 @@ async fn refuses_to_remove_a_replica_that_may_still_acknowledge_updates() {
 
     // Alone it can acknowledge nothing, and eu-5 supplies what the two have written.
     cluster.partition_network(&["eu-1", "eu-2,eu-3,eu-4,eu-5,eu-6"]).await.unwrap();
-    run_operator_command(&cluster, "eu-3", "replica remove eu-1 --timeout-seconds 60").await.unwrap();
+    run_operator_command(&cluster, "eu-3", "replica remove --no-cluster-directory eu-1 --timeout-seconds 60")
+        .await
+        .unwrap();
     cluster.kill_replicas(&["eu-5"]).unwrap();
     assert_eq!(check_score(&cluster, "eu-3", "scores:ada", 100).await, Verdict::Yes);
 
@@ -82,7 +84,7 @@ async fn empty_replica_copies_nothing_from_a_destroyed_region() {
     write_score(&cluster, "eu-1", "best:ada", 10).await;
     cluster.partition_network(&["eu", "us"]).await.unwrap();
     write_score(&cluster, "us-1", "best:ada", 99).await;
-    let command = "replica declare-destroyed us-1 us-2 us-3 --yes --timeout-seconds 60";
+    let command = "replica declare-destroyed --no-cluster-directory us-1 us-2 us-3 --yes --timeout-seconds 60";
     run_operator_command(&cluster, "eu-1", command).await.unwrap();
     let client = cluster.connect_client(&["eu"]).await.unwrap();
     run_operator_command(&cluster, "eu-1", "replica accept-loss --yes").await.unwrap();

@@ -77,7 +77,7 @@ async fn removal_leaves_two_copies() {
     cluster.resume_replicas(&["eu-3"]).unwrap();
     wait_for_wins(&cluster, "ada").await;
     cluster.stop_replicas(&["eu-1"]).await.unwrap();
-    retry_command(&cluster, "eu-3", "replica remove eu-1").await;
+    retry_command(&cluster, "eu-3", "replica remove --no-cluster-directory eu-1").await;
 
     lose_disks(&cluster, &remaining, &["eu-2"]);
     cluster.spawn_replicas(&remaining).await.unwrap();
