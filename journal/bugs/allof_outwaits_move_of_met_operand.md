@@ -1,9 +1,17 @@
-# A waiting `ALLOF` misses the move of an operand that is met (open)
+# A waiting `ALLOF` missed the retirement of a met operand
 
-- **Found** as a lead, and reproduced on real processes.
-- **Symptom:** after the move, a new request got `RETIRED` at once, but the waiting one only at the end of its `WAIT`.
-- **Cause:** a condition watched only its undecided operands, although a retirement turns any operand into an error.
-- **Attempt:** a decided operand of a pending `ALLOF` or `ANYOF` watched its keyspace. The script then held, but
-  `compound_conditions_follow_three_valued_logic_and_watch_only_what_matters` failed, and each change in that keyspace looked up a watch. It was not kept.
-- **Not reproduced:** a missed wake-up on 120 cold keys, at a seal, or at the destination of a move. A merge of states was only read: it joins keys as any state delta does.
-- **Test:** `hang/allof_outwaits_move_of_met_operand`, which is expected to fail.
+**Symptom.** It got `RETIRED` only at the end of its `WAIT`, while a new request got that at once. An `ANYOF` with an operand that reads `NEVER` had the same fault.
+
+**Cause.** Only undecided operands have watches, but a retirement turns a decided one into an error.
+
+**Fix.** Each pending combination also has one shared watch, which every retirement triggers. The requests of one watch are woken in rotation with those of others, so they delay no answer.
+
+| Other option | Why not |
+|---|---|
+| Watch the decided operands | Each update of a hot key would wake the request for nothing. |
+| Let a decided operand watch its keyspace | It was built, and the script held, but each change in that keyspace then looked up a watch. |
+| Wake every query at each catalog change | A million waiting thresholds would queue before the ones that are decided. |
+
+**Not reproduced.** A missed wake-up on 120 cold keys, at a seal, or at the destination of a move.
+
+**Tests.** `hang/allof_outwaits_move_of_met_operand`.

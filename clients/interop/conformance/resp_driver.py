@@ -37,7 +37,7 @@ def _list_arguments(step: Step) -> list[object]:
     for option, names in _OPTIONS.items():
         if names[0] in step:
             arguments += [option, *(step[name] for name in names)]
-    return arguments
+    return [*arguments, "UNRANKED"] if step.get("unranked") else arguments
 
 
 def _convert_reply(step: Step, reply: Any) -> object:  # noqa: ANN401 (its shape depends on the command)

@@ -57,6 +57,7 @@ struct Step {
     /// An integer, or the byte string of `feed`.
     cursor: Value,
     count: Option<u32>,
+    unranked: bool,
     wait_ms: u64,
 }
 
@@ -175,6 +176,11 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
             RoundResult::NotYetKnown => json!("not_yet_known"),
             RoundResult::Never => json!({"error": "NEVER"}),
         },
+        ("final", None) if step.unranked => {
+            format_finality(client.get_unranked_final(target, wait).await?, |outcome| {
+                format_outcome(outcome, |value| json!({"final": value}))
+            })
+        }
         ("final", None) => format_finality(client.get_final(target, wait).await?, |outcome| {
             format_outcome(outcome, |value| json!({"final": value}))
         }),

@@ -158,6 +158,8 @@ pub enum Query<'a> {
     Filled { key: &'a [u8] },
     /// Answers `Final`, `Pending` or the error `CONFLICT`. Without a `cursor`, a value that fits one page is not paged.
     Final { key: &'a [u8], path: Path<'a>, cursor: Option<u64>, count: Option<u32> },
+    /// Like `Final`, but also reads a map with several tallies at their cap, whose order is no ranking.
+    UnrankedFinal { key: &'a [u8], path: Path<'a>, cursor: Option<u64>, count: Option<u32> },
     /// Answers `Rank` once the `top(k)` or `map(T)` of numbers at `path` is final, else `Pending`.
     Rank { key: &'a [u8], path: Path<'a>, member: &'a [u8] },
     /// Answers `Conflicts` or `Pending`.
@@ -193,6 +195,7 @@ impl<'a> Query<'a> {
             | Query::Disputed { key }
             | Query::Outcome { key, .. }
             | Query::Final { key, .. }
+            | Query::UnrankedFinal { key, .. }
             | Query::Rank { key, .. }
             | Query::Conflicts { key } => Some(key),
             Query::Condition(_) | Query::Feed { .. } => None,

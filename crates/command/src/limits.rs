@@ -97,7 +97,7 @@ pub fn validate_query(query: &Query<'_>) -> Result<(), CommandError> {
             validate_target(key, Path::ROOT)?;
             count.map_or(Ok(()), validate_page_count)
         }
-        Query::Final { key, path, count, .. } => {
+        Query::Final { key, path, count, .. } | Query::UnrankedFinal { key, path, count, .. } => {
             validate_target(key, path)?;
             count.map_or(Ok(()), validate_page_count)
         }

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use latchdb_encoding::Reader;
 
 use crate::limits::{
-    DEFAULT_PAGE_COUNT, MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS, validate_query, validate_range,
-    validate_update,
+    DEFAULT_PAGE_COUNT, MAX_ITEM_BYTES, MAX_PAGE_COUNT, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS, validate_query,
+    validate_range, validate_update,
 };
 use crate::query_codec::{put_query, read_query};
 use crate::update_codec::{put_update, read_update};
-use crate::{CommandError, Dot, Operation, Query, StandingsQuery, Update};
+use crate::{Answer, CommandError, Dot, Operation, Query, StandingsQuery, Update, quote_bytes};
 
 /// A validated sequence of updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -159,12 +159,36 @@ impl PackedQueries {
             page_element_count: self.page_element_count - skipped_element_count,
         }
     }
+
+    /// Replaces each page in `results` whose query has no cursor with an error, so that no client takes it for the whole answer.
+    ///
+    /// Every interface calls it, except for `BATCH` itself, whose encoding marks a page so that a library can read on.
+    pub fn reject_unrequested_pages(&self, results: &mut [Result<Answer, CommandError>]) {
+        if self.page_element_count == 0 {
+            return;
+        }
+        for (query, result) in self.iter().zip(results) {
+            if let Query::Final { key, cursor: None, .. }
+            | Query::UnrankedFinal { key, cursor: None, .. }
+            | Query::Outcome { key, cursor: None, .. }
+            | Query::Standings { key, query: StandingsQuery::Reached { cursor: None, .. } } = query
+                && let Ok(Answer::FinalPage { .. } | Answer::Reached { next_cursor: Some(_), .. }) = result
+            {
+                *result = Err(CommandError::new_malformed(format!(
+                    "the answer for key {} exceeds one page: read its pages from CURSOR 0 on, or raise COUNT, up to \
+                     {MAX_PAGE_COUNT}",
+                    quote_bytes(key)
+                )));
+            }
+        }
+    }
 }
 
 #[inline]
 fn add_page_size(element_count: &mut u32, query: &Query<'_>) {
     match *query {
         Query::Final { count, .. }
+        | Query::UnrankedFinal { count, .. }
         | Query::Outcome { count, .. }
         | Query::Standings { query: StandingsQuery::Reached { count, .. }, .. } => {
             *element_count = element_count.saturating_add(count.unwrap_or(DEFAULT_PAGE_COUNT))

@@ -25,6 +25,7 @@ const ABOVE: u8 = 13;
 
 const CURSOR_FLAG: u8 = 0x20;
 const COUNT_FLAG: u8 = 0x40;
+const UNRANKED_FLAG: u8 = 0x80;
 
 #[inline]
 pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
@@ -34,6 +35,9 @@ pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
         Query::Standings { key, query } => put_standings_query(output, key, query),
         Query::Filled { key } => put_target(output, FILLED, key, Path::ROOT),
         Query::Final { key, path, cursor, count } => put_paged_target(output, FINAL, key, path, (cursor, count)),
+        Query::UnrankedFinal { key, path, cursor, count } => {
+            put_paged_target(output, FINAL | UNRANKED_FLAG, key, path, (cursor, count))
+        }
         Query::Outcome { key, cursor, count } => put_paged_target(output, OUTCOME, key, Path::ROOT, (cursor, count)),
         Query::Disputed { key } => put_target(output, DISPUTED, key, Path::ROOT),
         Query::Rank { key, path, member } => {
@@ -136,9 +140,13 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
             let (key, path) = read_target(reader, tag)?;
             Query::Rank { key, path, member: reader.read_bytes()? }
         }
-        _ if tag & !(PATH_FLAG | CURSOR_FLAG | COUNT_FLAG) == FINAL => {
+        _ if tag & !(PATH_FLAG | CURSOR_FLAG | COUNT_FLAG | UNRANKED_FLAG) == FINAL => {
             let (key, path) = read_target(reader, tag)?;
-            read_paging(reader, tag).map(|(cursor, count)| Query::Final { key, path, cursor, count })?
+            let (cursor, count) = read_paging(reader, tag)?;
+            match tag & UNRANKED_FLAG {
+                0 => Query::Final { key, path, cursor, count },
+                _ => Query::UnrankedFinal { key, path, cursor, count },
+            }
         }
         _ if tag & !(CURSOR_FLAG | COUNT_FLAG) == OUTCOME => {
             let key = reader.read_bytes()?;

@@ -79,6 +79,7 @@ const DOT: u8 = 4;
 const CURSOR: u8 = 8;
 const COUNT: u8 = 16;
 const SHARD: u8 = 32;
+const UNRANKED: u8 = 64;
 
 /// The keyword options after a command's positional arguments. They may come in any order.
 #[derive(Default)]
@@ -91,6 +92,7 @@ struct Options<'a, 'b> {
     cursor: Option<Arguments<'b>>,
     count: Option<u32>,
     shard: Option<(u32, u32)>,
+    is_unranked: bool,
 }
 
 impl<'a, 'b> Options<'a, 'b> {
@@ -121,6 +123,8 @@ impl<'a, 'b> Options<'a, 'b> {
                 options.count = Some(arguments.take_u32("count")?);
             } else if accepted & SHARD != 0 && options.shard.is_none() && arguments.take_keyword("SHARD") {
                 options.shard = Some((arguments.take_u32("shard_index")?, arguments.take_u32("shard_count")?));
+            } else if accepted & UNRANKED != 0 && !options.is_unranked && arguments.take_keyword("UNRANKED") {
+                options.is_unranked = true;
             } else {
                 arguments.expect_end()?;
             }
@@ -245,7 +249,7 @@ fn parse_key_query<'a>(
         b"PROGRESS" => AT,
         b"FILLED" | b"DISPUTED" => 0,
         b"OUTCOME" => WAIT | CURSOR | COUNT,
-        b"FINAL" => AT | WAIT | CURSOR | COUNT,
+        b"FINAL" => AT | WAIT | CURSOR | COUNT | UNRANKED,
         b"RANK" => AT | WAIT,
         _ => WAIT,
     };
@@ -255,6 +259,9 @@ fn parse_key_query<'a>(
         b"PROGRESS" => Query::Progress { key, path },
         b"FILLED" => Query::Filled { key },
         b"DISPUTED" => Query::Disputed { key },
+        b"FINAL" if options.is_unranked => {
+            Query::UnrankedFinal { key, path, cursor: options.take_page_cursor()?, count: options.count }
+        }
         b"FINAL" => Query::Final { key, path, cursor: options.take_page_cursor()?, count: options.count },
         b"OUTCOME" => Query::Outcome { key, cursor: options.take_page_cursor()?, count: options.count },
         b"RANK" => Query::Rank { key, path, member },

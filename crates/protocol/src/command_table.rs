@@ -55,7 +55,7 @@ pub const COMMANDS: &[CommandDescription] = &[
         "key [[AT segment].. | TOP n | REACHED score [CURSOR c] [COUNT n] | ABOVE score]",
         "Returns a lower bound of a capped value, or the live standings of a map."),
     describe_command("FILLED", "readonly", "key", "Returns the indexes of the slots known to be filled."),
-    describe_command("FINAL", "readonly", "key [AT segment].. [WAIT ms] [CURSOR c] [COUNT n]", "Reads a final value."),
+    describe_command("FINAL", "readonly", "key [AT segment].. [WAIT ms] [CURSOR c] [COUNT n] [UNRANKED]", "Reads a final value."),
     describe_command("RANK", "readonly", "key member [AT segment].. [WAIT ms]", "Returns a final rank and score."),
     describe_command("CONFLICTS", "readonly", "key [WAIT ms]", "Returns the disputed slots of a final key."),
     describe_command("DISPUTED", "readonly", "key", "Returns the indexes of the slots known to hold two values."),

@@ -308,6 +308,7 @@ impl Store {
         keyspace.retirement_epoch = Some(self.observers.epoch);
         self.observers.version += 1;
         self.observers.watches.trigger_table(keyspace.get_table_id());
+        self.observers.watches.trigger_retirement();
         for trigger in &keyspace.triggers {
             self.observers.watches.trigger_feeds(trigger.index);
         }

@@ -21,6 +21,9 @@ const SHARD_BITS: u32 = PARTITION_COUNT.ilog2() + 1;
 pub struct WatchId(pub u64);
 
 impl WatchId {
+    /// Triggered when any keyspace is retired. It is stored with the watches of feeds, after those of every trigger.
+    pub(crate) const RETIREMENT: WatchId = WatchId(u64::MAX);
+
     /// `hash` is that of a key's name.
     #[inline(always)]
     pub(crate) fn new(table: TableId, hash: u64) -> WatchId {
@@ -149,6 +152,10 @@ impl Watches {
 
     pub fn trigger_feeds(&mut self, trigger_index: u32) {
         self.triggered.extend(self.feed_watches.extract_if(get_feed_range(trigger_index), |_| true));
+    }
+
+    pub fn trigger_retirement(&mut self) {
+        self.triggered.extend(self.feed_watches.take(&WatchId::RETIREMENT));
     }
 
     /// Triggers every watch on `table`.

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU8;
 use crate::history::Condition;
 use crate::history::{Answer, Event, FinalValue, Operation, Outcome, Query, Request, Threshold, Update};
 use crate::model::RoundClaim;
-use crate::model::{Standings, is_well_formed};
+use crate::model::{Standings, is_at_cap, is_well_formed};
 use crate::record::Record;
 use crate::schema::{Keyspace, Trigger, TriggerCondition, Type};
 use crate::{Check, Report, Schema};
@@ -93,7 +93,9 @@ impl Claim<'_> {
             (Claim::Rank { position: Some((rank, _)), .. }, Type::Top(capacity)) => {
                 (1..=*capacity as u64).contains(&rank)
             }
-            (Claim::Rank { .. }, _) => value_type.get_score_type().is_some(),
+            (Claim::Rank { position, .. }, _) => value_type.get_score_type().is_some_and(|score_type| {
+                position.is_none_or(|(rank, score)| rank == 1 || !is_at_cap(score_type, score))
+            }),
             (Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::LateUpdate { .. } | Claim::Sealed, _) => true,
         }
     }

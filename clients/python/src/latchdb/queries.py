@@ -47,6 +47,7 @@ _TOP, _REACHED, _ABOVE = range(11, 14)
 _DISPUTED, _OUTCOME = 14, 15
 _CURSOR_FLAG = 0x20
 _COUNT_FLAG = 0x40
+_UNRANKED_FLAG = 0x80
 
 DEFAULT_FEED_COUNT = 100
 
@@ -228,18 +229,22 @@ class Filled(Query[list[int]]):
 
 @dataclass(frozen=True)
 class Final(Query[Sealed | Conflict | NotYetKnown]):
-    """The whole value of a final key. The client reads as many pages as it has."""
+    """The whole value of a final key. The client reads as many pages as it has.
+
+    With `unranked`, it also reads a map with several tallies at their cap, whose order is no ranking.
+    """
 
     _answer_types = (Sealed, Conflict, NotYetKnown)
     key: Text
     _: KW_ONLY
     at: Path = ()
+    unranked: bool = False
 
     def pack_item(self) -> bytes:
-        return pack_target(_FINAL, self.key, self.at)
+        return pack_target(_FINAL | (_UNRANKED_FLAG if self.unranked else 0), self.key, self.at)
 
     def build_page_query(self, cursor: int) -> FinalPage:
-        return FinalPage(self.key, cursor, at=self.at)
+        return FinalPage(self.key, cursor, at=self.at, unranked=self.unranked)
 
 
 @dataclass(frozen=True)
@@ -252,13 +257,15 @@ class FinalPage(Query[Page | Conflict | NotYetKnown]):
     count: int | None = None
     _: KW_ONLY
     at: Path = ()
+    unranked: bool = False
 
     def pack_item(self) -> bytes:
+        tag = _FINAL | _CURSOR_FLAG | (_UNRANKED_FLAG if self.unranked else 0)
         cursor = pack_unsigned("cursor", self.cursor, maximum=MAX_UINT64)
         if self.count is None:
-            return pack_target(_FINAL | _CURSOR_FLAG, self.key, self.at) + cursor
+            return pack_target(tag, self.key, self.at) + cursor
         count = pack_unsigned("count", self.count, 1, MAX_PAGE_COUNT)
-        return pack_target(_FINAL | _CURSOR_FLAG | _COUNT_FLAG, self.key, self.at) + cursor + count
+        return pack_target(tag | _COUNT_FLAG, self.key, self.at) + cursor + count
 
     def convert_result(self, result: object) -> Page | Conflict | NotYetKnown:
         # A replica does not page a value that is not a collection.

@@ -73,14 +73,34 @@ impl Client {
         wait: Duration,
     ) -> Result<Finality<Outcome>, CommandError> {
         let target = target.into();
+        let (key, path) = (target.key, target.get_path());
+        self.read_final_pages(|cursor| Query::Final { key, path, cursor, count: None }, wait).await
+    }
+
+    /// Like `get_final`, but also reads a map with several tallies at their cap, whose order is no ranking.
+    pub async fn get_unranked_final(
+        &self,
+        target: impl Into<Target<'_>>,
+        wait: Duration,
+    ) -> Result<Finality<Outcome>, CommandError> {
+        let target = target.into();
+        let (key, path) = (target.key, target.get_path());
+        self.read_final_pages(|cursor| Query::UnrankedFinal { key, path, cursor, count: None }, wait).await
+    }
+
+    async fn read_final_pages<'a>(
+        &self,
+        build_page_query: impl Fn(Option<u64>) -> Query<'a>,
+        wait: Duration,
+    ) -> Result<Finality<Outcome>, CommandError> {
         let Finality::Final(FinalPage { mut outcome, mut next_cursor }) =
-            self.query_final(&target, None, None, wait).await?
+            self.query_final(&build_page_query(Some(0)), wait).await?
         else {
             return Ok(Finality::Pending);
         };
         // The session keeps the key final on any replica that serves a later page.
         while next_cursor.is_some() {
-            let Finality::Final(page) = self.query_final(&target, next_cursor, None, Duration::ZERO).await? else {
+            let Finality::Final(page) = self.query_final(&build_page_query(next_cursor), Duration::ZERO).await? else {
                 return Err(build_unexpected_reply_error());
             };
             match (&mut outcome, page.outcome) {
@@ -103,18 +123,13 @@ impl Client {
         count: u32,
         wait: Duration,
     ) -> Result<Finality<FinalPage>, CommandError> {
-        self.query_final(&target.into(), Some(cursor), Some(count), wait).await
+        let target = target.into();
+        let query = Query::Final { key: target.key, path: target.get_path(), cursor: Some(cursor), count: Some(count) };
+        self.query_final(&query, wait).await
     }
 
-    async fn query_final(
-        &self,
-        target: &Target<'_>,
-        cursor: Option<u64>,
-        count: Option<u32>,
-        wait: Duration,
-    ) -> Result<Finality<FinalPage>, CommandError> {
-        let query = Query::Final { key: target.key, path: target.get_path(), cursor, count };
-        let (outcome, next_cursor) = match self.submit_query(&query, wait).await {
+    async fn query_final(&self, query: &Query<'_>, wait: Duration) -> Result<Finality<FinalPage>, CommandError> {
+        let (outcome, next_cursor) = match self.submit_query(query, wait).await {
             Ok(Answer::Pending) => return Ok(Finality::Pending),
             Ok(Answer::Final(value)) => (Outcome::Sealed(value), 0),
             Ok(Answer::FinalPage { next_cursor, page }) => (Outcome::Sealed(page), next_cursor),

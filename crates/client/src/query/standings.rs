@@ -60,6 +60,7 @@ impl Client {
         cursor: Option<&str>,
         count: u32,
     ) -> Result<ReachedPage, CommandError> {
+        let cursor = cursor.or(Some("0"));
         match self.query_standings(key.as_ref(), StandingsQuery::Reached { score, cursor, count: Some(count) }).await {
             Ok(Answer::Reached { members, next_cursor }) => {
                 Ok(ReachedPage { members, next_cursor: next_cursor.map(String::from).filter(|cursor| cursor != "0") })

@@ -52,7 +52,7 @@ impl Client {
     /// Sends `query`, and returns its untyped answer. Without `wait`, it shares a request with concurrent calls.
     pub async fn submit_query(&self, query: &Query<'_>, wait: Duration) -> Result<Answer, CommandError> {
         // A large answer would delay the other answers of a batch, and so would a wait.
-        if !wait.is_zero() || matches!(query, Query::Final { .. } | Query::Feed { .. }) {
+        if !wait.is_zero() || matches!(query, Query::Final { .. } | Query::UnrankedFinal { .. } | Query::Feed { .. }) {
             return self.submit_single_query(query, wait).await;
         }
         let permit = self.shared.request_limit.acquire_permit(1, ESTIMATED_QUERY_BYTES).await;
@@ -78,8 +78,14 @@ impl Client {
         self.submit_queries(packer.finish(), wait).await?.swap_remove(0)
     }
 
-    /// Makes attempts until `is_final` holds for the results of one.
     async fn run_queries(&self, queries: PackedQueries, wait: Duration, is_final: ResultTest) -> QueryResults {
+        let mut results = self.repeat_queries(queries.clone(), wait, is_final).await?;
+        queries.reject_unrequested_pages(&mut results);
+        Ok(results)
+    }
+
+    /// Makes attempts until `is_final` holds for the results of one.
+    async fn repeat_queries(&self, queries: PackedQueries, wait: Duration, is_final: ResultTest) -> QueryResults {
         let pool = &self.shared.pool;
         let wait_end = Instant::now() + wait;
         let mut schedule = RetrySchedule::new(pool, wait);

@@ -95,6 +95,8 @@ pub(super) enum QueryItem {
         at: Option<Vec<ByteString>>,
         cursor: Option<String>,
         count: Option<u32>,
+        /// Also reads a map with several tallies at their cap, whose order is no ranking.
+        unranked: Option<bool>,
     },
     Rank {
         key: ByteString,
@@ -254,9 +256,13 @@ impl QueryItem {
                 Query::Standings { key: &key.0, query: StandingsQuery::Above { score: score.0 } }
             }
             QueryItem::Filled { key } => Query::Filled { key: &key.0 },
-            QueryItem::Final { key, at, cursor, count } => {
+            QueryItem::Final { key, at, cursor, count, unranked } => {
                 let cursor = cursor.as_deref().map(parse_page_cursor).transpose()?;
-                Query::Final { key: &key.0, path: pack_path(at, &mut buffer), cursor, count: *count }
+                let (key, path, count) = (&key.0, pack_path(at, &mut buffer), *count);
+                match unranked {
+                    Some(true) => Query::UnrankedFinal { key, path, cursor, count },
+                    _ => Query::Final { key, path, cursor, count },
+                }
             }
             QueryItem::Rank { key, at, member } => {
                 Query::Rank { key: &key.0, path: pack_path(at, &mut buffer), member: &member.0 }
@@ -396,9 +402,12 @@ pub(super) async fn execute_queries(
     wait_ms: u32,
 ) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>, Reservation), CommandError> {
     let (response, reservation) =
-        gateway.execute_request(identity, Request::Queries { queries, after, wait_ms }).await?;
+        gateway.execute_request(identity, Request::Queries { queries: queries.clone(), after, wait_ms }).await?;
     match response.body {
-        ResponseBody::Queries(results) => Ok((results, response.token, reservation)),
+        ResponseBody::Queries(mut results) => {
+            queries.reject_unrequested_pages(&mut results);
+            Ok((results, response.token, reservation))
+        }
         ResponseBody::Failed(error) => Err(error),
         ResponseBody::Updates { .. } => unreachable!("queries got the response to updates"),
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{CommandError, Request, Response, SessionToken};
+use latchdb_command::{CommandError, PackedQueries, Request, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{ReplyWriter, RespVersion};
 use latchdb_replica::RequestId;
 
@@ -31,6 +31,8 @@ pub(super) struct Submission {
     pub kind: RequestKind,
     pub charged_bytes: usize,
     after: Option<Arc<SessionToken>>,
+    /// The queries of plain commands, if the answer to any can be a page.
+    paged_queries: Option<Box<PackedQueries>>,
 }
 
 impl Submission {
@@ -54,8 +56,15 @@ impl Context<'_> {
             Request::Queries { after, .. } => after.clone(),
             Request::Updates(_) => None,
         };
+        // Only `BATCH` requests can fail over, and their replies mark a page.
+        let paged_queries = match &request {
+            Request::Queries { queries, .. } if !delivery.can_fail_over && queries.get_page_element_count() > 0 => {
+                Some(Box::new(queries.clone()))
+            }
+            _ => None,
+        };
         let ticket = self.gateway.submit_request(self.get_identity()?, request, &self.sender, delivery)?;
-        Ok(Submission { ticket, kind, charged_bytes, after })
+        Ok(Submission { ticket, kind, charged_bytes, after, paged_queries })
     }
 
     pub fn submit_admin(&self, request: AdminRequest, byte_count: usize) -> Result<RequestId, CommandError> {
@@ -65,6 +74,10 @@ impl Context<'_> {
     /// Advances the session, and returns the response to the items that the client sent.
     pub fn complete_request(&mut self, submission: Submission, response: Response) -> Response {
         self.session.record_response(submission.after.as_ref(), &response);
-        self.gateway.complete_request(submission.ticket, response)
+        let mut response = self.gateway.complete_request(submission.ticket, response);
+        if let (Some(queries), ResponseBody::Queries(results)) = (submission.paged_queries, &mut response.body) {
+            queries.reject_unrequested_pages(results);
+        }
+        response
     }
 }

@@ -20,9 +20,11 @@ impl Evaluation<'_> {
         let requirement = match query {
             Query::Condition(condition) => return self.check_operands(condition, target),
             Query::Progress { .. } => Requirement::Total,
-            Query::Final { .. } | Query::Outcome { .. } | Query::Rank { .. } | Query::Conflicts { .. } => {
-                Requirement::FinalValue
-            }
+            Query::Final { .. }
+            | Query::UnrankedFinal { .. }
+            | Query::Outcome { .. }
+            | Query::Rank { .. }
+            | Query::Conflicts { .. } => Requirement::FinalValue,
             _ => Requirement::Value,
         };
         self.check_key(query.get_single_key().unwrap_or_default(), target, requirement)

@@ -7,6 +7,7 @@ use latchdb_schema::SealState;
 use super::{Evaluation, get_watch};
 use crate::keyspace::{Layout, Target, get_inline_number};
 use crate::store::convert_type_error;
+use crate::watch::WatchId;
 
 /// Ordered so that all-of is the minimum and any-of is the maximum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,8 +80,17 @@ impl Evaluation<'_> {
         })
     }
 
+    /// Answers an `ALLOF` or `ANYOF`. A decided operand has no watch, but becomes an error if its keyspace is retired.
+    pub(super) fn evaluate_combination(&mut self, condition: &Condition<'_>) -> Result<Answer, CommandError> {
+        let verdict = self.evaluate_condition(condition)?;
+        if verdict == Verdict::Pending {
+            self.add_watch(WatchId::RETIREMENT);
+        }
+        verdict.convert_to_answer()
+    }
+
     /// Evaluates every operand, so that an invalid one is an error whatever the state of the others.
-    pub(super) fn evaluate_condition(&mut self, condition: &Condition<'_>) -> Result<Verdict, CommandError> {
+    fn evaluate_condition(&mut self, condition: &Condition<'_>) -> Result<Verdict, CommandError> {
         let (operands, identity, combine): (_, _, fn(_, _) -> _) = match *condition {
             Condition::Threshold { key, path, threshold } => {
                 let keyspaces = &self.store.keyspaces;

@@ -19,10 +19,40 @@ use crate::store::{build_key_error, convert_type_error};
 /// of its own, with up to `MAX_PAGE_COUNT` members.
 const MAX_NESTED_MEMBERS: usize = 16 << 10;
 
+/// Whether the reader of a final value may take the order of a map for a ranking.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MapOrder {
+    Ranked,
+    Unranked,
+}
+
 /// What is left of the size limits of a page.
 struct PageBudget {
     bytes: usize,
     nested_members: usize,
+    /// The cap at which several tallies of a converted map are.
+    tied_cap: Option<u64>,
+}
+
+/// Returns the cap of a `map(tally(cap))`.
+fn get_member_cap(lattice_type: &LatticeType) -> Option<u64> {
+    match lattice_type {
+        LatticeType::Map(element) if let LatticeType::Tally { cap } = **element => cap,
+        _ => None,
+    }
+}
+
+/// A tally drops the events beyond its cap, so the order of two that have reached it is unknown. Index 1 must be sorted.
+fn has_tie_at_cap(ranking: &Ranking, cap: u64) -> bool {
+    ranking.iter_from(1).next().is_some_and(|(_, score)| score as u64 >= cap)
+}
+
+fn build_tie_error(key: &[u8], cap: u64) -> CommandError {
+    let problem = format!(
+        "has several members at the cap of tally({cap}), whose ranks are unknown: rank by a tally without a cap, or read \
+         the totals with FINAL and UNRANKED"
+    );
+    build_key_error(ErrorCode::WrongType, key, &problem)
 }
 
 /// One entry of a collection: a member, a field or a slot value, with its nested value if it has one.
@@ -58,6 +88,10 @@ fn collect_entries(lattice_type: &LatticeType, entries: Vec<(Vec<u8>, FinalValue
 }
 
 impl PageBudget {
+    fn new(nested_members: usize) -> PageBudget {
+        PageBudget { bytes: MAX_PAGE_BYTES, nested_members, tied_cap: None }
+    }
+
     /// Returns `None` if the item exceeds the budget.
     fn convert_item(&mut self, (name, nested, score): Item<'_>) -> Option<(Vec<u8>, FinalValue)> {
         self.bytes = self.bytes.checked_sub(name.len() + ELEMENT_BYTES)?;
@@ -75,6 +109,7 @@ impl PageBudget {
         }
         self.nested_members = self.nested_members.checked_sub(value.count_members())?;
         let ranking = RankingBuilder::new(value.clone(), lattice_type).finish();
+        self.tied_cap = self.tied_cap.or(get_member_cap(lattice_type).filter(|&cap| has_tie_at_cap(&ranking, cap)));
         let entries = iter_items(value, lattice_type, &ranking, 0).map(|item| self.convert_item(item));
         Some(collect_entries(lattice_type, entries.collect::<Option<_>>()?))
     }
@@ -133,6 +168,19 @@ impl<'a> Evaluation<'a> {
         })
     }
 
+    /// Fails if the final `map` has several tallies at their cap.
+    fn reject_tie_at_cap(
+        &mut self,
+        key: &[u8],
+        target: Target<'_>,
+        path: Path<'_>,
+        map: (&Value, &LatticeType),
+    ) -> Result<(), CommandError> {
+        let Some(cap) = get_member_cap(map.1) else { return Ok(()) };
+        let ranking = self.require_ranking(key, target, path, map, RankSelection::Indexes(1..2))?;
+        if has_tie_at_cap(&ranking, cap) { Err(build_tie_error(key, cap)) } else { Ok(()) }
+    }
+
     pub(super) fn evaluate_filled(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
         let keyspace = self.get_slots_keyspace(key, target, "FILLED")?;
         let cell = keyspace.read_key(&target);
@@ -182,6 +230,10 @@ impl<'a> Evaluation<'a> {
         let (index, score) = ranking.find_member(value, member).ok_or_else(|| {
             build_key_error(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
         })?;
+        drop(ranking);
+        if get_member_cap(lattice_type).is_some_and(|cap| score as u64 >= cap) {
+            self.reject_tie_at_cap(key, target, path, (value, lattice_type))?;
+        }
         Ok(Answer::Rank { rank: index as u64 + 1, score })
     }
 
@@ -191,6 +243,7 @@ impl<'a> Evaluation<'a> {
         key: &[u8],
         target: Target<'_>,
         path: Path<'_>,
+        order: MapOrder,
         cursor: Option<u64>,
         count: Option<u32>,
     ) -> Result<Answer, CommandError> {
@@ -206,11 +259,14 @@ impl<'a> Evaluation<'a> {
             (value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer), 0)
         } else {
             self.check_reply_size()?;
+            if order == MapOrder::Ranked {
+                self.reject_tie_at_cap(key, target, path, (value, lattice_type))?;
+            }
             let count = count.unwrap_or(DEFAULT_PAGE_COUNT) as usize;
             // The entry after the page decides the next cursor.
             let selection = RankSelection::Indexes(start..start.saturating_add(count + 1));
             let ranking = self.require_ranking(key, target, path, (value, lattice_type), selection)?;
-            self.build_page(key, lattice_type, iter_items(value, lattice_type, &ranking, start), start, count)?
+            self.build_page(key, lattice_type, order, iter_items(value, lattice_type, &ranking, start), start, count)?
         };
         Ok(convert_page(page, cursor))
     }
@@ -220,11 +276,12 @@ impl<'a> Evaluation<'a> {
         &mut self,
         key: &[u8],
         lattice_type: &LatticeType,
+        order: MapOrder,
         items: impl Iterator<Item = Item<'i>>,
         start: usize,
         count: usize,
     ) -> Result<(FinalValue, u64), CommandError> {
-        let mut budget = PageBudget { bytes: MAX_PAGE_BYTES, nested_members: MAX_NESTED_MEMBERS };
+        let mut budget = PageBudget::new(MAX_NESTED_MEMBERS);
         let mut items = items.peekable();
         let mut entries = Vec::new();
         while entries.len() < count
@@ -237,12 +294,15 @@ impl<'a> Evaluation<'a> {
             && let Some(&item) = items.peek()
         {
             self.lookup_count += MAX_NESTED_MEMBERS - budget.nested_members;
-            budget = PageBudget { bytes: MAX_PAGE_BYTES, nested_members: MAX_PAGE_COUNT as usize };
+            budget = PageBudget::new(MAX_PAGE_COUNT as usize);
             entries.extend(budget.convert_item(item));
             items.next_if(|_| !entries.is_empty());
             self.lookup_count += MAX_PAGE_COUNT as usize - budget.nested_members;
         }
         self.reply_bytes += MAX_PAGE_BYTES - budget.bytes;
+        if let Some(cap) = budget.tied_cap.filter(|_| order == MapOrder::Ranked) {
+            return Err(build_tie_error(key, cap));
+        }
         let next_cursor = match items.peek() {
             Some((name, ..)) if entries.is_empty() => {
                 let (name, next_cursor) = (quote_bytes(name), start + 1);

@@ -17,6 +17,7 @@ pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
 pub use standings::UnindexedKeys;
 
+use self::final_value::MapOrder;
 use crate::keyspace::{Access, Target};
 use crate::table_id::TableId;
 use crate::watch::WatchId;
@@ -169,12 +170,15 @@ impl Evaluation<'_> {
                 let target = require_target(key)?;
                 self.evaluate_threshold(target, path, threshold)?.convert_to_answer()
             }
-            Query::Condition(ref condition) => self.evaluate_condition(condition)?.convert_to_answer(),
+            Query::Condition(ref condition) => self.evaluate_combination(condition),
             Query::Progress { key, path } => self.evaluate_progress(require_target(key)?, path),
             Query::Standings { key, query } => self.evaluate_standings(key, require_target(key)?, query),
             Query::Filled { key } => self.evaluate_filled(key, require_target(key)?),
             Query::Final { key, path, cursor, count } => {
-                self.evaluate_final(key, require_target(key)?, path, cursor, count)
+                self.evaluate_final(key, require_target(key)?, path, MapOrder::Ranked, cursor, count)
+            }
+            Query::UnrankedFinal { key, path, cursor, count } => {
+                self.evaluate_final(key, require_target(key)?, path, MapOrder::Unranked, cursor, count)
             }
             Query::Rank { key, path, member } => self.evaluate_rank(key, require_target(key)?, path, member),
             Query::Conflicts { key } => self.evaluate_conflicts(key, require_target(key)?),

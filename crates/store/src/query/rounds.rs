@@ -3,7 +3,7 @@
 use latchdb_command::{Answer, CommandError, ErrorCode, Ruling};
 use latchdb_lattice::Slots;
 
-use super::final_value::convert_page;
+use super::final_value::{MapOrder, convert_page};
 use super::{ELEMENT_BYTES, Evaluation, get_watch};
 use crate::keyspace::Target;
 use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots, iter_disputed_indexes};
@@ -64,6 +64,7 @@ impl Evaluation<'_> {
         let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
         let items = slots.iter().skip(start).map(|&(_, value)| (value, None, None));
         let count = count.map_or(usize::MAX, |count| count as usize);
-        self.build_page(key, keyspace.get_type(), items, start, count).map(|page| convert_page(page, cursor))
+        self.build_page(key, keyspace.get_type(), MapOrder::Unranked, items, start, count)
+            .map(|page| convert_page(page, cursor))
     }
 }

@@ -52,7 +52,7 @@ fn compound_conditions_follow_three_valued_logic_and_watch_only_what_matters() {
     replica.finalize_keys(1);
     let [yes, pending, never, invalid] = ["best:yes", "best:pending", "spend:never", "rounds:a"]
         .map(|key| move || create_threshold(key, Threshold::AtLeast(1)));
-    for (condition, expected, watch_count) in [
+    for (condition, expected, key_watch_count) in [
         (Condition::AllOf(vec![yes(), yes()]), Ok(Answer::Yes), 0),
         (Condition::AllOf(vec![yes(), pending()]), Ok(Answer::Pending), 1),
         (Condition::AllOf(vec![pending(), never()]), Err(ErrorCode::Never), 0),
@@ -63,6 +63,8 @@ fn compound_conditions_follow_three_valued_logic_and_watch_only_what_matters() {
         (Condition::AnyOf(vec![yes(), pending(), invalid()]), Err(ErrorCode::WrongType), 0),
     ] {
         let (result, watches) = replica.watch_query(&Query::Condition(condition.clone()));
+        // A pending combination also watches for retirements.
+        let watch_count = key_watch_count + usize::from(expected == Ok(Answer::Pending));
         assert_eq!((result, watches.len()), (expected, watch_count), "{condition:?}");
     }
 }

@@ -11,6 +11,11 @@ fn ranks_before(score_type: &Type, left: (&str, i64), right: (&str, i64)) -> boo
     if left.1 == right.1 { left.0 < right.0 } else { dominates(score_type, Some(left.1), Some(right.1)) }
 }
 
+/// A tally drops the events beyond its cap, so a member at the cap has a rank only if it is the only one.
+pub(crate) fn is_at_cap(score_type: &Type, score: i64) -> bool {
+    matches!(*score_type, Type::Tally { cap: Some(cap) } if score >= cap)
+}
+
 fn get_scored_member((member, value): &(String, FinalValue)) -> Option<(&str, i64)> {
     match value {
         FinalValue::Integer(score) => Some((member, *score)),
@@ -42,6 +47,7 @@ pub(crate) fn is_well_formed(value_type: &Type, value: &FinalValue) -> bool {
         (_, FinalValue::Entries(entries)) => value_type.get_score_type().is_some_and(|score_type| {
             let scores: Vec<_> = entries.iter().filter_map(get_scored_member).collect();
             scores.iter().map(|(member, _)| member).collect::<HashSet<_>>().len() == entries.len()
+                && scores.get(1).is_none_or(|&(_, score)| !is_at_cap(score_type, score))
                 && scores.is_sorted_by(|&left, &right| ranks_before(score_type, left, right))
         }),
         _ => false,
@@ -137,11 +143,13 @@ impl<'a> Bound<'a> {
         }
     }
 
-    /// The rank that `member` would have with `score` among the other members of this bound.
+    /// The rank that `member` would have with `score` among the other members of this bound. Any at the cap may be ahead.
     pub(super) fn compute_rank(&self, score_type: &Type, member: &str, score: i64) -> u64 {
         let is_ahead = |&(&name, other): &(&&str, &Bound)| {
             let other_score = other.get_number(score_type).filter(|_| name != member);
-            other_score.is_some_and(|other_score| ranks_before(score_type, (name, other_score), (member, score)))
+            other_score.is_some_and(|other_score| {
+                is_at_cap(score_type, other_score) || ranks_before(score_type, (name, other_score), (member, score))
+            })
         };
         1 + self.members.iter().filter(is_ahead).count() as u64
     }

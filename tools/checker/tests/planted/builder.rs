@@ -38,6 +38,10 @@ sealable = true
 progress_cap = 100
 progress_top = 2
 
+[keyspaces.quests]
+type = "map(tally(1))"
+sealable = true
+
 [keyspaces.arenas]
 type = "map(counter)"
 

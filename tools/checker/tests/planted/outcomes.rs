@@ -126,6 +126,19 @@ fn checks_order_and_ranks_of_final_leaderboard() {
 }
 
 #[test]
+fn rejects_ranks_of_several_tallies_at_their_cap() {
+    let build_event = || Operation::Tally { event_id: "match".into(), amount: 1 };
+    let single = History::default().add_acknowledged("quests:a/ada", build_event());
+    let tied = single.clone().add_acknowledged("quests:a/bob", build_event());
+    let [single, tied] = [single, tied].map(|history| history.add_acknowledged("quests:a", Operation::Seal));
+    add_rank(&single, "quests:a", "ada", Answer::Rank { rank: 1, score: 1 }).assert_valid();
+    add_rank(&tied, "quests:a", "ada", Answer::Rank { rank: 1, score: 1 })
+        .assert_violates(Check::OutcomesIncludeAcknowledged);
+    add_rank(&tied, "quests:a", "bob", Answer::Rank { rank: 2, score: 1 }).assert_violates(Check::RepliesAreWellFormed);
+    tied.add_final("quests:a", build_ranking(&[("ada", 1), ("bob", 1)])).assert_violates(Check::RepliesAreWellFormed);
+}
+
+#[test]
 fn accepts_only_displaced_members_as_missing_from_top() {
     let scores = [("ada", 9), ("bob", 7), ("cy", 7)];
     let history = scores.into_iter().fold(History::default(), |history, (member, score)| {

@@ -176,15 +176,29 @@ class Commands:
         """Returns the values of a round once it is final without a conflict, or a ruling has won."""
         return await self.submit_query(queries.Outcome(key), wait_seconds=wait_seconds)
 
-    async def get_final(self, key: Text, *, at: Path = (), wait_seconds: float = 0) -> Sealed | Conflict | NotYetKnown:
-        """Returns the whole value of a final key, reading as many pages as it has."""
-        return await self.submit_query(queries.Final(key, at=at), wait_seconds=wait_seconds)
+    async def get_final(
+        self, key: Text, *, at: Path = (), unranked: bool = False, wait_seconds: float = 0
+    ) -> Sealed | Conflict | NotYetKnown:
+        """Returns the whole value of a final key, reading as many pages as it has.
+
+        With `unranked`, it also reads a map with several tallies at their cap, whose order is no ranking.
+        """
+        return await self.submit_query(queries.Final(key, at=at, unranked=unranked), wait_seconds=wait_seconds)
 
     async def get_final_page(
-        self, key: Text, cursor: int = 0, count: int | None = None, *, at: Path = (), wait_seconds: float = 0
+        self,
+        key: Text,
+        cursor: int = 0,
+        count: int | None = None,
+        *,
+        at: Path = (),
+        unranked: bool = False,
+        wait_seconds: float = 0,
     ) -> Page | Conflict | NotYetKnown:
         """Returns at most `count` elements of the value of a final key. The first page is at `cursor` 0."""
-        return await self.submit_query(queries.FinalPage(key, cursor, count, at=at), wait_seconds=wait_seconds)
+        return await self.submit_query(
+            queries.FinalPage(key, cursor, count, at=at, unranked=unranked), wait_seconds=wait_seconds
+        )
 
     async def get_rank(
         self, key: Text, member: Text, *, at: Path = (), wait_seconds: float = 0

@@ -36,7 +36,7 @@ MAX_REACHED_CURSOR_BYTES = 1 + 3 * MAX_MEMBER_BYTES
 MAX_WAIT_SECONDS = 3600
 
 _PATH_FLAG = 0x10
-_SINGLE_BYTES = [bytes([value]) for value in range(0x80)]
+_SINGLE_BYTES = [bytes([value]) for value in range(0x100)]
 
 
 def validate_range(parameter: str, value: int, minimum: int, maximum: int) -> int:
