@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use latchdb_replica::StartError;
-use latchdb_server::{Config, ServeOptions, ServerError, run_server};
+use latchdb_server::{Config, ServeOptions, ServerError, Signals, run_server};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -36,10 +36,11 @@ enum LogFormat {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = ServeOptions { allow_insecure: arguments.allow_insecure, ..ServeOptions::default() };
     crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
+    let signals = Signals::install_handlers()?;
     let log = LogQueue::start()?;
     install_logger(arguments.log_format, log.clone());
     install_panic_hook(log.clone());
-    let result = Config::load(&arguments.config).and_then(|config| run_server(&config, options));
+    let result = Config::load(&arguments.config).and_then(|config| run_server(&config, options, signals));
     let exit_code = match &result {
         Ok(()) => ExitCode::SUCCESS,
         Err(ServerError::Replica(StartError::Removed(_) | StartError::Outdated { .. })) => {

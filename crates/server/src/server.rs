@@ -8,7 +8,7 @@ use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, Replica, StartError, StartOptions, describe_removal, write_removal_marker};
 use latchdb_storage::{DataDirectory, get_failed_sync_count, set_spare_descriptor_count};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::peer::{PeerSender, Transport, count_peer_descriptors, enlarge_receive_buffer, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
+use crate::signals::Signals;
 use crate::socket::BoundSocket;
 use crate::{Config, Permit, ServerError, files, memory, system};
 
@@ -43,7 +44,7 @@ pub struct ServeOptions {
 
 /// Runs a replica until SIGTERM, SIGINT or the loss of a data file. The caller must then exit the process, which ends the
 /// replica's threads and unlocks its data directory. The caller must also make a panic on any thread abort the process.
-pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerError> {
+pub fn run_server(config: &Config, options: ServeOptions, signals: Signals) -> Result<(), ServerError> {
     match config.check_listener_security() {
         Err(error) if !options.allow_insecure => return Err(error),
         Err(_) => tracing::warn!("a listener beyond loopback has no TLS or no tokens"),
@@ -53,29 +54,18 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
     let client_runtime = start_runtime("client", thread_count)?;
     // Tasks run in order of arrival, so on a shared runtime each peer message would wait for every runnable client.
     let peer_runtime = start_runtime("peer", thread_count.div_ceil(2))?;
-    let result = client_runtime.block_on(async {
-        // The first process of a container has no default action for a signal. Exiting is safe at any time.
-        let (signals, mut startup_signals) = (Signals::register()?, Signals::register()?);
-        let exit_on_signal = tokio::spawn(async move {
-            startup_signals.wait_for_termination().await;
-            std::process::exit(0)
-        });
-        let server = loop {
-            let failed_sync_count = get_failed_sync_count();
-            match Server::start(config, peer_runtime.handle(), options.expected_repair_bytes.clone()) {
-                // A start relies only on what it has synced, so it cannot continue. Another one is like a restart.
-                Err(error)
-                    if get_failed_sync_count() > failed_sync_count && !matches!(error, ServerError::Replica(_)) =>
-                {
-                    tracing::error!(%error, "a sync has failed: the start is repeated until the disk works");
-                    sleep(START_RETRY_INTERVAL).await;
-                }
-                result => break result?,
+    let server = loop {
+        let (_context, failed_sync_count) = (client_runtime.enter(), get_failed_sync_count());
+        match Server::start(config, peer_runtime.handle(), options.expected_repair_bytes.clone()) {
+            // A start relies only on what it has synced, so it cannot continue. Another one is like a restart.
+            Err(error) if get_failed_sync_count() > failed_sync_count && !matches!(error, ServerError::Replica(_)) => {
+                tracing::error!(%error, "a sync has failed: the start is repeated until the disk works");
+                std::thread::sleep(START_RETRY_INTERVAL);
             }
-        };
-        exit_on_signal.abort();
-        server.run_until_signal(config, signals).await
-    });
+            result => break result,
+        }
+    };
+    let result = server.and_then(|server| client_runtime.block_on(server.run_until_signal(config, signals)));
     // The engine thread may still spawn tasks, and a name lookup may block, so the runtimes must not be waited for.
     client_runtime.shutdown_background();
     peer_runtime.shutdown_background();
@@ -99,29 +89,6 @@ struct Server {
     data_directory: Arc<DataDirectory>,
 }
 
-struct Signals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl Signals {
-    fn register() -> Result<Signals, ServerError> {
-        let [terminate, interrupt] = [SignalKind::terminate(), SignalKind::interrupt()].map(register_signal);
-        Ok(Signals { terminate: terminate?, interrupt: interrupt? })
-    }
-
-    async fn wait_for_termination(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
-    }
-}
-
-fn register_signal(kind: SignalKind) -> Result<Signal, ServerError> {
-    signal(kind).map_err(ServerError::wrap_system("install a signal handler"))
-}
-
 impl Server {
     /// Blocks while the replica loads.
     fn start(
@@ -129,9 +96,6 @@ impl Server {
         peer_runtime: &Handle,
         expected_repair_bytes: Arc<AtomicU64>,
     ) -> Result<Server, ServerError> {
-        let hangup = register_signal(SignalKind::hangup())?;
-        // SIGXFSZ terminates by default. With a handler, which outlives its `Signal`, the write fails as on a full disk.
-        drop(register_signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
         let open_file_limit = system::raise_open_file_limit();
         let security = Arc::new(Security::load(config)?);
         let genesis_file = GenesisFile::load(&config.genesis_file)?;
@@ -192,12 +156,11 @@ impl Server {
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();
         let identity =
             ReplicaIdentity { cluster_id: genesis.cluster_id, name: config.name.clone(), region, failure_group };
-        let gateway = Arc::new(Gateway::new(identity, engine, security.clone(), metrics));
+        let gateway = Arc::new(Gateway::new(identity, engine, security, metrics));
 
         let [resp_limit, http_limit] = limit_connections(config, open_file_limit, transport.count_members());
         let (resp, http) = (RespProtocol::new(gateway.clone()), HttpProtocol::new(gateway.clone(), config.listen.http));
         peer_runtime.spawn(serve_peers(peer_listener, transport.clone()));
-        tokio::spawn(reload_on_hangup(hangup, security));
         let client_listeners = [
             tokio::spawn(serve_clients(resp_listener, resp, gateway.clone(), resp_limit)),
             tokio::spawn(serve_clients(http_listener, http, gateway.clone(), http_limit)),
@@ -215,10 +178,12 @@ impl Server {
         Ok(Server { gateway, transport, client_listeners, data_directory })
     }
 
-    async fn run_until_signal(self, config: &Config, mut signals: Signals) -> Result<(), ServerError> {
+    async fn run_until_signal(self, config: &Config, signals: Signals) -> Result<(), ServerError> {
         let Server { gateway, transport, client_listeners: [resp_listener, http_listener], data_directory } = self;
+        let (mut termination, hangup) = signals.finish_startup();
+        tokio::spawn(reload_on_hangup(hangup, gateway.security.clone()));
         tokio::select! {
-            () = signals.wait_for_termination() => {}
+            () = termination.wait_for_signal() => {}
             error = wait_for_file_loss(data_directory.clone()) => {
                 return Err(ServerError::from_file(&config.data_directory, error));
             }
@@ -243,7 +208,7 @@ impl Server {
         };
         tokio::select! {
             () = shut_down => tracing::info!("replica stopped"),
-            () = signals.wait_for_termination() => tracing::warn!("second signal: stopping at once"),
+            () = termination.wait_for_signal() => tracing::warn!("second signal: stopping at once"),
         }
         Ok(())
     }

@@ -41,16 +41,39 @@ async fn serves_and_exits_while_standard_error_is_full() {
     assert_exits_on_sigterm(child).await;
 }
 
+/// Replaces the process of `eu-1` with one that blocks while it reads its file `file_name`. Also returns the pipe from
+/// which it reads, and the contents of the file.
+async fn spawn_blocked_replica(cluster: &Cluster, file_name: &str) -> (Child, File, Vec<u8>) {
+    let path = cluster.find_replica("eu-1").unwrap().config_file.with_file_name(file_name);
+    let saved_path = path.with_extension("saved");
+    fs::rename(&path, &saved_path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().await.unwrap().success());
+    let child = spawn_replica(cluster, Stdio::null());
+    // This returns once the replica has opened the pipe.
+    let writer = File::options().write(true).open(&path).unwrap();
+    fs::rename(&saved_path, &path).unwrap();
+    (child, writer, fs::read(&path).unwrap())
+}
+
 /// The first process of a container receives only the signals that it handles.
 #[tokio::test]
 async fn handles_sigterm_while_it_loads() {
     let cluster = start_cluster().await;
-    let genesis_file = cluster.find_replica("eu-1").unwrap().config_file.with_file_name("genesis.json");
-    fs::remove_file(&genesis_file).unwrap();
-    assert!(Command::new("mkfifo").arg(&genesis_file).status().await.unwrap().success());
-    let child = spawn_replica(&cluster, Stdio::null());
-    // This returns once the replica has opened the pipe, from which it then reads forever.
-    let _writer = File::options().write(true).open(&genesis_file).unwrap();
+    for file_name in ["genesis.json", "latchdb.toml"] {
+        let (child, _writer, _) = spawn_blocked_replica(&cluster, file_name).await;
+        assert_exits_on_sigterm(child).await;
+    }
+}
+
+#[tokio::test]
+async fn survives_sighup_while_it_reads_its_configuration() {
+    let cluster = start_cluster().await;
+    let (child, mut writer, contents) = spawn_blocked_replica(&cluster, "latchdb.toml").await;
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    writer.write_all(&contents).unwrap();
+    drop(writer);
+    let address = cluster.find_replica("eu-1").unwrap().resp_address;
+    wait_until("eu-1 listens", async || TcpStream::connect(address).await.map(drop)).await;
     assert_exits_on_sigterm(child).await;
 }
 
