@@ -1,10 +1,11 @@
 //! Listening sockets and byte streams with optional TLS.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -59,10 +60,19 @@ pub(crate) struct BoundSocket {
 }
 
 impl BoundSocket {
-    /// `listener` is the name of `address` in the configuration.
+    /// `listener` is the name of `address` in the configuration. `[::]` stands for every address of both IP versions,
+    /// whatever `net.ipv6.bindv6only` says, and also on a kernel without IPv6.
     pub fn bind(listener: &'static str, address: SocketAddr) -> Result<BoundSocket, ServerError> {
         let bind = || {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            let (socket, address) = match create_socket(address) {
+                Err(error)
+                    if address.ip() == Ipv6Addr::UNSPECIFIED
+                        && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) =>
+                {
+                    (TcpSocket::new_v4()?, (Ipv4Addr::UNSPECIFIED, address.port()).into())
+                }
+                result => (result?, address),
+            };
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             Ok(BoundSocket { listener, address, socket })
@@ -83,6 +93,15 @@ impl BoundSocket {
         let BoundSocket { listener, address, socket } = self;
         socket.listen(LISTEN_BACKLOG).map_err(|reason| ServerError::Listen { listener, address, reason })
     }
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() {
+        return TcpSocket::new_v4();
+    }
+    let socket = TcpSocket::new_v6()?;
+    SockRef::from(&socket).set_only_v6(false)?;
+    Ok(socket)
 }
 
 /// Returns the next connection, with `TCP_NODELAY` and keepalive. It outlasts errors such as a lack of descriptors.

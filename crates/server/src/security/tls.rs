@@ -125,6 +125,18 @@ impl PeerCertificate {
     }
 }
 
+/// Fails unless replicas that trust `authorities` accept `chain` and `key` as those of `replica_name`.
+pub(crate) fn verify_peer_chain(
+    authorities: &[CertificateDer<'_>],
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+    replica_name: &str,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let mut roots = RootCertStore::empty();
+    authorities.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
+    PeerTls::from_certificates(Arc::new(roots), chain, key, replica_name, Vec::new()).map(drop)
+}
+
 pub(super) fn load_client_tls(config: &ClientTlsConfig) -> Result<(Arc<ServerConfig>, Vec<Expiry>), ServerError> {
     let mut expiries = Vec::new();
     let (chain, key) =

@@ -1,13 +1,19 @@
 //! The certificate authority of a cluster.
 
+use std::error::Error;
+
 use latchdb_command::ClusterId;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod,
+    KeyPair, KeyUsagePurpose, SigningKey,
 };
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use time::{Duration, OffsetDateTime};
+use x509_parser::prelude::{ParsedExtension, X509Certificate, X509Version, parse_x509_certificate};
 
-use crate::security::format_peer_name;
+use super::topology::normalize_host;
+use crate::security::{format_peer_name, verify_peer_chain};
 
 const AUTHORITY_VALIDITY: Duration = Duration::days(20 * 365);
 const CERTIFICATE_VALIDITY: Duration = Duration::days(10 * 365);
@@ -19,43 +25,117 @@ pub(super) struct CertificateWithKey {
 }
 
 pub(super) fn create_authority(cluster_id: ClusterId) -> Result<CertificateWithKey, rcgen::Error> {
-    let key = KeyPair::generate()?;
-    let certificate = build_authority_parameters(cluster_id).self_signed(&key)?;
-    Ok(CertificateWithKey { certificate: certificate.pem(), private_key: key.serialize_pem() })
+    let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate()?);
+    set_subject_and_validity(&mut parameters, &format!("latchdb cluster {cluster_id}"), AUTHORITY_VALIDITY);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(CertificateWithKey { certificate: parameters.self_signed(&key)?.pem(), private_key: key.serialize_pem() })
 }
 
 /// Issues a certificate that identifies `replica_name` to its peers, and `client_hosts` and loopback to clients.
+///
+/// `authority.certificate` has all trusted certificates, in any order. The issuer is the one for `authority.private_key`.
+/// The result is followed by its intermediate certificates. Fails unless a peer would accept it.
 pub(super) fn issue_certificate(
-    cluster_id: ClusterId,
-    authority_private_key: &str,
+    authority: &CertificateWithKey,
     replica_name: &str,
     client_hosts: &[&str],
-) -> Result<CertificateWithKey, rcgen::Error> {
-    let issuer = Issuer::new(build_authority_parameters(cluster_id), KeyPair::from_pem(authority_private_key)?);
+) -> Result<CertificateWithKey, Box<dyn Error>> {
+    // PEM errors are not reported, because they can quote the key.
+    let issuer_key = PrivateKeyDer::from_pem_slice(authority.private_key.as_bytes())
+        .ok()
+        .and_then(|key| KeyPair::try_from(&key).ok())
+        .ok_or("expected an unencrypted ECDSA, Ed25519 or RSA private key in PEM form")?;
+    let trusted = Result::<Vec<_>, _>::from_iter(CertificateDer::pem_slice_iter(authority.certificate.as_bytes()))
+        .map_err(|_| "expected PEM certificates")?;
+    let parsed =
+        Result::<Vec<_>, _>::from_iter(trusted.iter().map(|der| parse_x509_certificate(der).map(|pair| pair.1)))?;
+    let issuer = find_issuer(&parsed, &issuer_key)?;
+
+    let key = KeyPair::generate()?;
+    let mut chain =
+        vec![sign_certificate(build_replica_parameters(replica_name, client_hosts)?, &key, issuer, &issuer_key)?];
+    let find_parent = |child: &&X509Certificate<'_>| parsed.iter().find(|parent| parent.subject() == child.issuer());
+    let ancestors = std::iter::successors(Some(issuer), find_parent).take(parsed.len());
+    let intermediates = ancestors.take_while(|ancestor| ancestor.subject() != ancestor.issuer());
+    chain.extend(intermediates.map(|intermediate| intermediate.as_raw().to_vec().into()));
+
+    let blocks = Vec::from_iter(chain.iter().map(|der| pem::Pem::new("CERTIFICATE", der.to_vec())));
+    verify_peer_chain(&trusted, chain, PrivateKeyDer::Pkcs8(key.serialize_der().into()), replica_name)?;
+    let certificate = pem::encode_many_config(&blocks, pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF));
+    Ok(CertificateWithKey { certificate, private_key: key.serialize_pem() })
+}
+
+/// Returns the certificate for `key` that expires last. Fails if OpenSSL would reject it as an issuer, which rustls does
+/// not check for a trust anchor.
+fn find_issuer<'a>(trusted: &'a [X509Certificate<'a>], key: &KeyPair) -> Result<&'a X509Certificate<'a>, String> {
+    let issuer = trusted
+        .iter()
+        .filter(|certificate| certificate.public_key().subject_public_key.data == key.public_key_raw())
+        .max_by_key(|certificate| certificate.validity.not_after)
+        .ok_or("no certificate of that file belongs to this private key")?;
+    let is_authority = issuer.version == X509Version::V1 || issuer.is_ca();
+    if !is_authority || issuer.key_usage().ok().flatten().is_some_and(|usage| !usage.value.key_cert_sign()) {
+        return Err(format!("the certificate of {} lacks CA:TRUE or the key usage keyCertSign", issuer.subject()));
+    }
+    if issuer.validity.not_after.to_datetime() < OffsetDateTime::now_utc() {
+        return Err(format!("the certificate of {} expired on {}", issuer.subject(), issuer.validity.not_after));
+    }
+    Ok(issuer)
+}
+
+fn build_replica_parameters(replica_name: &str, client_hosts: &[&str]) -> Result<CertificateParams, rcgen::Error> {
     let mut names = vec![format_peer_name(replica_name)];
-    for &host in client_hosts.iter().chain(&["localhost", "127.0.0.1", "::1"]) {
-        if !names.iter().any(|name| name == host) {
-            names.push(host.to_owned());
+    for host in client_hosts.iter().chain(&["localhost", "127.0.0.1", "::1"]).map(|host| normalize_host(host)) {
+        if !names.contains(&host) {
+            names.push(host);
         }
     }
     let mut parameters = CertificateParams::new(names)?;
     set_subject_and_validity(&mut parameters, replica_name, CERTIFICATE_VALIDITY);
     parameters.is_ca = IsCa::ExplicitNoCa;
-    parameters.use_authority_key_identifier_extension = true;
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
-    let certificate = parameters.signed_by(&key, &issuer)?;
-    Ok(CertificateWithKey { certificate: certificate.pem(), private_key: key.serialize_pem() })
+    Ok(parameters)
 }
 
-/// The subject depends only on `cluster_id`, so issuing a certificate needs the key but not the CA certificate.
-fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
-    let mut parameters = CertificateParams::default();
-    set_subject_and_validity(&mut parameters, &format!("latchdb cluster {cluster_id}"), AUTHORITY_VALIDITY);
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    parameters
+/// Verifiers compare the issuer field with the subject of `issuer` byte by byte. rcgen cannot represent every subject, such
+/// as `DC=com, DC=example`, so its certificate is only a template, in which that field is replaced before the signing.
+fn sign_certificate(
+    mut parameters: CertificateParams,
+    key: &KeyPair,
+    issuer: &X509Certificate<'_>,
+    issuer_key: &KeyPair,
+) -> Result<CertificateDer<'static>, Box<dyn Error>> {
+    // Indexes in the `TBSCertificate` of RFC 5280, section 4.1.
+    const SIGNATURE_ALGORITHM_INDEX: usize = 2;
+    const ISSUER_INDEX: usize = 3;
+
+    let mut issuer_parameters = CertificateParams::default();
+    for extension in issuer.iter_extensions() {
+        if let ParsedExtension::SubjectKeyIdentifier(identifier) = extension.parsed_extension() {
+            issuer_parameters.key_identifier_method = KeyIdMethod::PreSpecified(identifier.0.to_vec());
+            parameters.use_authority_key_identifier_extension = true;
+        }
+    }
+    let template = parameters.signed_by(key, &Issuer::new(issuer_parameters, issuer_key))?;
+    let mut fields = split_sequence(&split_sequence(template.der())[0]);
+    fields[ISSUER_INDEX] = issuer.subject().as_raw().to_vec();
+    let signed_fields = join_sequence(&fields);
+    let signature = issuer_key.sign(&signed_fields)?;
+    let signature = yasna::construct_der(|writer| writer.write_bitvec_bytes(&signature, 8 * signature.len()));
+    Ok(join_sequence(&[signed_fields, fields.swap_remove(SIGNATURE_ALGORITHM_INDEX), signature]).into())
+}
+
+/// Returns the encoded elements of a DER sequence that rcgen has written.
+fn split_sequence(der: &[u8]) -> Vec<Vec<u8>> {
+    yasna::parse_der(der, |reader| reader.collect_sequence_of(|element| element.read_der())).expect("rcgen writes DER")
+}
+
+fn join_sequence(elements: &[Vec<u8>]) -> Vec<u8> {
+    yasna::construct_der(|writer| {
+        writer.write_sequence(|sequence| elements.iter().for_each(|element| sequence.next().write_der(element)))
+    })
 }
 
 fn set_subject_and_validity(parameters: &mut CertificateParams, common_name: &str, validity: Duration) {
@@ -69,19 +149,54 @@ fn set_subject_and_validity(parameters: &mut CertificateParams, common_name: &st
 #[cfg(test)]
 mod tests {
     use rustls::RootCertStore;
-    use rustls::client::verify_server_cert_signed_by_trust_anchor;
-    use rustls::pki_types::pem::PemObject;
-    use rustls::pki_types::{CertificateDer, UnixTime};
+    use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+    use rustls::pki_types::UnixTime;
     use rustls::server::ParsedCertificate;
 
     use super::*;
     use crate::security::create_provider;
 
+    fn parse_pem(text: &str) -> CertificateDer<'static> {
+        CertificateDer::from_pem_slice(text.as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn certificate_is_valid_for_every_spelling_of_its_hosts() {
+        let hosts = ["DB.Example.invalid.", "fe80::1%2"];
+        let issued = issue_certificate(&create_authority(ClusterId(1)).unwrap(), "eu-1", &hosts).unwrap();
+        let certificate = parse_pem(&issued.certificate);
+        for host in ["db.example.invalid", "DB.Example.invalid.", "fe80::1", "localhost"] {
+            verify_server_name(&(&certificate).try_into().unwrap(), &host.try_into().unwrap()).expect(host);
+        }
+    }
+
+    #[test]
+    fn rejects_an_authority_whose_certificates_would_not_work() {
+        let assert_rejected = |edit_parameters: fn(&mut CertificateParams), has_key: bool, expected: &str| {
+            let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+            parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            edit_parameters(&mut parameters);
+            let certificate = parameters.self_signed(&key).unwrap().pem();
+            let private_key = if has_key { key } else { KeyPair::generate().unwrap() }.serialize_pem();
+            let error = issue_certificate(&CertificateWithKey { certificate, private_key }, "eu-1", &[]).err().unwrap();
+            assert!(error.to_string().contains(expected), "{error}");
+        };
+        assert_rejected(|_| {}, false, "belongs to this private key");
+        assert_rejected(|parameters| parameters.is_ca = IsCa::ExplicitNoCa, true, "CA:TRUE");
+        assert_rejected(|parameters| parameters.key_usages = vec![KeyUsagePurpose::CrlSign], true, "keyCertSign");
+        assert_rejected(|parameters| parameters.not_after = rcgen::date_time_ymd(2001, 1, 1), true, "expired");
+        let constrain_names = |parameters: &mut CertificateParams| {
+            let permitted_subtrees = vec![rcgen::GeneralSubtree::DnsName("example.invalid".to_owned())];
+            parameters.name_constraints =
+                Some(rcgen::NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+        };
+        assert_rejected(constrain_names, true, "NameConstraintViolation");
+    }
+
     #[test]
     fn certificate_is_valid_at_any_earlier_time_and_until_it_expires() {
-        let parse_pem = |text: &str| CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
         let authority = create_authority(ClusterId(1)).unwrap();
-        let issued = issue_certificate(ClusterId(1), &authority.private_key, "eu-1", &[]).unwrap();
+        let issued = issue_certificate(&authority, "eu-1", &[]).unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(parse_pem(&authority.certificate)).unwrap();
         let (certificate, provider) = (parse_pem(&issued.certificate), create_provider());

@@ -353,11 +353,13 @@ impl ClusterDirectory {
         replica: &TopologyReplica,
         members: &Topology,
     ) -> Result<authority::CertificateWithKey, ServerError> {
-        let key_path = self.path.join(CA_KEY_FILE);
+        let [ca_path, key_path] = [CA_FILE, CA_KEY_FILE].map(|name| self.path.join(name));
+        let (certificate, private_key) = (files::read_text(&ca_path)?, files::read_text(&key_path)?);
         let mut hosts = replica.list_client_hosts()?.to_vec();
         hosts.extend(members.load_balancer_hosts.iter().map(String::as_str));
-        authority::issue_certificate(self.genesis.cluster_id, &files::read_text(&key_path)?, &replica.name, &hosts)
-            .map_err(|error| ServerError::from_file(&key_path, format!("cannot issue a certificate: {error}")))
+        authority::issue_certificate(&authority::CertificateWithKey { certificate, private_key }, &replica.name, &hosts)
+            .map_err(|error| format!("cannot issue a certificate with {}: {error}", ca_path.display()))
+            .map_err(|reason| ServerError::from_file(&key_path, reason))
     }
 
     fn create_certificate_files(&self, replica: &TopologyReplica, directory: &Path) -> Result<(), ServerError> {

@@ -1,7 +1,7 @@
 //! The topology file: the replicas of a new cluster and their addresses.
 
 use std::collections::{HashMap, HashSet};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use latchdb_command::admin::MemberDefinition;
@@ -38,7 +38,7 @@ pub struct TopologyReplica {
     pub peer_address: String,
     pub resp_address: String,
     pub http_address: String,
-    /// By default a replica binds each address that has an IP literal or `localhost`, and `0.0.0.0` for any other host.
+    /// By default a replica binds each address that has an IP literal or `localhost`, and `[::]` for any other host.
     pub listen: Option<ListenConfig>,
 }
 
@@ -49,8 +49,7 @@ impl Topology {
 
     pub fn validate(&self) -> Result<(), ServerError> {
         // A peer is recognized by a name in its certificate.
-        let is_peer_name =
-            |host: &str| host.to_ascii_lowercase().trim_end_matches('.').ends_with(&format_peer_name(""));
+        let is_peer_name = |host: &str| normalize_host(host).ends_with(&format_peer_name(""));
         if let Some(host) = self
             .load_balancer_hosts
             .iter()
@@ -66,8 +65,10 @@ impl Topology {
             if !names.insert(&replica.name) {
                 return Err(replica.build_error("name is used twice".to_owned()));
             }
-            for (parameter, address) in replica.list_addresses() {
-                if let Some(owner) = owners.insert(address.to_ascii_lowercase(), &replica.name) {
+            for ((parameter, address), (host, port)) in
+                replica.list_addresses().into_iter().zip(replica.parse_addresses()?)
+            {
+                if let Some(owner) = owners.insert((normalize_host(host), port), &replica.name) {
                     return Err(
                         replica.build_error(format!("{parameter} {address:?} is used twice, also by {owner:?}"))
                     );
@@ -106,8 +107,12 @@ impl TopologyReplica {
 
     pub fn get_listen_config(&self) -> Result<ListenConfig, ServerError> {
         let [peer, resp, http] = self.parse_addresses()?.map(|(host, port)| {
-            let default_ip = if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-            SocketAddr::new(host.parse().unwrap_or(IpAddr::V4(default_ip)), port)
+            let default_ip: IpAddr = if normalize_host(host) == "localhost" {
+                Ipv4Addr::LOCALHOST.into()
+            } else {
+                Ipv6Addr::UNSPECIFIED.into()
+            };
+            SocketAddr::new(host.parse().unwrap_or(default_ip), port)
         });
         Ok(self.listen.clone().unwrap_or(ListenConfig { resp, http, peer }))
     }
@@ -138,6 +143,11 @@ impl TopologyReplica {
     fn build_error(&self, reason: String) -> ServerError {
         ServerError::InvalidConfiguration(format!("replica {:?}: {reason}", self.name))
     }
+}
+
+/// Returns `host` as a certificate names it: in lower case, and without a final dot or an IPv6 zone.
+pub(super) fn normalize_host(host: &str) -> String {
+    host.split_once('%').map_or(host, |(ip, _)| ip).trim_end_matches('.').to_ascii_lowercase()
 }
 
 fn split_address(address: &str) -> Option<(&str, u16)> {
