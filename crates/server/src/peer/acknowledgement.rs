@@ -1,4 +1,5 @@
-//! Detects a stalled peer connection end to end. `TCP_USER_TIMEOUT` covers only the next hop, which may be a proxy.
+//! Detects a stalled peer connection end to end. `TCP_USER_TIMEOUT` covers only the next hop, which may be a proxy, and
+//! takes backpressure for a stall.
 //!
 //! If the preamble asks for it, the acceptor follows its verdict with one `ACKNOWLEDGEMENT`, and sends another within
 //! `INTERVAL` of reading any bytes. An acceptor of release 0.2.0 sends none, and its connections have no such timeout.
@@ -47,14 +48,19 @@ impl AcknowledgementMonitor {
         self.is_enabled.load(Ordering::Relaxed)
     }
 
+    /// Reads the acknowledgement that follows the verdict. Call it before `read_acknowledgements`.
+    pub async fn wait_until_enabled(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<()> {
+        check_byte(reader.read_u8().await?)?;
+        self.is_enabled.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Returns once the connection has ended or stalled. `is_writing` tells whether a write has yet to complete.
     pub async fn read_acknowledgements(
         &self,
         mut reader: impl AsyncRead + Unpin,
         is_writing: impl Fn() -> bool,
     ) -> io::Result<Infallible> {
-        check_byte(reader.read_u8().await?)?;
-        self.is_enabled.store(true, Ordering::Relaxed);
         let mut interval_count = 0;
         while interval_count < MAX_UNACKNOWLEDGED_INTERVALS {
             if let Ok(byte) = timeout(INTERVAL, reader.read_u8()).await {

@@ -23,7 +23,8 @@ use crate::budget::ByteBudget;
 use crate::engine::Event;
 use crate::socket::KEEPALIVE_IDLE_TIME;
 
-/// Ends a connection before its retransmission interval grows much beyond a second.
+/// Ends a connection before its retransmission interval grows much beyond a second. It also expires while the
+/// receive window of a busy peer is closed, so `AcknowledgementMonitor` replaces it from the peer's first acknowledgement.
 #[cfg(target_os = "linux")]
 const TCP_USER_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -191,6 +192,7 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
     if link.lane == Lane::Repair {
         enlarge_send_buffer(&socket2::SockRef::from(&socket));
     }
+    let options = socket2::SockRef::from(&socket).try_clone()?;
     let preamble = Preamble {
         wire_versions: transport.wire_versions,
         source: transport.local_id,
@@ -216,6 +218,8 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
         link.is_connected.store(true, Ordering::Relaxed);
         link.is_failing.store(false, Ordering::Relaxed);
         tracing::debug!(peer = link.peer_name, lane = ?link.lane, "peer is connected");
+        monitor.wait_until_enabled(&mut reader).await?;
+        clear_user_timeout(options)?;
         monitor.read_acknowledgements(&mut reader, || link.has_frames()).await
     });
     tokio::select! {
@@ -257,6 +261,14 @@ async fn write_until_idle(
         }
     }
     writer.shutdown().await
+}
+
+/// Also closes the duplicate descriptor `socket`.
+fn clear_user_timeout(socket: socket2::Socket) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(None)?;
+    drop(socket);
+    Ok(())
 }
 
 async fn connect_socket(dialer: &Dialer) -> io::Result<TcpStream> {
