@@ -1,4 +1,4 @@
-"""deploy/haproxy.cfg in front of a cluster with TLS. Only its addresses and its certificate path are replaced."""
+"""deploy/haproxy.cfg in front of a cluster with TLS. Only its addresses, name servers and certificate path are replaced."""
 
 from __future__ import annotations
 
@@ -24,9 +24,10 @@ def run_haproxy(cluster: LocalCluster) -> Iterator[tuple[int, int]]:
     """Yields its RESP and HTTP ports."""
     with socket.create_server(("127.0.0.1", 0)) as resp_socket, socket.create_server(("127.0.0.1", 0)) as http_socket:
         replacements = {
-            "bind :7379": f"bind fd@{resp_socket.fileno()}",
-            "bind :7380": f"bind fd@{http_socket.fileno()}",
+            "bind [::]:7379 v4v6": f"bind fd@{resp_socket.fileno()}",
+            "bind [::]:7380 v4v6": f"bind fd@{http_socket.fileno()}",
             "/etc/haproxy/latchdb-ca.pem": str(cluster.build_client_options().ca_file),
+            "parse-resolv-conf": "",
         }
         for replica in cluster.list_replicas():
             check_port = replica.http_address.rpartition(":")[2]

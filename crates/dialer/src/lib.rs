@@ -75,6 +75,14 @@ impl Dialer {
         Ok(lookup.addresses.clone())
     }
 
+    /// Waits for a lookup, and returns whether the host still has each of `addresses`. If it fails, the last result counts.
+    pub async fn confirm_addresses(&self, addresses: &[SocketAddr]) -> bool {
+        self.start_lookup();
+        let mut receiver = self.lookup.subscribe();
+        let lookup = receiver.wait_for(|lookup| !lookup.is_running).await.expect("self has the sender");
+        addresses.iter().all(|address| lookup.addresses.contains(address))
+    }
+
     /// Tries the result of `resolve_addresses` in turn, with overlapping attempts, until one connects or each address
     /// has failed. The caller sets the timeout.
     pub async fn connect_socket(&self, mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
@@ -161,6 +169,15 @@ mod tests {
             peers.push(dial_peer(&dialer).await.unwrap());
         }
         assert!(peers.contains(&second_address));
+    }
+
+    #[tokio::test]
+    async fn confirms_only_addresses_that_the_host_still_has() {
+        let [old_address, new_address] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let dialer = create_dialer(vec![new_address]);
+        finish_lookup(&dialer.lookup, Ok(vec![old_address]));
+        assert!(!dialer.confirm_addresses(&[old_address]).await);
+        assert!(dialer.confirm_addresses(&[new_address]).await);
     }
 
     #[tokio::test]

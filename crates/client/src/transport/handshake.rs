@@ -36,11 +36,15 @@ pub(super) async fn open_socket(
     let build_error = |reason| ConnectError::Unreachable { address: address.clone(), reason };
     let addresses = dialer.resolve_addresses().await.map_err(|error| build_error(error.to_string()))?;
     let handshake = async {
-        let mut socket = connect_socket(dialer, addresses, options).await?;
+        let mut socket = connect_socket(dialer, addresses.clone(), options).await?;
         let reply = send_hello(&mut socket, options).await?;
         io::Result::Ok(reply.map(|identity| (socket, identity)))
     };
     match tokio::time::timeout(options.connect_timeout, handshake).await {
+        // A cached IP address may belong to another server by now, whose rejection says nothing about this one.
+        Ok(Ok(Err(error))) if !dialer.confirm_addresses(&addresses).await => {
+            Err(build_error(format!("the server at a former IP address of the host replied {error}")))
+        }
         Ok(Ok(reply)) => reply.map_err(|error| ConnectError::Rejected { address, error }),
         Ok(Err(error)) => Err(build_error(error.to_string())),
         Err(_) => Err(build_error(format!("no handshake within connect_timeout {:?}", options.connect_timeout))),

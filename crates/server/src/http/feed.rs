@@ -130,5 +130,7 @@ pub(super) async fn stream_feed(
             Err(error) => (build_message(&ErrorReply::from(&error)).event("failure"), None),
         })
     });
-    Ok(Sse::new(stream::iter([first_message]).chain(later_messages).map(Ok::<_, Infallible>)))
+    let messages = stream::iter([first_message]).chain(later_messages).map(Ok::<_, Infallible>);
+    // Without this header, nginx forwards a response only when a buffer is full.
+    Ok(([("x-accel-buffering", "no")], Sse::new(messages)))
 }

@@ -192,6 +192,9 @@ class Router:
             attempt_counts[endpoint] += 1
             retry_count += 1
             error = await self._run_attempt(operation, endpoint, deadline, region)
+            # A cached IP address may belong to another server by now, whose rejection says nothing about this one.
+            if error is not None and not error.is_transient and self.transport.invalidate_lookup(endpoint.address):
+                error = await self._run_attempt(operation, endpoint, deadline, region)
             if error is not None:
                 operation.record_connect_error(error)
                 if not error.is_transient:
@@ -233,6 +236,7 @@ class Router:
             if self._cluster_id is None:
                 self._cluster_id = identity.cluster_id
             if identity.cluster_id != self._cluster_id:
+                connection.discard_connection()
                 return InvalidRequestError(
                     f"{endpoint.address} is in cluster {identity.cluster_id:016x}, expected {self._cluster_id:016x}"
                 )

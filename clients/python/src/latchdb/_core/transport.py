@@ -44,6 +44,9 @@ class Connection(Protocol):
     def release_connection(self) -> None:
         """Ends the caller's use of the connection."""
 
+    def discard_connection(self) -> None:
+        """Keeps the connection from being acquired again. Call it before `release_connection`."""
+
 
 class Transport(Protocol):
     def get_time(self) -> float:
@@ -56,5 +59,8 @@ class Transport(Protocol):
 
         `deadline` includes the name lookup, which continues afterwards. `connect_timeout_seconds` does not.
         """
+
+    def invalidate_lookup(self, address: Address) -> bool:
+        """Makes the next connection to `address` wait for a name lookup. Returns `False` if it needs none."""
 
     def close_connections(self) -> None: ...

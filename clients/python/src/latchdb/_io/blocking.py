@@ -42,7 +42,7 @@ class BlockingConnection:
         try:
             self._socket.settimeout(get_remaining_seconds(deadline))
             if transport.ssl_context is not None:
-                self._socket = transport.ssl_context.wrap_socket(self._socket, server_hostname=self.address.host)
+                self._socket = transport.ssl_context.wrap_socket(self._socket, server_hostname=dialer.get_server_name())
             self._send_data(self._state.build_hello(), deadline)
             while self._state.identity is None:
                 self._receive_replies(get_remaining_seconds(deadline))
@@ -78,6 +78,9 @@ class BlockingConnection:
             self._transport.close_idle_connections(self.address)
         if not (self._is_reusable and self._transport.store_idle_connection(self)):
             self.close_socket()
+
+    def discard_connection(self) -> None:
+        self._is_reusable = False
 
     def is_usable(self) -> bool:
         """Detects a connection that was closed while idle. An update sent on it would be needlessly unknown."""
@@ -134,6 +137,9 @@ class BlockingTransport:
                 raise TimeoutError("the name lookup timed out")
             lookup.result()
         return BlockingConnection(self, dialer, min(deadline, time.monotonic() + self.options.connect_timeout_seconds))
+
+    def invalidate_lookup(self, address: Address) -> bool:
+        return self._dialers[address].invalidate_lookup()
 
     def store_idle_connection(self, connection: BlockingConnection) -> bool:
         """Returns whether the pool took the connection."""

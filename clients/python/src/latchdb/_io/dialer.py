@@ -44,12 +44,21 @@ def run_in_thread(function: Callable[[], _T]) -> Future[_T]:
     return future
 
 
+def _is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
 class Dialer:
-    """Only the first successful lookup is waited for. Later connections use the last result. It is thread-safe."""
+    """A connection uses the result of the last successful lookup, while another refreshes it. It is thread-safe."""
 
     def __init__(self, address: Address) -> None:
         self.address = address
         self._targets: list[tuple[socket.AddressFamily, Any]] = []
+        self._needs_lookup = False
         self._attempt_numbers = itertools.count()
         self._lookups: ProcessLocal[list[Future[None]]] = ProcessLocal(list)
         """Has the last lookup, if any."""
@@ -57,22 +66,33 @@ class Dialer:
 
     def start_lookup(self) -> Future[None] | None:
         """Starts a lookup unless one is running. Returns it if `connect_socket` needs its result."""
-        with suppress(ValueError):
-            ipaddress.ip_address(self.address.host)
+        if _is_ip_address(self.address.host):
             self._resolve_address()
             return None
         with self._lock.get_value():
             lookups = self._lookups.get_value()
             if not lookups or lookups[0].done():
                 lookups[:] = [run_in_thread(self._resolve_address)]
-            return None if self._targets else lookups[0]
+            return lookups[0] if self._needs_lookup or not self._targets else None
+
+    def invalidate_lookup(self) -> bool:
+        """Makes the next connection wait for a lookup. Returns `False` if the host is an IP address."""
+        self._needs_lookup = True
+        return not _is_ip_address(self.address.host)
+
+    def get_server_name(self) -> str:
+        """Returns the host as a certificate names it: without a final dot or an IPv6 zone."""
+        return self.address.host.partition("%")[0].removesuffix(".")
 
     def _resolve_address(self) -> None:
         try:
             records = socket.getaddrinfo(*self.address, type=socket.SOCK_STREAM)
         except ValueError as error:
             raise OSError(f"invalid host name: {error}") from None
-        self._targets = [(family, target) for family, _, _, _, target in records]
+        else:
+            self._targets = [(family, target) for family, _, _, _, target in records]
+        finally:
+            self._needs_lookup = False
 
     def connect_socket(self, deadline: float) -> socket.socket:
         """Tries the resolved addresses with overlapping attempts. Each call starts at another address."""

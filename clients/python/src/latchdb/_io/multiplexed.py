@@ -68,7 +68,7 @@ class MultiplexedConnection(asyncio.Protocol):
                 dial.add_done_callback(_close_dialed_socket)
                 raise
             self._count_down_handshake(_HANDSHAKE_STEP_COUNT, remaining_seconds / _HANDSHAKE_STEP_COUNT)
-            host = None if transport.ssl_context is None else dialer.address.host
+            host = None if transport.ssl_context is None else dialer.get_server_name()
             await self.loop.create_connection(
                 lambda: self, sock=connected_socket, ssl=transport.ssl_context, server_hostname=host
             )
@@ -104,6 +104,9 @@ class MultiplexedConnection(asyncio.Protocol):
 
     def release_connection(self) -> None:
         """Has no effect, because the connection is shared."""
+
+    def discard_connection(self) -> None:
+        self.fail_connection(ConnectionError("the connection was discarded"))
 
     def fail_connection(self, error: BaseException) -> None:
         if self.error is not None:
@@ -192,6 +195,9 @@ class MultiplexedTransport:
             )
         await connection.wait_for_handshake(deadline)
         return connection
+
+    def invalidate_lookup(self, address: Address) -> bool:
+        return self._dialers[address].invalidate_lookup()
 
     def close_connections(self) -> None:
         self._is_closed = True
