@@ -2,16 +2,22 @@
 //!
 //! The first line of standard input names a replica, and each further line is a command. Each command gets one line of
 //! standard output. All lines are JSON. The input comes from the test harness, so malformed input panics.
+//!
+//! With `--concurrent`, each line is a `Request` of `tests/promise_check`, and the responses come in any order.
 
+use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use latchdb_client::{
     AdminRequest, AdminResponse, Answer, Client, ClientOptions, CommandError, Condition, ConnectError, Dot, FinalValue,
-    Finality, Operation, Outcome, Progress, Query, RoundResult, Target, Threshold, Update, Verdict, WriterId,
+    Finality, Operation, Outcome, Progress, Query, RoundResult, Target, Threshold, Update, UpdateBatch, Verdict,
+    WriterId,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::{OnceCell, mpsc};
 
 #[derive(Deserialize)]
 struct Endpoint {
@@ -19,6 +25,18 @@ struct Endpoint {
     ca_file: String,
     auth_token: Option<String>,
     session: String,
+}
+
+/// One query, or a batch of updates, for a client that retries, hedges and fails over.
+#[derive(Deserialize)]
+struct Request {
+    id: u64,
+    addresses: Vec<String>,
+    ca_file: Option<String>,
+    auth_token: Option<String>,
+    timeout_seconds: u64,
+    session: String,
+    steps: Vec<Step>,
 }
 
 /// Each character of its JSON string is one byte.
@@ -42,7 +60,8 @@ struct Step {
     member: ByteString,
     amount: Option<u64>,
     writer_id: u64,
-    sequence: u64,
+    /// Without it, the client assigns the dot.
+    sequence: Option<u64>,
     /// An integer, or the byte string of `fill`.
     value: Value,
     score: i64,
@@ -64,6 +83,32 @@ struct Step {
 impl Step {
     fn build_target(&self) -> Target<'_> {
         self.at.iter().fold(Target::new(&self.key.0), |target, segment| target.at(&segment.0))
+    }
+
+    fn build_increment(&self) -> Option<Operation<'_>> {
+        let dot = Dot { writer_id: WriterId(self.writer_id), sequence: self.sequence? };
+        Some(Operation::Increment { amount: self.amount.unwrap_or(1), dot })
+    }
+
+    fn push_update(&self, batch: &mut UpdateBatch) -> Result<(), CommandError> {
+        let (target, key, amount) = (self.build_target(), &self.key.0, self.amount.unwrap_or(1));
+        let (integer, bytes) = (self.value.as_i64(), parse_bytes(&self.value));
+        let operation = match self.command.as_str() {
+            "tally" => Operation::Tally { event_id: &self.event_id.0, amount },
+            "max" => Operation::Max(integer.expect("an integer value")),
+            "min" => Operation::Min(integer.expect("an integer value")),
+            "sadd" => Operation::Add { member: &self.member.0 },
+            "score" => Operation::Score { member: &self.member.0, score: self.score },
+            "fill" => Operation::Fill { index: self.index, value: &bytes },
+            "seal" => Operation::Seal,
+            "feedack" => Operation::FeedAck { trigger: &self.trigger, group: &self.group },
+            "incrby" => match self.build_increment() {
+                Some(operation) => operation,
+                None => return batch.push_increment(key, target.get_path(), amount),
+            },
+            command => panic!("command {command:?} cannot be in a batch"),
+        };
+        batch.push(&Update { key, path: target.get_path(), operation })
     }
 
     /// Returns the targets of all thresholds in depth-first order.
@@ -137,11 +182,10 @@ async fn run_step(client: &Client, step: &Step) -> Result<Value, CommandError> {
         "fill" => client.fill_slot(key, step.index, parse_bytes(&step.value)).await,
         "seal" => client.seal_key(key).await,
         "rule" => client.submit_ruling(key, step.slots.iter().map(|slot| (slot.index, parse_bytes(&slot.value)))).await,
-        "incrby" => {
-            let dot = Dot { writer_id: WriterId(step.writer_id), sequence: step.sequence };
-            let operation = Operation::Increment { amount, dot };
-            client.submit_update(&Update { key, path: target.get_path(), operation }).await
-        }
+        "incrby" => match step.build_increment() {
+            Some(operation) => client.submit_update(&Update { key, path: target.get_path(), operation }).await,
+            None => client.increment_counter(target, amount).await,
+        },
         "feedack" => {
             let operation = Operation::FeedAck { trigger: &step.trigger, group: &step.group };
             client.submit_update(&Update { key, path: target.get_path(), operation }).await
@@ -235,8 +279,63 @@ async fn connect_client(endpoint: &Endpoint) -> Result<Client, CommandError> {
     }
 }
 
+async fn run_steps(client: &Client, steps: &[Step]) -> Vec<Result<Value, CommandError>> {
+    if let [step] = steps {
+        return vec![run_step(client, step).await];
+    }
+    let mut batch = UpdateBatch::default();
+    steps.iter().for_each(|step| step.push_update(&mut batch).expect("an update within the limits"));
+    let indexes = 0..batch.get_count();
+    let outcome = client.submit_updates(batch).await;
+    indexes.map(|index| outcome.get_outcome(index).into_result().map(|()| json!("ok"))).collect()
+}
+
+async fn run_request(shared_client: &OnceCell<Client>, request: &Request) -> Value {
+    let connect = || {
+        let options = ClientOptions {
+            auth_token: request.auth_token.clone(),
+            request_timeout: Duration::from_secs(request.timeout_seconds),
+            ..ClientOptions::new(&request.addresses)
+        };
+        let ca_file = request.ca_file.as_ref().map(Path::new);
+        Client::connect(options.load_credentials(ca_file, None).expect("a readable ca_file"))
+    };
+    let (results, session) = match shared_client.get_or_try_init(connect).await {
+        Ok(client) => {
+            let client = client.import_session(&request.session).expect("a valid session");
+            let format_error =
+                |error: CommandError| json!({"error": error.code.as_str(), "message": error.to_string()});
+            let results = run_steps(&client, &request.steps).await;
+            (results.into_iter().map(|result| result.unwrap_or_else(format_error)).collect(), client.export_session())
+        }
+        Err(error) => {
+            let result = json!({"error": "REFUSED", "message": error.to_string()});
+            (vec![result; request.steps.len()], request.session.clone())
+        }
+    };
+    json!({"id": request.id, "results": results, "session": session})
+}
+
+/// The requests with equal `addresses` share a client.
+async fn serve_concurrent_requests() {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| sender.send(line)));
+    let mut clients = HashMap::<Vec<String>, Arc<OnceCell<Client>>>::new();
+    while let Some(line) = receiver.recv().await {
+        let request: Request = serde_json::from_str(&line.expect("readable standard input")).expect("a valid request");
+        let client = clients.entry(request.addresses.clone()).or_default().clone();
+        tokio::spawn(async move {
+            let response = run_request(&client, &request).await;
+            println!("{response}");
+        });
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
+    if std::env::args().any(|argument| argument == "--concurrent") {
+        return serve_concurrent_requests().await;
+    }
     let mut lines = std::io::stdin().lines().map(|line| line.expect("readable standard input"));
     let endpoint: Endpoint = serde_json::from_str(&lines.next().expect("an endpoint")).expect("a valid endpoint");
     let client = connect_client(&endpoint).await;
