@@ -1,4 +1,4 @@
-# A replica that stopped before a peer's renewal hid a later rollback (partly open)
+# A replica that stopped before a peer's renewal hid a later rollback
 
 **Found by** an independent tester (a model).
 
@@ -16,7 +16,8 @@ A stop just after an outage had the same effect, if one of the two had restarted
 **Cost.** One message of wire version 5. After an outage with a restart, `check-restart` passes a few seconds later. A process that cannot store a tag blocks it until it can.
 The probability that an old disk has a given tag by chance is 16 times greater: 2^-24 for each recorded start.
 
-**Open.** The third replica can crash between the end of its outage and the renewal. Copies from between a deposit and the next start then count as snapshots of the last processes.
+**Limit.** The third replica can crash between the end of its outage and the renewal. Copies from between a deposit and the next start then count as snapshots of the last processes,
+which only a [witness](../rollback-witnesses.md) reveals.
 An earlier renewal would only shorten that interval: until the third disk has recorded something new, the three disks are those of an outage that never ended.
 
-**Tests.** `double/stop_before_renewal_hides_rollback`, `scripted::renewal`. `double/crash_after_outage_hides_rollback` is expected to fail. Its control waits for `check-restart`, and fails at `d0034f9`.
+**Tests.** `double/stop_before_renewal_hides_rollback`, `scripted::renewal`. The control of [`double/crash_after_outage_hides_rollback`](crash_after_outage_hides_rollback.md) waits for `check-restart`, and fails at `d0034f9`.

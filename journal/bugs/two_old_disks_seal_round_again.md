@@ -20,11 +20,7 @@ too late to prevent other answers, and the two sides do not converge, so it asks
 **Cost.** One more small write at each start. Two processes of one log share an incarnation with probability 2^-28, not 2^-40. A stream that stays open
 for 16,384 starts of two holders counts as lost.
 
-**What has no fix.** Let C be down from time t on, and let the disks of A and B be copied at t. In run 1, A and B lose power at t. In run 2, they seal a round after t,
-and are then rolled back. All three then start, with the same disks in both runs, and no other replica has heard from them since t. They cannot tell the runs apart.
-
-In run 1 no update is lost, and the cluster must resume without an operator, so it accepts x, y and seals. It therefore does so in run 2. Only a session token
-from after t shows the loss, as `LAGGING`.
+**What has no fix.** [Witnesses](../rollback-witnesses.md) now reveal such a snapshot before the `Close`. That entry proves that nothing does without one.
 
 **Tests.** `double/two_old_disks_seal_round_again`, `double/other_region_reveals_rollback`, `two_rolled_back_disks_raise_the_alarm`, `log_is_lost_if_its_history_lacks_the_named_process`.
-`double/two_snapshots_seal_round_again` is run 2, and is expected to fail.
+`double/two_snapshots_seal_round_again` has no witness, and is expected to fail.

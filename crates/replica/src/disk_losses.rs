@@ -9,14 +9,14 @@
 //!
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use latchdb_command::{ReplicaId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_storage::DataDirectory;
 use latchdb_store::ColdJob;
-use latchdb_stream::{CopiedLog, Descriptor, Holder, LogHistory, LogId};
+use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,8 +32,6 @@ pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
 const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 /// Stands for the log of a removed replica that still accepts updates, which no confirmation of a removal covers.
 const REMOVED_WRITER_LOG_BITS: u64 = u64::MAX;
-/// A replica remembers this many of its processes whose records a rollback has discarded.
-const MAX_ROLLBACK_COUNT: usize = 16;
 /// Bounds the known processes of a peer that keeps restarting before it answers a query.
 const MAX_PROCESS_COUNT: usize = 16;
 
@@ -80,12 +78,6 @@ pub(crate) struct DiskLossTracker {
     /// The peers that have reported a rollback since the last `observe_members`.
     rolled_back_peers: Vec<ReplicaId>,
     next_query_at: Micros,
-    /// The incarnations of the peers whose logs this process has copied.
-    copied_processes: BTreeSet<Holder>,
-    /// The copies that this process has made. They follow every rollback of its disk.
-    own_history: LogHistory,
-    /// The processes of this replica that its disk lacks, and that every recorded copy follows. Oldest first.
-    rolled_back_incarnations: Vec<u64>,
 }
 
 /// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
@@ -105,7 +97,9 @@ impl DiskLossTracker {
     pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<DiskLossTracker> {
         let (file, mut contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
         let copies = contents.copies.filter(|&(log_id, _)| log_id == get_own_log_id(state));
-        copies.into_iter().flat_map(|(_, copies)| copies).for_each(|copy| state.add_copied_log(copy));
+        let history = state.get_log_history_mut();
+        history.copies = copies.map(|(_, copies)| copies).unwrap_or_default();
+        history.rolled_back_incarnations = contents.rolled_back_incarnations;
         // After damage, the catalog may be older than this file.
         let is_known = |replica| state.get_membership().is_known(replica);
         let log_ids = contents.log_ids.iter().filter(|(peer, _)| is_known(*peer));
@@ -117,8 +111,6 @@ impl DiskLossTracker {
         confirmed_removals.replicas.extend(contents.confirmed_removals);
         Ok(DiskLossTracker {
             confirmed_removals,
-            own_history: LogHistory::default(),
-            rolled_back_incarnations: contents.rolled_back_incarnations,
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
@@ -127,7 +119,6 @@ impl DiskLossTracker {
             incarnations: contents.incarnations,
             rolled_back_peers: Vec::new(),
             next_query_at: 0,
-            copied_processes: BTreeSet::new(),
             file,
         })
     }
@@ -152,16 +143,16 @@ impl DiskLossTracker {
                     .collect(),
             });
         }
-        let copies = state.get_replicator().get_copied_logs();
+        let history = state.get_replicator().get_log_history();
         let contents = PeerLogs {
             incarnations: self.incarnations.clone(),
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
             losses: self.list_losses(),
             exposed_pairs: self.exposed_pairs.keys().copied().collect(),
             lost_pairs: self.lost_pairs.clone(),
-            copies: (!copies.is_empty()).then(|| (get_own_log_id(state), copies.to_vec())),
+            copies: (!history.copies.is_empty()).then(|| (get_own_log_id(state), history.copies.clone())),
             confirmed_removals: self.confirmed_removals.replicas.iter().copied().collect(),
-            rolled_back_incarnations: self.rolled_back_incarnations.clone(),
+            rolled_back_incarnations: history.rolled_back_incarnations.clone(),
         };
         self.file.store_value(state.get_time(), contents);
     }
@@ -193,18 +184,15 @@ impl DiskLossTracker {
         }
     }
 
-    fn record_copies(&mut self, state: &mut ReplicatedState) {
+    fn record_copies(&self, state: &mut ReplicatedState) {
         for &replica in self.log_ids.keys() {
             let replicator = state.get_replicator();
             if let Some(process) =
                 replicator.find_incarnation(replica).map(|incarnation| Holder { replica, incarnation })
-                && !self.copied_processes.contains(&process)
+                && !replicator.get_log_history().has_own_copy(process)
                 && let Some(copy) = replicator.find_copied_log(replica)
             {
-                self.copied_processes.retain(|other| other.replica != replica);
-                self.copied_processes.insert(process);
-                self.own_history.add_copy(copy);
-                state.add_copied_log(copy);
+                state.get_log_history_mut().add_copy(copy);
             }
         }
     }
@@ -233,18 +221,9 @@ impl DiskLossTracker {
         }
     }
 
-    /// Returns whether this replica's disk is older than its process `incarnation`. What that disk had recorded as copied
-    /// has then changed since.
-    pub fn check_rollback(&mut self, state: &mut ReplicatedState, incarnation: u64) -> bool {
-        let is_rolled_back = state.get_replicator().is_rolled_back(incarnation);
-        if is_rolled_back && !self.rolled_back_incarnations.contains(&incarnation) {
-            let incarnations = &mut self.rolled_back_incarnations;
-            incarnations.push(incarnation);
-            incarnations.drain(..incarnations.len().saturating_sub(MAX_ROLLBACK_COUNT));
-            state.clear_copied_logs();
-            self.own_history.copies.iter().for_each(|&copy| state.add_copied_log(copy));
-        }
-        is_rolled_back
+    /// Returns whether this replica's disk lacks records of its process `incarnation`.
+    pub fn check_rollback(&self, state: &mut ReplicatedState, incarnation: u64) -> bool {
+        state.check_rollback(incarnation)
     }
 
     /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it

@@ -293,7 +293,7 @@ pub(crate) fn load_state(
     }
     let tag = ProcessTag::from_random_bits(xxh3_64_with_seed(&options.seed, 1));
     let process_tags = stored_tags.filter(|_| !is_damaged).unwrap_or_default();
-    let mut log_history = LogHistory { process_tags, copies: Vec::new() };
+    let mut log_history = LogHistory::from_process_tags(process_tags);
     log_history.add_process(tag);
     // A replica must start on a full disk too. Without the file, the next start draws another ID.
     let log_id = stored_log_id.filter(|_| !is_damaged).unwrap_or(new_log_id);

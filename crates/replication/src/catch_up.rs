@@ -16,7 +16,7 @@ use crate::view::ClusterView;
 /// A request is lost while its connection is down, and the transport dials at least this often.
 const REQUEST_INTERVAL: Micros = 200 * MILLISECOND;
 /// How long to wait for peers that have not answered: five round trips to a distant region, for two TLS connections.
-const PEER_TIMEOUT: Micros = 1500 * MILLISECOND;
+pub(crate) const PEER_TIMEOUT: Micros = 1500 * MILLISECOND;
 /// How long to wait for the `Close` of the streams that ended with a restart, which may release acknowledged batches,
 /// and for the batches that have queued since the start.
 /// Seals normally resume within this time.

@@ -307,7 +307,9 @@ fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) 
         count_missing_logs(view, descriptor) >= if is_every_loss_visible { 2 } else { 1 }
     };
     !view.table.is_closed(descriptor.stream)
-        && (held.find_close(&view.table, descriptor.stream).is_none() || may_be_lost())
+        && (held.find_close(&view.table, descriptor.stream).is_none()
+            || may_be_lost()
+            || view.incomplete_streams.contains(&descriptor.stream))
 }
 
 /// Whether this replica may propose the `Close` of `genesis`, which starts a history. No acceptor checks that for a forced

@@ -4,7 +4,8 @@ use std::ops::{Range, RangeInclusive};
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{
-    Batch, Descriptor, DiskReport, Entry, Membership, MissingCopy, RegionReport, Reply, Request, are_in_range,
+    Batch, Descriptor, DiskReport, Entry, Membership, MissingCopy, RegionReport, Reply, Request, WitnessReport,
+    are_in_range,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,26 @@ pub struct LogChunk {
     pub descriptor: Descriptor,
     pub batches: Vec<Batch>,
     pub end: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessReply {
+    /// The `incarnation` and `sent_at` of the `QueryWitness`.
+    pub query_id: (u64, Micros),
+    pub incarnation: u64,
+    /// The highest that the sender has seen for the requester's region, by scope.
+    pub watermarks: [Timestamp; 2],
+    pub reports: Vec<(Descriptor, WitnessReport)>,
+}
+
+impl WitnessReply {
+    /// Returns the lowest sequence of a `Close` that keeps the reported batches of each stream.
+    pub fn get_min_close_positions(&self) -> Frontier {
+        self.reports
+            .iter()
+            .map(|(descriptor, report)| (descriptor.stream, report.prefix.batch_count.saturating_add(1)))
+            .collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +219,13 @@ pub enum Message {
     AnnounceRenewal {
         incarnation: u64,
     },
+    /// Since wire version 6. Asks what the receiver has of `streams`, and of those that earlier processes of the sender opened.
+    QueryWitness {
+        incarnation: u64,
+        sent_at: Micros,
+        streams: Vec<Descriptor>,
+    },
+    ReportWitness(WitnessReply),
 }
 
 impl Message {
@@ -262,6 +290,12 @@ impl Message {
                     && deposit.reserved_incarnation != 0
                     && !deposit.witnesses.is_empty()
             }
+            Message::QueryWitness { streams, .. } => {
+                streams.iter().all(|descriptor| membership.is_valid_descriptor(descriptor))
+            }
+            Message::ReportWitness(reply) => reply.reports.iter().all(|(descriptor, report)| {
+                membership.is_valid_descriptor(descriptor) && are_in_range([report.prefix.batch_count])
+            }),
             Message::AddPin(stream) => membership.is_valid_stream(*stream),
             Message::RequestCopy(copy) => membership.is_valid_copy(copy),
             Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use latchdb_command::{ReplicaId, StreamId, Timestamp};
-use latchdb_stream::{Batch, BatchContent, Descriptor, HeldStreams, Holder, OwnStream, Scope};
+use latchdb_stream::{
+    Batch, BatchContent, Descriptor, HeldStreams, Holder, MAX_UNCOMMITTED_BATCH_COUNT, OwnStream, Scope,
+};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -15,8 +17,6 @@ use crate::mirrors::{can_mirror, rate_mirrors, select_mirrors};
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 
-/// The number of uncommitted batches. Beyond it, updates accumulate into a larger batch.
-const WINDOW_BATCH_COUNT: usize = 4;
 /// A commit on fast disks takes this long, so hedging sooner, or more than one heartbeat in twice that, only adds syncs.
 const FAST_COMMIT: Micros = 2 * MILLISECOND;
 /// For this long after a key has closed, heartbeats run ahead of the next one, which saves its seal a network delay.
@@ -282,7 +282,7 @@ impl Origin {
 
     /// Returns when the next batch may be appended, or `None` while there is no stream or its window is full.
     pub fn get_append_time(&self, view: &ClusterView) -> Option<Micros> {
-        (self.get_stream()?.get_uncommitted_batches().len() < WINDOW_BATCH_COUNT)
+        (self.get_stream()?.get_uncommitted_batches().len() < MAX_UNCOMMITTED_BATCH_COUNT)
             .then(|| self.appended_at + view.get_batch_interval())
     }
 

@@ -1,6 +1,6 @@
 //! What this replica knows about the cluster. The parts of the protocol read it, and only the `Replicator` changes it.
 
-use latchdb_command::{RegionId, ReplicaId, Timestamp};
+use latchdb_command::{RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -39,6 +39,8 @@ pub(crate) struct ClusterView {
     pub table: StreamTable,
     /// The number of open streams of this region at the last timer run.
     pub local_stream_count: usize,
+    /// The streams with a decided `Close` of which no reachable member has every batch.
+    pub incomplete_streams: Vec<StreamId>,
     pub detector: FailureDetector,
     pub deposits: HeldDeposits,
     pub overload: OverloadEstimate,

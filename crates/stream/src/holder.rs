@@ -16,6 +16,7 @@ use crate::membership::Membership;
 use crate::message::{DiskReport, LoggedEntries, Promise, Reply, Request};
 use crate::record::{Ballot, CloseValue, Record};
 use crate::table::StreamTable;
+use crate::witness::{CloseProgress, WitnessedPrefix};
 
 /// What a holder reads about its own process.
 #[derive(Clone, Copy)]
@@ -30,6 +31,9 @@ pub struct HolderState<'a> {
     /// The frontier of its synced checkpoint.
     pub checkpoint: &'a Frontier,
     pub history: &'a LogHistory,
+    /// What the reachable members have of the stream of a ballot, or `None` until they have reported that. A process
+    /// that the stream names has lost no record, and needs no report.
+    pub witnessed: Option<WitnessedPrefix>,
 }
 
 impl HolderState<'_> {
@@ -174,6 +178,20 @@ impl HeldStreams {
     /// Returns the number of batches of `stream` that are known to be committed, or are stored and follow those.
     pub fn get_length(&self, stream: StreamId) -> u64 {
         self.streams.get(&stream).map_or(0, HeldStream::get_length)
+    }
+
+    /// Returns the last batch of `stream` that this log has or has had, as far as its records show.
+    pub fn get_logged_length(&self, stream: StreamId) -> u64 {
+        let get_last = |held: &HeldStream| held.batches.keys().copied().next_back().unwrap_or(0).max(held.appended);
+        self.streams.get(&stream).map_or(0, get_last)
+    }
+
+    /// Never returns `CloseProgress::Complete`, which depends on what is applied.
+    pub fn get_close_progress(&self, stream: StreamId) -> CloseProgress {
+        match self.streams.get(&stream) {
+            Some(held) if held.accepted.is_some() || held.close.is_some() => CloseProgress::Accepted,
+            _ => CloseProgress::Open,
+        }
     }
 
     /// Returns `get_length` of every held stream.
@@ -464,6 +482,10 @@ impl HeldStreams {
         if !((self.is_acceptor(descriptor, is_forced) && state.is_log_working) || (is_last_vote && !is_forced)) {
             return Some(Effect::None);
         }
+        // Two old disks may have lost their votes on the `Close` that a witness has. A forced ballot asks that witness too.
+        if state.witnessed.is_none_or(|witnessed| !is_forced && witnessed.close_progress == CloseProgress::Complete) {
+            return Some(Effect::None);
+        }
         let promised = self.get_promised_ballot(stream);
         (ballot < promised).then_some(Effect::Reply(Reply::Rejected { stream, promised }))
     }
@@ -490,7 +512,8 @@ impl HeldStreams {
             let first = applied.max(held.committed.min(length)) + 1;
             (length, self.list_batches(stream, first..=u64::MAX).cloned().collect())
         } else {
-            (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
+            let witnessed_length = state.witnessed.map_or(0, |witnessed| witnessed.batch_count);
+            (held.get_length().max(witnessed_length), held.list_batches_after(held.committed).cloned().collect())
         };
         let is_original_incarnation = state.is_original_holder(&descriptor.holders);
         let uncopied_holders = list_uncopied_holders(state.identity, &descriptor, state.history);

@@ -15,6 +15,7 @@
 //! | `table::forgetting` | Forgetting a retired stream changes no watermark, and admits none of its entries again |
 //! | `copies` | What is applied survives the loss of any one failure group |
 //! | `log_id`, `loss` | A `Close` says so if two holders have lost their logs |
+//! | `witness` | No `Close` drops an entry that a reachable member has, even after two rollbacks |
 //! | `validation` | Decoded input names only known replicas, and no number in it can overflow |
 //!
 //! # Obligations of the caller
@@ -49,6 +50,7 @@ mod truncation;
 mod validation;
 mod voters;
 mod watermark;
+mod witness;
 
 pub use copies::{MissingCopy, RegionDisks};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder, Loss};
@@ -57,7 +59,7 @@ pub use log_history::{CopiedLog, LogHistory};
 pub use log_id::{LogId, ProcessTag};
 pub use membership::Membership;
 pub use message::{DiskReport, ForcedClose, LoggedEntries, Promise, Reply, Request};
-pub use origin::{BatchContent, OwnStream};
+pub use origin::{BatchContent, MAX_UNCOMMITTED_BATCH_COUNT, OwnStream};
 pub use proposal::{Proposal, ProposalStep, Quorum};
 pub use record::{Ballot, CloseValue, Record};
 pub use stream_map::StreamMap;
@@ -69,3 +71,6 @@ pub use truncation::{CheckpointRound, Truncation, VoterHandover, may_report_chec
 pub use validation::are_in_range;
 pub use voters::Voters;
 pub use watermark::{Scope, StreamBounds};
+pub use witness::{
+    CloseProgress, WitnessReport, WitnessedPrefix, is_close_undecided, is_passed_by_watermark, is_rollback_witnessed,
+};

@@ -1,5 +1,7 @@
 //! What a replica records about its own log, so that it can tell which of its earlier records may be lost.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::ReplicaId;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,8 @@ use crate::log_id::{LogId, ProcessTag};
 /// A stream that stays open for this many starts of a holder counts as lost there.
 const MAX_PROCESS_COUNT: usize = 16_384;
 const MAX_COPY_COUNT_PER_PEER: usize = 16;
+/// Exceeds the number of streams that a region keeps, so that no witness can report a discarded incarnation again.
+const MAX_ROLLBACK_COUNT: usize = 256;
 
 /// This replica has caught up with the log of the peer `process`, and has then found two copies of what it had applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +28,10 @@ pub struct LogHistory {
     pub process_tags: Vec<ProcessTag>,
     /// Oldest first.
     pub copies: Vec<CopiedLog>,
+    /// The incarnations of which the disk has lost records, oldest first. Each of `copies` follows those rollbacks.
+    pub rolled_back_incarnations: Vec<u64>,
+    /// The sources of those of `copies` that this process has made. They follow every rollback of its disk.
+    own_copy_sources: BTreeSet<Holder>,
 }
 
 fn get_log(holder: Holder) -> (ReplicaId, LogId) {
@@ -31,11 +39,16 @@ fn get_log(holder: Holder) -> (ReplicaId, LogId) {
 }
 
 impl LogHistory {
+    pub fn from_process_tags(process_tags: Vec<ProcessTag>) -> LogHistory {
+        LogHistory { process_tags, ..LogHistory::default() }
+    }
+
     pub fn add_process(&mut self, tag: ProcessTag) {
         self.process_tags.push(tag);
         self.process_tags.drain(..self.process_tags.len().saturating_sub(MAX_PROCESS_COUNT));
     }
 
+    /// Records a copy that this process has made.
     pub fn add_copy(&mut self, copy: CopiedLog) {
         self.copies.retain(|other| other.process != copy.process);
         self.copies.push(copy);
@@ -43,6 +56,26 @@ impl LogHistory {
         if self.copies.iter().filter(|other| is_same_peer(other)).count() > MAX_COPY_COUNT_PER_PEER {
             self.copies.extract_if(.., |other| is_same_peer(other)).next();
         }
+        self.own_copy_sources.insert(copy.process);
+        self.own_copy_sources.retain(|&source| self.copies.iter().any(|copy| copy.process == source));
+    }
+
+    /// Whether this process has called `add_copy` for `source`.
+    pub fn has_own_copy(&self, source: Holder) -> bool {
+        self.own_copy_sources.contains(&source)
+    }
+
+    /// Notes that the disk has lost records of `incarnation`, and returns whether that is new. The logs that it had recorded
+    /// as copied have then changed since.
+    pub fn record_rollback(&mut self, incarnation: u64) -> bool {
+        let incarnations = &mut self.rolled_back_incarnations;
+        if incarnations.contains(&incarnation) {
+            return false;
+        }
+        incarnations.push(incarnation);
+        incarnations.drain(..incarnations.len().saturating_sub(MAX_ROLLBACK_COUNT));
+        self.copies.retain(|copy| self.own_copy_sources.contains(&copy.process));
+        true
     }
 
     /// Whether `descriptor` names a process that has written to the log of `process`, and that this history lacks. The log
@@ -51,11 +84,12 @@ impl LogHistory {
         descriptor.list_known_holders().any(|holder| self.lacks_process(process, holder))
     }
 
-    /// Whether `earlier` has recorded its start in the log of `process`, and this history lacks it.
+    /// Whether `earlier` has written to the log of `process`, and that log has lost its start, or later records of it.
     pub fn lacks_process(&self, process: Holder, earlier: Holder) -> bool {
+        let is_missing = |tag| !self.process_tags.iter().any(|stored| stored.includes_tag(tag));
         get_log(earlier) == get_log(process)
-            && ProcessTag::from_incarnation(earlier.incarnation)
-                .is_some_and(|tag| !self.process_tags.iter().any(|stored| stored.includes_tag(tag)))
+            && (ProcessTag::from_incarnation(earlier.incarnation).is_some_and(is_missing)
+                || self.rolled_back_incarnations.contains(&earlier.incarnation))
     }
 
     /// Whether this replica has copied the log of `holder` since a stream with `generation` was opened. Another process

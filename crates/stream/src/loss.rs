@@ -2,7 +2,7 @@
 //!
 //! Any two holders can commit a batch or decide a `Close` that no third disk has. That survives the loss of both logs
 //! only if the first holder to lose its log copied the second in between. A restart loses no log. A rollback is detected
-//! if the copy is older than the process that the stream names.
+//! if the copy is older than the process that the stream names, or if a [witness](crate::witness) has later batches.
 
 use std::collections::BTreeMap;
 

@@ -12,6 +12,9 @@ use crate::message::Request;
 use crate::table::StreamTable;
 use crate::watermark::Scope;
 
+/// The caller appends no batch while this many are uncommitted. Updates then accumulate into a larger batch.
+pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 4;
+
 /// What the caller chooses about a batch. Any timestamp and any watermarks are safe.
 #[derive(Default)]
 pub struct BatchContent {

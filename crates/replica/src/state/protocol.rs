@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_replication::{Impairment, Message, Micros, Output, Pause, SyncTicket};
-use latchdb_stream::{Batch, CopiedLog, Descriptor, Entry, ProcessTag, Record};
+use latchdb_stream::{Batch, Descriptor, Entry, LogHistory, ProcessTag, Record};
 
 use super::ReplicatedState;
 
@@ -14,8 +14,10 @@ impl ReplicatedState {
     }
 
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
-        if let Message::Gossip(gossip) = &message {
-            self.check_closed_streams(source, &gossip.frontier);
+        match &message {
+            Message::Gossip(gossip) => self.check_closed_streams(source, &gossip.frontier),
+            Message::ReportWitness(reply) => self.check_closed_streams(source, &reply.get_min_close_positions()),
+            _ => {}
         }
         self.replicator.handle_message(source, message);
     }
@@ -56,12 +58,12 @@ impl ReplicatedState {
         self.replicator.load_process_tags(process_tags, own_tag);
     }
 
-    pub fn add_copied_log(&mut self, copy: CopiedLog) {
-        self.replicator.add_copied_log(copy);
+    pub fn get_log_history_mut(&mut self) -> &mut LogHistory {
+        self.replicator.get_log_history_mut()
     }
 
-    pub fn clear_copied_logs(&mut self) {
-        self.replicator.clear_copied_logs();
+    pub fn check_rollback(&mut self, incarnation: u64) -> bool {
+        self.replicator.check_rollback(incarnation)
     }
 
     pub fn request_close(&mut self, descriptor: Descriptor) {

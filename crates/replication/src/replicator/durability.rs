@@ -1,7 +1,7 @@
 //! Routes the results of log and checkpoint I/O.
 
 use latchdb_command::Frontier;
-use latchdb_stream::{CopiedLog, HeldStreams, Holder, LogId, ProcessTag, Record};
+use latchdb_stream::{HeldStreams, Holder, LogHistory, LogId, ProcessTag, Record};
 use rand::RngExt;
 
 use super::Replicator;
@@ -28,8 +28,9 @@ impl Replicator {
     }
 
     /// Loads the processes that the file of the log ID lists. If that has `own_tag` too, this process takes it as its
-    /// incarnation. Call it before any message is handled or sent.
+    /// incarnation. Call it after `replay_record`, and before any message is handled or sent.
     pub fn load_process_tags(&mut self, process_tags: Vec<ProcessTag>, own_tag: Option<ProcessTag>) {
+        self.record_initial_lengths();
         self.disk.history.process_tags = process_tags;
         if let Some(tag) = own_tag {
             let log_id = LogId::from_incarnation(self.view.status.incarnation);
@@ -38,7 +39,7 @@ impl Replicator {
         }
     }
 
-    /// Whether the process `incarnation` has written to this log, and the disk is a copy from before that.
+    /// Whether the process `incarnation` has written to this log, and the disk is a copy from before its last write.
     pub fn is_rolled_back(&self, incarnation: u64) -> bool {
         self.disk.history.lacks_process(self.view.get_identity(), Holder { replica: self.view.replica, incarnation })
     }
@@ -51,16 +52,12 @@ impl Replicator {
         std::iter::once(self.view.status.incarnation).chain(recorded)
     }
 
-    pub fn get_copied_logs(&self) -> &[CopiedLog] {
-        &self.disk.history.copies
+    pub fn get_log_history(&self) -> &LogHistory {
+        &self.disk.history
     }
 
-    pub fn clear_copied_logs(&mut self) {
-        self.disk.history.copies.clear();
-    }
-
-    pub fn add_copied_log(&mut self, copy: CopiedLog) {
-        self.disk.history.add_copy(copy);
+    pub fn get_log_history_mut(&mut self) -> &mut LogHistory {
+        &mut self.disk.history
     }
 
     /// Whether the log has every removal that this replica knows of.

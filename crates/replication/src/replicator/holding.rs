@@ -4,6 +4,7 @@ use latchdb_command::{ReplicaId, StreamId};
 use latchdb_stream::{Batch, Close, CloseValue, Effect, Entry, Holder, HolderState, Reply, Request};
 
 use super::Replicator;
+use super::witnesses::WITNESS_WIRE_VERSION;
 use crate::deposit::DEPOSIT_WIRE_VERSION;
 use crate::message::Message;
 
@@ -20,6 +21,7 @@ impl Replicator {
     /// Call with the active wire version, at the start and whenever it changes.
     pub fn set_wire_version(&mut self, wire_version: u16) {
         self.deposits.is_enabled = wire_version >= DEPOSIT_WIRE_VERSION;
+        self.survey.is_enabled = wire_version >= WITNESS_WIRE_VERSION;
         self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
         self.held.enable_batch_limits(self.can_report_surviving_streams);
     }
@@ -73,6 +75,7 @@ impl Replicator {
 
     fn execute_request(&mut self, source: ReplicaId, request: Request) {
         let stream = request.get_descriptor().stream;
+        let witnessed = self.poll_witnessed_prefix(source, &request);
         let state = HolderState {
             identity: self.view.get_identity(),
             previous_identity: self.view.find_previous_identity(),
@@ -81,6 +84,7 @@ impl Replicator {
             table: &self.view.table,
             checkpoint: self.disk.get_checkpoint(),
             history: &self.disk.history,
+            witnessed,
         };
         let is_forced = matches!(request, Request::Prepare { forced: Some(_), .. });
         let effect = self.held.handle_request(state, request);

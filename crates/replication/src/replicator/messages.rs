@@ -145,6 +145,10 @@ impl Replicator {
             Message::QueryRegion { survey_id, region, entries, is_deadlocked, ranges } => {
                 self.report_region(source, survey_id, region, entries, is_deadlocked, &ranges)
             }
+            Message::QueryWitness { incarnation, sent_at, streams } => {
+                self.send_witness_reply(Holder { replica: source, incarnation }, sent_at, streams)
+            }
+            Message::ReportWitness(reply) => self.handle_witness_reply(source, reply),
             Message::AddPin(pin) => self.add_pin(pin),
             Message::AnnounceRenewal { incarnation } => self.handle_renewal_announcement(source, incarnation),
             Message::ReportRegion { survey_id, report, batches } => {

@@ -25,6 +25,7 @@ mod state_delta;
 pub(crate) mod testing;
 mod timers;
 mod voters;
+mod witnesses;
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{RegionId, ReplicaId, Timestamp};
@@ -39,6 +40,7 @@ use self::merging::MergeState;
 use self::renewal::IncarnationRenewal;
 pub use self::signals::Impairment;
 pub use self::voters::VoterChange;
+use self::witnesses::WitnessSurvey;
 use crate::broadcast::Broadcaster;
 use crate::cache::BatchCache;
 use crate::catch_up::CatchUp;
@@ -98,6 +100,7 @@ pub struct Replicator {
     origin: Origin,
     held: HeldStreams,
     closer: Closer,
+    survey: WitnessSurvey,
     broadcaster: Broadcaster,
     inbox: Inbox,
     cache: BatchCache,
@@ -168,6 +171,7 @@ impl Replicator {
             membership: options.membership,
             grids: Vec::new(),
             local_stream_count: 0,
+            incomplete_streams: Vec::new(),
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),
             deposits: HeldDeposits::default(),
@@ -186,6 +190,7 @@ impl Replicator {
             origin: Origin::new(HybridClock::new(options.wall_clock, now)),
             held: HeldStreams::new(options.may_vote_on_genesis),
             closer: Closer::default(),
+            survey: WitnessSurvey::default(),
             broadcaster,
             inbox: Inbox::default(),
             cache: BatchCache::default(),
@@ -283,7 +288,7 @@ impl Replicator {
 
     /// Returns the streams whose logs two holders have lost, and which this replica is still trying to close.
     pub fn list_unclosed_losses(&self) -> impl Iterator<Item = Descriptor> {
-        self.closer.list_unclosed_losses()
+        self.closer.list_unclosed_losses().chain(self.survey.list_lost_streams())
     }
 
     /// Whether a stream that this replica holds may be about to close with a loss.

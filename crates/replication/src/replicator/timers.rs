@@ -62,6 +62,7 @@ impl Replicator {
         self.run_forgetter();
         self.run_loss_recovery();
         self.set_initial_clock();
+        self.run_witness_survey();
         self.maintain_streams();
         self.update_handover();
         self.update_tie_breaker_timer();

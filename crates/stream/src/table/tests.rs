@@ -284,6 +284,7 @@ fn forgotten_stream_gets_no_vote_and_needs_two_checkpoints() {
         table,
         checkpoint: &old_checkpoint,
         history: &Default::default(),
+        witnessed: Some(Default::default()),
     };
     let ballot = Ballot { round: 1, proposer: identity };
     let prepare = Request::Prepare { descriptor, ballot, forced: None, is_last_vote: false };

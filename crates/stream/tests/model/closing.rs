@@ -1,13 +1,16 @@
 //! One stream and its three holders: commits race with ballots, restarts, a failed log, an old disk and removals.
 //!
 //! A request stays in the network forever, and can reach any holder any number of times. Its reply arrives at once or
-//! is lost. The origin commits in a separate step.
+//! is lost. The origin commits in a separate step. A witness may copy the committed entries, and then two disks may be old.
+
+use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_stream::{
-    Ballot, BatchContent, Close, CloseValue, Descriptor, Effect, Entry, HeldStreams, Holder, HolderState, Membership,
-    OwnStream, Proposal, ProposalStep, Quorum, Record, Reply, Request, StreamTable,
+    Ballot, BatchContent, Close, CloseProgress, CloseValue, Descriptor, Effect, Entry, HeldStreams, Holder,
+    HolderState, LogHistory, Membership, OwnStream, Proposal, ProposalStep, Quorum, Record, Reply, Request,
+    StreamTable, WitnessReport, WitnessedPrefix, is_rollback_witnessed,
 };
 
 use crate::explorer::{Id, Interner, Model, assert_safe, assert_violation};
@@ -35,6 +38,17 @@ enum Mutant {
     IgnoreAcceptedValue,
     ApplyWhileFrozen,
     LateCommitWithoutMirror,
+    IgnoreWitnessedBatches,
+    IgnoreWitnessedClose,
+    IgnoreWitnessedRollback,
+    CountTailAsLost,
+}
+
+/// What a holder has learned from the witnesses before a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Survey {
+    witnessed: WitnessedPrefix,
+    is_rolled_back: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -67,7 +81,7 @@ enum Input {
         round: u8,
         removed: u8,
     },
-    Request(Id),
+    Request(Id, Survey),
     Reply {
         source: usize,
         reply: Id,
@@ -86,6 +100,7 @@ enum Output {
     Reply(Id),
     Committed(u8),
     Decided(Id),
+    LossDetected,
 }
 
 #[derive(Debug)]
@@ -94,6 +109,7 @@ enum Action {
     Local(usize, Input),
     Deliver { request: Id, destination: usize, is_reply_lost: bool },
     Destroy(u8),
+    Witness(WitnessedPrefix),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -106,6 +122,10 @@ struct State {
     committed: u8,
     decided: Option<Id>,
     has_second_decision: bool,
+    witnessed: WitnessedPrefix,
+    /// Whether the witness had a batch that no holder had when the first ballot began.
+    is_loss_witnessed: bool,
+    is_loss_detected: bool,
 }
 
 #[derive(Default)]
@@ -115,6 +135,7 @@ struct ClosingModel {
     /// Whether the region has two failure groups, so that the third process takes no part.
     has_two_holders: bool,
     has_late_commits: bool,
+    has_witness: bool,
     processes: Interner<Process>,
     /// Each with its sender.
     requests: Interner<(usize, Request)>,
@@ -201,7 +222,9 @@ impl ClosingModel {
                 process.proposal = Some(Proposal::new(ballot, quorum, process.descriptor));
                 return self.send_request(process);
             }
-            Input::Request(request) => return self.handle_request(process, self.requests[request].1.clone()),
+            Input::Request(request, survey) => {
+                return self.handle_request(process, self.requests[request].1.clone(), survey);
+            }
             Input::Reply { source, reply } => return self.handle_reply(process, source, self.replies[reply].clone()),
             Input::Apply => process.applied += 1,
             Input::Checkpoint => process.checkpointed = process.applied,
@@ -223,7 +246,58 @@ impl ClosingModel {
         Output::Request(self.requests.intern_value((process.identity.replica.0.into(), request)))
     }
 
-    fn handle_request(&mut self, process: &mut Process, request: Request) -> Output {
+    /// Collects the reports of the witness and of the holders for the process at `index`, if that has restarted.
+    fn survey_witnesses(&self, state: &State, index: usize) -> Survey {
+        let Process { descriptor, identity, .. } = &self.processes[state.processes[index]];
+        if !self.has_witness || descriptor.holders.contains(identity) {
+            return Survey::default();
+        }
+        let build_report = |id: Id| {
+            let Process { held, identity, .. } = &self.processes[id];
+            let prefix = WitnessedPrefix { batch_count: 0, close_progress: held.get_close_progress(descriptor.stream) };
+            let stored_length = (*identity != descriptor.holders[0]).then(|| held.get_logged_length(descriptor.stream));
+            (identity.replica, WitnessReport { prefix, stored_length })
+        };
+        let mut reports = BTreeMap::from(state.processes.map(build_report));
+        reports.insert(to_replica(3), WitnessReport { prefix: state.witnessed, stored_length: Some(0) });
+        let mut witnessed = state.witnessed;
+        match self.mutant {
+            Some(Mutant::IgnoreWitnessedBatches) => witnessed.batch_count = 0,
+            Some(Mutant::IgnoreWitnessedClose) => witnessed.close_progress = CloseProgress::Open,
+            Some(Mutant::CountTailAsLost) => {
+                reports.values_mut().for_each(|report| report.prefix.close_progress = CloseProgress::Open)
+            }
+            _ => {}
+        }
+        let is_ignored = matches!(self.mutant, Some(Mutant::IgnoreWitnessedRollback | Mutant::IgnoreWitnessedBatches));
+        Survey {
+            witnessed,
+            is_rolled_back: !is_ignored && is_rollback_witnessed(identity.replica, descriptor, &reports),
+        }
+    }
+
+    fn is_witnessed_batch_lost(&self, state: &State) -> bool {
+        let mut processes = state.processes.iter().map(|&id| &self.processes[id]);
+        processes.all(|process| process.held.get_logged_length(process.descriptor.stream) < state.witnessed.batch_count)
+    }
+
+    /// Returns what the witness can copy. After the rollback of two disks, it has to be asked first.
+    fn list_witnessed_prefixes(&self, state: &State) -> Vec<WitnessedPrefix> {
+        let mut prefixes = vec![(state.committed.into(), CloseProgress::Open)];
+        if let Some(length) = state.decided.map(|close| self.closes[close].length) {
+            prefixes.extend([(length, CloseProgress::Open), (length, CloseProgress::Complete)]);
+        }
+        let may_copy =
+            self.has_witness && (self.budget.disk_rollbacks < 2 || state.budget.restarts == self.budget.restarts);
+        let prefixes = prefixes.into_iter().filter(|_| may_copy);
+        prefixes.map(|(batch_count, close_progress)| WitnessedPrefix { batch_count, close_progress }).collect()
+    }
+
+    fn handle_request(&mut self, process: &mut Process, request: Request, survey: Survey) -> Output {
+        let mut history = LogHistory::default();
+        if survey.is_rolled_back {
+            history.record_rollback(process.descriptor.holders[usize::from(process.identity.replica.0)].incarnation);
+        }
         let state = HolderState {
             identity: process.identity,
             previous_identity: None,
@@ -231,7 +305,8 @@ impl ClosingModel {
             is_log_full: false,
             table: &process.build_table(),
             checkpoint: &Frontier::from(vec![(process.descriptor.stream, process.checkpointed)]),
-            history: &Default::default(),
+            history: &history,
+            witnessed: Some(survey.witnessed),
         };
         let (record, reply) = match process.held.handle_request(state, request) {
             Effect::None => (None, None),
@@ -264,9 +339,11 @@ impl ClosingModel {
                     .propose_successor(&membership, Some(build_descriptor(1 + proposal.get_ballot().round, [0, 1, 2])));
                 self.send_request(process)
             }
-            Some(step @ (ProposalStep::RequireAllMembers | ProposalStep::Withdraw)) => {
-                unreachable!("{step:?} needs two lost logs")
+            Some(ProposalStep::RequireAllMembers) => {
+                process.proposal = None;
+                Output::LossDetected
             }
+            Some(ProposalStep::Withdraw) => unreachable!("no ballot supersedes a `Close`"),
             Some(ProposalStep::Decided(value)) => {
                 process.proposal = None;
                 Output::Decided(self.closes.intern_value(value.close))
@@ -295,6 +372,7 @@ impl ClosingModel {
             Output::Reply(reply) => return Some(reply),
             Output::Committed(sequence) => state.committed = state.committed.max(sequence),
             Output::Decided(close) => state.has_second_decision |= *state.decided.get_or_insert(close) != close,
+            Output::LossDetected => state.is_loss_detected = true,
         }
         None
     }
@@ -324,7 +402,9 @@ impl ClosingModel {
         let round = state.used_rounds + 1;
         let survivors = self.list_running_indexes(state);
         if round <= self.budget.ballots && survivors.cycle().nth(round.into()) == Some(index) {
-            inputs.push((Input::Propose { round, removed: state.destroyed }, State { used_rounds: round, ..*state }));
+            let is_loss_witnessed = state.is_loss_witnessed || (round == 1 && self.is_witnessed_batch_lost(state));
+            let next = State { used_rounds: round, is_loss_witnessed, ..*state };
+            inputs.push((Input::Propose { round, removed: state.destroyed }, next));
         }
         // Only a forced close depends on what is applied.
         if self.budget.removals > 0 {
@@ -372,6 +452,9 @@ impl Model for ClosingModel {
             committed: 0,
             decided: None,
             has_second_decision: false,
+            witnessed: WitnessedPrefix::default(),
+            is_loss_witnessed: false,
+            is_loss_detected: false,
         }
     }
 
@@ -392,9 +475,10 @@ impl Model for ClosingModel {
                 self.apply_input(&mut next, 0, input);
                 successors.push((Action::Local(0, input), next));
             }
+            let survey = self.survey_witnesses(state, destination);
             for index in 0..self.networks[state.network].len() {
                 let (request, mut next) = (self.networks[state.network][index], *state);
-                let reply = self.apply_input(&mut next, destination, Input::Request(request));
+                let reply = self.apply_input(&mut next, destination, Input::Request(request, survey));
                 successors.push((Action::Deliver { request, destination, is_reply_lost: true }, next));
                 let sender = self.requests[request].0;
                 if let Some(reply) = reply.filter(|_| state.destroyed >> sender & 1 == 0) {
@@ -402,6 +486,9 @@ impl Model for ClosingModel {
                     successors.push((Action::Deliver { request, destination, is_reply_lost: false }, next));
                 }
             }
+        }
+        for prefix in self.list_witnessed_prefixes(state) {
+            successors.push((Action::Witness(prefix), State { witnessed: state.witnessed.join(prefix), ..*state }));
         }
         for destroyed in (1..0b111u8).filter(|destroyed| destroyed.count_ones() == state.budget.removals.into()) {
             let budget = Budget { removals: 0, ..state.budget };
@@ -423,8 +510,19 @@ impl Model for ClosingModel {
             survivors.clone().filter(has_copy).count()
         };
         let committed = u64::from(state.committed);
-        if state.has_second_decision {
+        let is_falsely_rolled_back = |index: usize| {
+            !self.processes[state.processes[index]].is_disk_losing_writes
+                && self.survey_witnesses(state, index).is_rolled_back
+        };
+        let is_close_kept = self.budget.disk_rollbacks < 2 || state.witnessed.close_progress == CloseProgress::Complete;
+        if state.has_second_decision && is_close_kept {
             Some("one_close")
+        } else if length.is_some_and(|length| length < state.witnessed.batch_count) {
+            Some("close_covers_witnessed")
+        } else if state.is_loss_witnessed && state.decided.is_some() && self.is_witnessed_batch_lost(state) {
+            Some("witnessed_loss_is_detected")
+        } else if lost_disk_count < 2 && (state.is_loss_detected || (0..3).any(is_falsely_rolled_back)) {
+            Some("no_false_rollback")
         } else if lost_disk_count < 2 && length.is_some_and(|length| length < committed) {
             Some("close_covers_committed")
         } else if length.is_some_and(|length| survivors.clone().any(|process| length < process.applied)) {
@@ -444,6 +542,8 @@ impl Model for ClosingModel {
 const NO_FAULT: Budget =
     Budget { batches: 1, ballots: 1, restarts: 0, log_failures: 0, disk_rollbacks: 0, removals: 0 };
 const OLD_DISK: Budget = Budget { restarts: 1, disk_rollbacks: 1, ..NO_FAULT };
+const TWO_OLD_DISKS: Budget = Budget { restarts: 2, disk_rollbacks: 2, ..NO_FAULT };
+const TWO_LOST_VOTES: Budget = Budget { batches: 0, ballots: 2, ..TWO_OLD_DISKS };
 const FAILED_LOG: Budget = Budget { log_failures: 1, ..OLD_DISK };
 
 #[test]
@@ -479,6 +579,22 @@ fn commit_after_the_end_of_the_origin_is_safe() {
         build_model(Budget { restarts: 1, ..NO_FAULT }, Some(Mutant::LateCommitWithoutMirror)),
         "two_logs",
     );
+}
+
+#[test]
+fn close_after_two_rollbacks_keeps_what_a_witness_has() {
+    let build_model = |budget, mutant| ClosingModel { has_witness: true, ..ClosingModel::new(budget, mutant) };
+    for budget in [TWO_OLD_DISKS, Budget { restarts: 2, ..OLD_DISK }] {
+        assert_safe(build_model(budget, None));
+    }
+    for (mutant, budget, invariant) in [
+        (Mutant::IgnoreWitnessedBatches, TWO_OLD_DISKS, "close_covers_witnessed"),
+        (Mutant::IgnoreWitnessedClose, TWO_LOST_VOTES, "one_close"),
+        (Mutant::IgnoreWitnessedRollback, TWO_OLD_DISKS, "witnessed_loss_is_detected"),
+        (Mutant::CountTailAsLost, Budget { restarts: 1, ..NO_FAULT }, "no_false_rollback"),
+    ] {
+        assert_violation(build_model(budget, Some(mutant)), invariant);
+    }
 }
 
 #[test]
@@ -519,6 +635,9 @@ fn close_is_safe_within_larger_bounds() {
         Budget { batches: 2, removals: 1, ..NO_FAULT },
     ] {
         assert_safe(ClosingModel::new(budget, None));
+    }
+    for budget in [Budget { restarts: 3, ..TWO_OLD_DISKS }, TWO_LOST_VOTES, Budget { restarts: 3, ..OLD_DISK }] {
+        assert_safe(ClosingModel { has_witness: true, ..ClosingModel::new(budget, None) });
     }
 }
 

@@ -20,7 +20,7 @@ fn replace_disks(script: &mut Script, nodes: &[NodeIndex]) {
 }
 
 /// Checks that a round at node 0 becomes final only after the operator's request.
-fn check_hold_and_accept_loss(script: &mut Script) {
+pub fn check_hold_and_accept_loss(script: &mut Script) {
     script.wait_until(|script| count_loss_alarms(script) == script.cluster.get_node_count());
     script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
     let update = script.submit_round(0);

@@ -32,3 +32,4 @@ mod survivors;
 mod tournament;
 mod two_copies;
 mod upgrade;
+mod witnesses;

@@ -1,0 +1,408 @@
+//! Asks the reachable members what they have of the streams that name an earlier process of this replica.
+//!
+//! `latchdb-stream` evaluates their reports. A member that is unreachable is asked once it answers a probe, and is not awaited.
+//!
+//! The same reports show whether the batches of a decided `Close` are lost. A rollback changes no log ID that would show it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
+use latchdb_stream::{
+    CloseProgress, Descriptor, Entry, Holder, Request, Scope, WitnessReport, WitnessedPrefix, is_close_undecided,
+    is_passed_by_watermark, is_rollback_witnessed,
+};
+
+use super::Replicator;
+use crate::catch_up::PEER_TIMEOUT;
+use crate::clock::{Micros, SECOND};
+use crate::health::RESPONSE_TIMEOUT;
+use crate::message::{Message, WitnessReply};
+
+/// The wire version that introduces `Message::QueryWitness` and `Message::ReportWitness`.
+pub(super) const WITNESS_WIRE_VERSION: u16 = 6;
+/// How long the members get to fetch the batches of a `Close`, and then to report them.
+const CLOSE_CHECK_INTERVAL: Micros = SECOND;
+
+/// Where the batches of a decided `Close` are, according to the last reports.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BatchAvailability {
+    /// A member has them all, or one that may have them has not reported.
+    Expected,
+    /// No member has them all, but the logs of the holders together may.
+    Incomplete,
+    Lost,
+}
+
+/// A stream that names an earlier process of this replica, or whose logged `Close` is not applied.
+struct SurveyedStream {
+    descriptor: Descriptor,
+    /// The last report of each witness, with the incarnation that sent it.
+    reports: BTreeMap<ReplicaId, (u64, WitnessReport)>,
+    /// A report counts only if it answers a query from this time on.
+    min_query_time: Micros,
+    /// Until when a vote also waits for the holders that seem unreachable. The proposer may reach them first.
+    holder_deadline: Option<Micros>,
+    /// The last ballot request that waits for reports, with its sender.
+    deferred_request: Option<(ReplicaId, Request)>,
+    /// The process of the origin's replica since whose start the reports were requested.
+    origin_incarnation: Option<u64>,
+    /// When an unapplied `Close` is checked, and whether the reports follow its arrival by `CLOSE_CHECK_INTERVAL`.
+    next_close_check: Option<(Micros, bool)>,
+    availability: BatchAvailability,
+    /// Whether a watermark had passed the last batch of this replica's stream before the reports were requested.
+    is_passed_by_watermark: bool,
+}
+
+impl SurveyedStream {
+    fn discard_reports(&mut self, now: Micros) {
+        self.reports.clear();
+        self.min_query_time = now;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct WitnessSurvey {
+    /// Whether the active wire version has its messages.
+    pub is_enabled: bool,
+    /// The last batch of each stream that the disk had at the start of this process.
+    initial_lengths: Frontier,
+    /// The incarnations that this process has had.
+    own_incarnations: BTreeSet<u64>,
+    streams: BTreeMap<StreamId, SurveyedStream>,
+    /// The last incarnation of each member that has replied.
+    responders: BTreeMap<ReplicaId, u64>,
+    /// The highest `find_announced_watermarks` that a member has reported.
+    watermarks: [Timestamp; 2],
+    /// When each unanswered query is repeated.
+    retry_times: BTreeMap<ReplicaId, Micros>,
+}
+
+impl WitnessSurvey {
+    /// Returns the streams with a decided `Close` of which no reachable member has every batch.
+    fn list_incomplete_streams(&self) -> impl Iterator<Item = StreamId> {
+        let incomplete = self.streams.values().filter(|surveyed| surveyed.availability != BatchAvailability::Expected);
+        incomplete.map(|surveyed| surveyed.descriptor.stream)
+    }
+
+    /// Returns the streams with a decided `Close` whose last batch no holder has.
+    pub fn list_lost_streams(&self) -> impl Iterator<Item = Descriptor> {
+        let lost = self.streams.values().filter(|surveyed| surveyed.availability == BatchAvailability::Lost);
+        lost.map(|surveyed| surveyed.descriptor)
+    }
+}
+
+impl Replicator {
+    /// Call once the checkpoint and the log are loaded.
+    pub(super) fn record_initial_lengths(&mut self) {
+        let logged = self.held.list_streams().map(|stream| (stream, self.held.get_logged_length(stream)));
+        let applied =
+            self.view.table.get_streams().iter().map(|state| (state.descriptor.stream, state.get_batch_count()));
+        self.survey.initial_lengths = applied.chain(logged).collect();
+    }
+
+    fn is_current_process(&self, holder: Holder) -> bool {
+        self.view.is_own_process(holder)
+            || (holder.replica == self.view.replica && self.survey.own_incarnations.contains(&holder.incarnation))
+    }
+
+    fn find_earlier_process(&self, descriptor: &Descriptor) -> Option<Holder> {
+        let mut holders = descriptor.list_known_holders();
+        holders.find(|&holder| holder.replica == self.view.replica && !self.is_current_process(holder))
+    }
+
+    fn add_surveyed_stream(&mut self, descriptor: Descriptor) -> &mut SurveyedStream {
+        let origin_incarnation = self.find_incarnation(descriptor.stream.get_origin());
+        self.survey.streams.entry(descriptor.stream).or_insert(SurveyedStream {
+            descriptor,
+            reports: BTreeMap::new(),
+            min_query_time: 0,
+            holder_deadline: None,
+            deferred_request: None,
+            origin_incarnation,
+            next_close_check: None,
+            availability: BatchAvailability::Expected,
+            is_passed_by_watermark: false,
+        })
+    }
+
+    /// The first process of a log has no rollback to detect.
+    fn needs_witnesses(&self) -> bool {
+        self.survey.is_enabled && (self.disk.history.process_tags.len() > 1 || !self.survey.streams.is_empty())
+    }
+
+    fn list_live_peers(&self) -> impl Iterator<Item = Holder> {
+        let peers = self.view.membership.list_members().filter(|&member| member != self.view.replica);
+        peers.filter_map(|replica| Some(Holder { replica, incarnation: self.find_incarnation(replica)? }))
+    }
+
+    /// Whether every reachable member has reported the streams of this replica, so that `is_rolled_back` is meaningful.
+    fn has_heard_witnesses(&self) -> bool {
+        let (view, responders) = (&self.view, &self.survey.responders);
+        let has_replied = |member: &ReplicaId| *member == view.replica || responders.contains_key(member);
+        let is_region_heard = |region| match view.membership.get_region_members(region) {
+            members if region == view.region || members.is_empty() => members.iter().all(has_replied),
+            members => members.iter().any(has_replied),
+        };
+        !self.needs_witnesses()
+            || ((self.has_probed_peers() || view.membership.list_regions().all(is_region_heard))
+                && self.list_live_peers().all(|peer| responders.get(&peer.replica) == Some(&peer.incarnation)))
+    }
+
+    /// Returns `is_rolled_back`, and records a rollback.
+    pub fn check_rollback(&mut self, incarnation: u64) -> bool {
+        self.record_witnessed_rollbacks();
+        let is_rolled_back = self.is_rolled_back(incarnation);
+        if is_rolled_back {
+            self.disk.history.record_rollback(incarnation);
+        }
+        is_rolled_back
+    }
+
+    /// Returns `HolderState::witnessed` for `request`. If that is `None`, the request is handled again later.
+    pub(super) fn poll_witnessed_prefix(&mut self, source: ReplicaId, request: &Request) -> Option<WitnessedPrefix> {
+        let descriptor = request.get_descriptor();
+        if matches!(request, Request::Append { .. })
+            || !self.survey.is_enabled
+            || self.find_earlier_process(&descriptor).is_none()
+        {
+            return Some(WitnessedPrefix::default());
+        }
+        let now = self.view.now;
+        let holder_deadline = *self.add_surveyed_stream(descriptor).holder_deadline.get_or_insert(now + PEER_TIMEOUT);
+        self.record_witnessed_rollbacks();
+        let surveyed = &self.survey.streams[&descriptor.stream];
+        let have_holders_reported =
+            self.list_other_holders(&descriptor).all(|holder| surveyed.reports.contains_key(&holder));
+        let is_complete = self.has_heard_witnesses() && (have_holders_reported || now >= holder_deadline);
+        let witnessed = self.join_live_reports(surveyed).filter(|_| is_complete);
+        self.add_surveyed_stream(descriptor).deferred_request = witnessed.is_none().then(|| (source, request.clone()));
+        witnessed
+    }
+
+    fn handle_deferred_requests(&mut self) {
+        let deferred = self.survey.streams.values_mut().filter_map(|surveyed| surveyed.deferred_request.take());
+        for (source, request) in Vec::from_iter(deferred) {
+            if self.view.membership.is_member(source) {
+                self.handle_request(source, request);
+            }
+        }
+    }
+
+    fn list_other_holders(&self, descriptor: &Descriptor) -> impl Iterator<Item = ReplicaId> {
+        let holders = descriptor.list_replicas().into_iter();
+        holders.filter(|&holder| holder != self.view.replica && self.view.membership.is_member(holder))
+    }
+
+    /// Returns `None` unless every reachable process has reported. What an ended one had may exist nowhere any more.
+    fn join_live_reports(&self, surveyed: &SurveyedStream) -> Option<WitnessedPrefix> {
+        self.list_live_peers().try_fold(WitnessedPrefix::default(), |witnessed, peer| {
+            let (_, report) = surveyed.reports.get(&peer.replica).filter(|(sender, _)| *sender == peer.incarnation)?;
+            Some(witnessed.join(report.prefix))
+        })
+    }
+
+    fn record_witnessed_rollbacks(&mut self) {
+        // A missing report may show the `Close` that explains a batch.
+        if self.survey.streams.is_empty() || !self.has_heard_witnesses() {
+            return;
+        }
+        for surveyed in self.survey.streams.values_mut().filter(|surveyed| !surveyed.is_passed_by_watermark) {
+            let stream = surveyed.descriptor.stream;
+            if stream.get_origin() == self.view.replica
+                && is_passed_by_watermark(&self.view.table, &self.held, stream, self.survey.watermarks)
+            {
+                surveyed.is_passed_by_watermark = true;
+                surveyed.discard_reports(self.view.now);
+            }
+        }
+        let find_lost_process = |surveyed: &SurveyedStream| {
+            let SurveyedStream { descriptor, reports, .. } = surveyed;
+            let peer_reports = reports.iter().map(|(&witness, &(_, report))| (witness, report));
+            let mut own_report = self.build_witness_report(descriptor);
+            // An audit may have refilled this log by now.
+            if descriptor.stream.get_origin() == self.view.replica && own_report.stored_length.is_some() {
+                own_report.stored_length = Some(self.survey.initial_lengths.get_sequence(descriptor.stream));
+            }
+            let reports = peer_reports.chain([(self.view.replica, own_report)]).collect();
+            self.find_earlier_process(descriptor).filter(|_| {
+                !descriptor.has_lost_log(self.view.get_identity())
+                    && (is_rollback_witnessed(self.view.replica, descriptor, &reports)
+                        || (surveyed.is_passed_by_watermark
+                            && is_close_undecided(&self.view.membership, descriptor, &reports)))
+            })
+        };
+        for process in Vec::from_iter(self.survey.streams.values().filter_map(find_lost_process)) {
+            if self.disk.history.record_rollback(process.incarnation) {
+                tracing::warn!("the data directory is an old copy: a peer has committed batches that it lacks");
+            }
+        }
+    }
+
+    pub(super) fn run_witness_survey(&mut self) {
+        self.survey.own_incarnations.insert(self.view.status.incarnation);
+        if !self.survey.is_enabled {
+            return;
+        }
+        let inherited =
+            self.closer.list_open_streams().copied().filter(|open| self.find_earlier_process(open).is_some());
+        let unapplied = self
+            .held
+            .list_descriptors()
+            .filter(|held| self.find_unapplied_length(held.stream).is_some() && !self.view.is_running(held.holders[0]));
+        for descriptor in Vec::from_iter(inherited.chain(unapplied)) {
+            self.add_surveyed_stream(descriptor);
+        }
+        Vec::from_iter(self.survey.streams.keys().copied()).into_iter().for_each(|stream| self.refresh_reports(stream));
+        self.record_witnessed_rollbacks();
+        if !self.survey.streams.is_empty() && self.has_heard_witnesses() {
+            self.survey.streams.retain(|&stream, _| !self.view.table.is_closed(stream));
+        }
+        self.view.incomplete_streams = self.survey.list_incomplete_streams().collect();
+        if self.needs_witnesses() {
+            self.handle_deferred_requests();
+            self.query_witnesses();
+        }
+    }
+
+    /// Returns the length in the `Close` of `stream`, if that is logged and not applied.
+    fn find_unapplied_length(&self, stream: StreamId) -> Option<u64> {
+        let table = &self.view.table;
+        (!table.is_closed(stream)).then(|| self.held.find_close(table, stream))?.map(|close| close.length)
+    }
+
+    /// Discards the reports that precede the end of the origin's process, or the last check of an unapplied `Close`.
+    fn refresh_reports(&mut self, stream: StreamId) {
+        let Some(mut surveyed) = self.survey.streams.remove(&stream) else { return };
+        let origin_incarnation =
+            self.find_incarnation(stream.get_origin()).filter(|_| stream.get_origin() != self.view.replica);
+        if origin_incarnation.is_some_and(|current| surveyed.origin_incarnation.replace(current) != Some(current)) {
+            surveyed.discard_reports(self.view.now);
+        }
+        let next_check_at = self.view.now + self.view.overload.scale_timeout(CLOSE_CHECK_INTERVAL);
+        if let Some(length) = self.find_unapplied_length(stream) {
+            let (check_at, are_reports_recent) = *surveyed.next_close_check.get_or_insert((next_check_at, false));
+            if self.view.now >= check_at {
+                if are_reports_recent {
+                    surveyed.availability = self.classify_availability(&surveyed, length);
+                }
+                surveyed.next_close_check = Some((next_check_at, true));
+                surveyed.discard_reports(self.view.now);
+            }
+        }
+        self.survey.streams.insert(stream, surveyed);
+    }
+
+    fn classify_availability(&self, surveyed: &SurveyedStream, length: u64) -> BatchAvailability {
+        let own_report = self.build_witness_report(&surveyed.descriptor);
+        let witnessed = self.join_live_reports(surveyed).map(|witnessed| witnessed.join(own_report.prefix));
+        let mut reports = surveyed.reports.values().map(|(_, report)| report).chain([&own_report]);
+        if witnessed
+            .is_none_or(|prefix| prefix.batch_count >= length || prefix.close_progress == CloseProgress::Complete)
+            || !self.list_other_holders(&surveyed.descriptor).all(|holder| self.view.is_live(holder))
+        {
+            BatchAvailability::Expected
+        } else if reports.any(|report| report.stored_length.is_none_or(|stored| stored >= length)) {
+            BatchAvailability::Incomplete
+        } else {
+            BatchAvailability::Lost
+        }
+    }
+
+    fn query_witnesses(&mut self) {
+        let (now, survey) = (self.view.now, &self.survey);
+        let open = survey.streams.values().filter(|surveyed| !self.view.table.is_closed(surveyed.descriptor.stream));
+        let has_reported = |peer: &Holder| {
+            let senders = open.clone().map(|surveyed| surveyed.reports.get(&peer.replica).map(|(sender, _)| sender));
+            senders.chain([survey.responders.get(&peer.replica)]).all(|sender| sender == Some(&peer.incarnation))
+        };
+        let unheard = self.list_live_peers().filter(|peer| !has_reported(peer)).map(|peer| peer.replica);
+        let addressees =
+            Vec::from_iter(unheard.filter(|peer| survey.retry_times.get(peer).is_none_or(|&time| now >= time)));
+        let streams = open.map(|surveyed| surveyed.descriptor).collect();
+        for &peer in &addressees {
+            // A learner may know only from its origin that `peer` is live.
+            if self.survey.retry_times.insert(peer, now + RESPONSE_TIMEOUT).is_some() {
+                self.view.detector.request_probe(peer, now);
+            }
+        }
+        let incarnation = self.view.status.incarnation;
+        self.outbox.multicast_message(addressees, Message::QueryWitness { incarnation, sent_at: now, streams });
+    }
+
+    fn build_witness_report(&self, descriptor: &Descriptor) -> WitnessReport {
+        let (stream, table) = (descriptor.stream, &self.view.table);
+        let mut batch_count = table.get_stream(stream).map_or(0, |state| state.get_batch_count());
+        let mut close_progress = match self.inbox.find_close(stream) {
+            _ if table.is_closed(stream) => CloseProgress::Complete,
+            Some(_) => CloseProgress::Accepted,
+            None => self.held.get_close_progress(stream),
+        };
+        while close_progress != CloseProgress::Complete {
+            let logged = self.held.get_committed_entry(stream, batch_count + 1);
+            match logged.as_ref().or(self.inbox.get_entry(stream, batch_count + 1)) {
+                Some(Entry::Batch(_)) => batch_count += 1,
+                Some(Entry::Close(_)) => close_progress = CloseProgress::Complete,
+                None => break,
+            }
+        }
+        let stored_length = self.survey.initial_lengths.get_sequence(stream).max(self.held.get_logged_length(stream));
+        let has_every_batch = self.is_current_process(descriptor.holders[0]) || table.is_forgotten(stream);
+        WitnessReport {
+            prefix: WitnessedPrefix { batch_count, close_progress },
+            stored_length: (!has_every_batch).then_some(stored_length),
+        }
+    }
+
+    /// Returns the highest watermarks for the streams of `region` that an applied or a logged batch has, by scope.
+    fn find_announced_watermarks(&self, region: RegionId) -> [Timestamp; 2] {
+        Scope::BOTH.map(|scope| {
+            let applied =
+                self.view.table.get_streams().iter().map(|state| (state.region, state.get_announced_watermark(scope)));
+            let logged = self.held.list_streams().filter_map(|stream| {
+                let last = self.held.list_batches(stream, 1..=u64::MAX).next_back()?;
+                Some((self.view.membership.get_stream_region(stream), last.get_bounds(scope).watermark))
+            });
+            let relevant = applied.chain(logged).filter(|&(source, _)| scope == Scope::Global || source == region);
+            relevant.map(|(_, watermark)| watermark).max().unwrap_or(0)
+        })
+    }
+
+    /// Reports `streams`, and those of the earlier processes of `requester`, which its disk may lack altogether.
+    pub(super) fn send_witness_reply(&mut self, requester: Holder, sent_at: Micros, mut streams: Vec<Descriptor>) {
+        let known = self.view.table.get_streams().iter().map(|state| state.descriptor);
+        for descriptor in known.chain(self.held.list_descriptors()).chain(self.inbox.list_descriptors()) {
+            let origin = descriptor.holders[0];
+            if origin.replica == requester.replica && origin != requester && !streams.contains(&descriptor) {
+                streams.push(descriptor);
+            }
+        }
+        let reply = WitnessReply {
+            query_id: (requester.incarnation, sent_at),
+            incarnation: self.view.status.incarnation,
+            watermarks: self.find_announced_watermarks(self.view.membership.get_region(requester.replica)),
+            reports: streams.iter().map(|descriptor| (*descriptor, self.build_witness_report(descriptor))).collect(),
+        };
+        self.outbox.send_message(requester.replica, Message::ReportWitness(reply));
+    }
+
+    pub(super) fn handle_witness_reply(&mut self, witness: ReplicaId, reply: WitnessReply) {
+        let WitnessReply { query_id: (own_incarnation, sent_at), incarnation, watermarks, reports } = reply;
+        if !self.survey.own_incarnations.contains(&own_incarnation) {
+            return;
+        }
+        self.survey.watermarks = [0, 1].map(|index| watermarks[index].max(self.survey.watermarks[index]));
+        self.survey.responders.insert(witness, incarnation);
+        self.survey.retry_times.remove(&witness);
+        for (descriptor, report) in reports {
+            if (self.survey.streams.contains_key(&descriptor.stream)
+                || self.find_earlier_process(&descriptor).is_some())
+                && let surveyed = self.add_surveyed_stream(descriptor)
+                && sent_at >= surveyed.min_query_time
+            {
+                surveyed.reports.insert(witness, (incarnation, report));
+            }
+        }
+        self.record_witnessed_rollbacks();
+        self.handle_deferred_requests();
+    }
+}

@@ -1,0 +1,173 @@
+//! Two disks are rolled back to snapshots of their last processes, which only the other members can reveal.
+
+use std::sync::Arc;
+
+use latchdb_command::ReplicaId;
+use latchdb_replica::Settings;
+use latchdb_storage::MemoryFileSystem;
+
+use super::lost_logs::check_hold_and_accept_loss;
+use super::script::{Script, run_scripts};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, write_scores};
+use crate::cluster::NodeIndex;
+use crate::time::SECOND;
+
+const PAIR: [NodeIndex; 2] = [0, 1];
+const LOCAL_NODES: [NodeIndex; 3] = [0, 1, 2];
+const REMOTE_NODES: [NodeIndex; 3] = [3, 4, 5];
+
+pub type Snapshots = Vec<(NodeIndex, MemoryFileSystem)>;
+
+pub fn take_snapshots(script: &Script, nodes: &[NodeIndex]) -> Snapshots {
+    nodes.iter().map(|&node| (node, script.cluster.get_node(node).disk.clone_disk())).collect()
+}
+
+/// Leaves the nodes stopped.
+pub fn roll_back_nodes(script: &mut Script, snapshots: Snapshots) {
+    for (node, snapshot) in snapshots {
+        stop_nodes(script, &[node]);
+        script.cluster.damage_disk(node, |disk| *disk = Arc::new(snapshot));
+    }
+}
+
+fn roll_back_pair(script: &mut Script, snapshots: Snapshots) {
+    script.cluster.suspend_region_checks(0, true);
+    roll_back_nodes(script, snapshots);
+}
+
+/// Leaves the first region stopped, with a key that only the other regions have.
+fn lose_witnessed_update(script: &mut Script) {
+    stop_nodes(script, &[2]);
+    script.run_for(3 * SECOND);
+    let snapshots = take_snapshots(script, &PAIR);
+    write_scores(script, 0, 1);
+    script.wait_for_keys();
+    roll_back_pair(script, snapshots);
+}
+
+#[test]
+fn rollback_that_another_region_has_witnessed_raises_the_alarm_and_keeps_its_batches() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        lose_witnessed_update(script);
+        // The holders reach each other long before they reach a witness.
+        script.cut(&LOCAL_NODES, &REMOTE_NODES);
+        start_nodes(script, &LOCAL_NODES);
+        script.run_for(SECOND * 3 / 4);
+        script.heal(&LOCAL_NODES, &REMOTE_NODES);
+        check_hold_and_accept_loss(script);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn witnessed_rollback_is_remembered_after_the_catch_up_and_another_restart() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        lose_witnessed_update(script);
+        start_nodes(script, &PAIR);
+        script.run_for(8 * SECOND);
+        stop_nodes(script, &PAIR);
+        start_nodes(script, &LOCAL_NODES);
+        check_hold_and_accept_loss(script);
+    });
+}
+
+#[test]
+fn rollback_to_before_a_witnessed_close_decides_no_second_one() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let snapshots = take_snapshots(script, &PAIR);
+        stop_nodes(script, &[2]);
+        script.run_for(3 * SECOND);
+        write_scores(script, 0, 1);
+        script.wait_for_keys();
+        roll_back_pair(script, snapshots);
+        script.cut(&LOCAL_NODES, &REMOTE_NODES);
+        start_nodes(script, &LOCAL_NODES);
+        script.run_for(SECOND * 3 / 4);
+        script.heal(&LOCAL_NODES, &REMOTE_NODES);
+        check_hold_and_accept_loss(script);
+        let [local, remote] = [0, 3].map(|node| script.cluster.get_replica(node).unwrap().get_replicator().get_table());
+        for state in remote.get_streams().iter().filter(|state| state.close.is_some()) {
+            assert_eq!(local.get_close(state.descriptor.stream), state.close.as_ref());
+        }
+    });
+}
+
+#[test]
+fn members_of_the_own_region_are_witnesses() {
+    for region_size in [3, 9] {
+        run_scripts(&[region_size], &Settings::default(), |script| {
+            let snapshots = take_snapshots(script, &PAIR);
+            script.time_seal(0);
+            script.wait_for_keys();
+            roll_back_pair(script, snapshots);
+            start_nodes(script, &PAIR);
+            check_hold_and_accept_loss(script);
+            script.wait_for_keys();
+        });
+    }
+}
+
+#[test]
+fn close_whose_batches_a_rollback_has_lost_is_superseded() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        stop_nodes(script, &[2]);
+        script.run_for(3 * SECOND);
+        let snapshots = take_snapshots(script, &PAIR);
+        script.time_seal(0);
+        let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
+        // Node 2 logs the `Close`, and has the batches only in memory.
+        start_nodes(script, &[2]);
+        script
+            .wait_until(|script| script.cluster.get_replica(2).unwrap().get_replicator().get_table().is_closed(stream));
+        script.run_for(SECOND / 50);
+        stop_nodes(script, &[2]);
+        roll_back_pair(script, snapshots);
+        start_nodes(script, &LOCAL_NODES);
+        check_hold_and_accept_loss(script);
+    });
+}
+
+#[test]
+fn one_witnessed_rollback_during_a_power_loss_raises_no_alarm() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let snapshots = take_snapshots(script, &[0]);
+        script.time_seal(0);
+        script.wait_for_keys();
+        let incarnation =
+            script.cluster.get_replica(1).unwrap().get_replicator().find_incarnation(ReplicaId(0)).unwrap();
+        stop_nodes(script, &[1, 2]);
+        roll_back_nodes(script, snapshots);
+        start_nodes(script, &LOCAL_NODES);
+        script.wait_until(|script| script.get_status(0).is_ready);
+        script.time_seal(0);
+        assert!(script.cluster.get_replica(0).unwrap().get_replicator().is_rolled_back(incarnation));
+        assert_eq!(count_loss_alarms(script), 0);
+    });
+}
+
+#[test]
+fn restarted_region_closes_its_streams_while_another_region_is_cut_off() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
+        stop_nodes(script, &LOCAL_NODES);
+        script.cut(&LOCAL_NODES, &REMOTE_NODES);
+        start_nodes(script, &LOCAL_NODES);
+        let duration = script
+            .wait_until(|script| script.cluster.get_replica(0).unwrap().get_replicator().get_table().is_closed(stream));
+        assert!(duration < 2 * SECOND, "the Close took {duration} us");
+    });
+}
+
+#[test]
+fn watermark_in_the_log_of_the_third_holder_reveals_batches_that_no_disk_has() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.run_for(3 * SECOND);
+        let snapshots = take_snapshots(script, &PAIR);
+        // Node 2 is the second mirror of node 0, and has its batches only in memory.
+        script.time_seal(0);
+        stop_nodes(script, &[2]);
+        roll_back_pair(script, snapshots);
+        start_nodes(script, &LOCAL_NODES);
+        check_hold_and_accept_loss(script);
+    });
+}
