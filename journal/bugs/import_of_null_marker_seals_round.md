@@ -6,8 +6,12 @@
 
 **Cause.** Only an empty cell counted as absent.
 
-**Fix.** A used CSV cell with a known marker stops the import before it writes anything. `--literal TEXT` declares one to be data, such as the region `NA`.
-The rows of an export and JSON Lines, which has `null`, are taken literally.
+**Fix.** A used cell with a known marker stops the import before it writes anything. `--literal TEXT` declares one to be data, such as the region `NA`.
+Only an export is taken literally.
+
+The first fix exempted JSON Lines, which has `null`, and every row with an export's `state`. A tester showed that a converted CSV file has the markers, and the empty
+text, as strings, and that another system's unplayed match has the state `open`. A CSV export is now known by its column `tally_total`, and a JSON one by having no other
+system's field.
 
 | Other option | Why not |
 |---|---|
@@ -16,4 +20,4 @@ The rows of an export and JSON Lines, which has `null`, are taken literally.
 
 **What remains.** The list cannot know a marker such as `pending` or `-1`.
 
-**Tests.** `wrong/import_of_null_marker_seals_round` and `takes_a_null_marker_for_data_only_if_it_is_declared_literal`.
+**Tests.** `wrong/import_of_null_marker_seals_round`, `wrong/import_with_state_column_accepts_null_marker` and `takes_a_null_marker_for_data_only_if_it_is_declared_literal`.

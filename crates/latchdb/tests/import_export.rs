@@ -458,9 +458,10 @@ async fn accepts_a_row_without_line_end_if_the_complete_row_would_repair_it() {
         ("key,path,value\nseasons:1,\"[\"\"ada\"\",\"\"fastest\"\"]\",13", false),
         ("key,value,path\nseasons:1,13,\"[\"\"ada\"\",\"\"fastest\"\"]\"", true),
         ("key,member\nfriends:ada,bob", false),
-        ("key,index,value,note\nrounds:1,0,ada,che", true),
-        ("key,index,value,state\nrounds:1,0,ada,open", true),
-        ("key,index,value,state\nrounds:1,0,ada,rul", false),
+        ("key,member,note\nfriends:ada,bob,che", true),
+        ("key,member,state\nfriends:ada,bob,open", true),
+        ("key,member,state\nfriends:ada,bob,op", false),
+        ("key,member,index,value,note\nrounds:1,,0,ada,\nfriends:ada,bob,,,che", false),
     ] {
         let arguments = "rows.csv --event-id redis --deliver-events --ignore-others --dry-run";
         match import_file(&cluster, arguments, content) {
@@ -487,7 +488,17 @@ async fn takes_a_null_marker_for_data_only_if_it_is_declared_literal() {
         }
     }
     import_file(&cluster, "rows.csv --ignore note", "key,member,note\nfriends:ada,Nana,NULL\n").unwrap();
-    import_file(&cluster, "export.csv", "key,member,state\nfriends:ada,NULL,open\n").unwrap();
+    import_file(&cluster, "export.csv", "key,member,state,tally_total\nfriends:ada,NULL,open,\n").unwrap();
+    import_file(&cluster, "export.jsonl", r#"{"key":"friends:ada","member":"NULL","state":"open"}"#).unwrap();
+    for (options, fields) in
+        [("", r#""value":"""#), ("", r#""value":"\\N""#), (" --ignore state", r#""value":"NULL","state":"open""#)]
+    {
+        let row = format!(r#"{{"key":"rounds:1","index":0,{fields}}}"#);
+        assert_contains(
+            &import_file(&cluster, &format!("rows.jsonl{options}"), row).unwrap_err(),
+            "marks a missing value",
+        );
+    }
 }
 
 #[tokio::test]

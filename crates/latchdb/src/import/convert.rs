@@ -23,6 +23,8 @@ pub struct Converter<'a> {
     /// The hashes of the tallies that may have only one row.
     single_row_tallies: HashSet<u128>,
     event_hashes: HashSet<u64>,
+    /// A round can close without a conflicting row that a truncation has removed.
+    has_slot_rows: bool,
     /// It shows a template whose event IDs are not unique.
     pub repeated_event_count: u64,
     /// The rows whose amount exceeds the `max_amount` of their keyspace.
@@ -77,6 +79,7 @@ impl<'a> Converter<'a> {
             options,
             single_row_tallies: HashSet::new(),
             event_hashes: HashSet::new(),
+            has_slot_rows: false,
             repeated_event_count: 0,
             large_amount_count: 0,
         }
@@ -153,6 +156,7 @@ impl<'a> Converter<'a> {
                     bail!("value {value:?} starts or ends with white space: remove it, or use JSON Lines to keep it");
                 }
                 text = fields.take_text("value", |row| &mut row.value)?;
+                self.has_slot_rows = true;
                 Operation::Fill { index, value: &text }
             }
             LatticeType::Counter => bail!(
@@ -168,9 +172,12 @@ impl<'a> Converter<'a> {
         }
         ensure!(
             self.options.allow_missing_line_end
-                || fields.row.unterminated_cell.is_none_or(|cell| cell.is_repairable(&operation)),
-            "the row has no line end, so its last cell may be truncated, which no later import could correct: check that \
-             the file is complete, and pass --allow-missing-line-end"
+                || fields
+                    .row
+                    .unterminated_cell
+                    .is_none_or(|cell| !self.has_slot_rows && cell.is_repairable(&operation)),
+            "the row has no line end, so the file may be truncated, which no later import could correct: check that \
+             it is complete, and pass --allow-missing-line-end"
         );
         let update = Update { key: &key, path, operation };
         validate_update(&update).map_err(|error| anyhow!(error.message))?;

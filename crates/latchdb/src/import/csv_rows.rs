@@ -7,7 +7,6 @@ use anyhow::{Context, anyhow, bail, ensure};
 use super::csv_records::{Record, RecordReader};
 use super::input::MAX_LINE_BYTES;
 use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
-use super::null_markers::is_null_marker;
 use super::template::normalize_column_name;
 use crate::row::{find_damage_indicator, has_outer_white_space, unescape_formula};
 
@@ -68,7 +67,7 @@ pub fn visit_csv_rows(
         let is_export = layout.is_export_row(&cells);
         let unterminated_cell = (!has_line_end).then(|| layout.classify_last_cell(&cells));
         let row = check_cell_count(&cells, &layout, mapping)
-            .and_then(|()| layout.build_row(&CsvCells { cells, is_export, literals: &mapping.literals }))
+            .and_then(|()| layout.build_row(&CsvCells { cells, is_export }, layout.has_tally_total()))
             .with_context(|| format!("line {line_number}"))?;
         visit(line_number, Row { may_have_padding: !row.has_export_state(), unterminated_cell, ..row })?;
     }
@@ -121,14 +120,13 @@ fn is_total_label(cell: &str) -> bool {
     !label.contains(':') && TOTAL_LABELS.contains(&last_word.to_lowercase().as_str())
 }
 
-struct CsvCells<'a> {
+struct CsvCells {
     cells: Vec<String>,
     is_export: bool,
-    literals: &'a [String],
 }
 
 /// An empty cell is an absent value.
-impl Cells for CsvCells<'_> {
+impl Cells for CsvCells {
     fn get_text(&self, index: usize, usage: CellUsage) -> anyhow::Result<Option<String>> {
         let Some(cell) = self.cells.get(index).filter(|cell| !cell.is_empty()) else { return Ok(None) };
         if let Some(character) = find_damage_indicator(cell) {
@@ -145,10 +143,6 @@ impl Cells for CsvCells<'_> {
         ensure!(
             usage == CellUsage::Content || !has_outer_white_space(cell),
             "{cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it"
-        );
-        ensure!(
-            self.is_export || !is_null_marker(cell) || self.literals.contains(cell),
-            "'{cell}' usually marks a missing value: remove the row or empty the cell, or pass --literal '{cell}' if it is data"
         );
         let text = unescape_formula(cell);
         ensure!(

@@ -10,8 +10,9 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use super::input::MAX_LINE_BYTES;
-use super::mapping::{CellUsage, Cells, Layout, Mapping, Row};
+use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
 use super::template::normalize_column_name;
+use crate::row::{EXPORT_STATES, TALLY_TOTAL_COLUMN};
 
 /// Unlike a map, it keeps a name that occurs twice, so that the layout can reject it.
 #[derive(Default)]
@@ -76,10 +77,22 @@ pub fn visit_json_rows(
             Some(layout) => layout,
             None => mapping.resolve_layout(names).map_err(|error| anyhow!("line {line_number} {error}"))?,
         };
-        visit(line_number, layout.build_row(&values).with_context(|| format!("line {line_number}"))?)?;
+        let is_export = has_export_form(&layout.columns, &values, mapping);
+        visit(line_number, layout.build_row(&values, is_export).with_context(|| format!("line {line_number}"))?)?;
         previous_layout = Some(layout);
     }
     Ok(())
+}
+
+/// Whether a row has only the fields of an export, and one of its states, which no option takes for another system's.
+fn has_export_form(names: &[String], values: &[Value], mapping: &Mapping) -> bool {
+    let is_export_state = |(name, value): (&String, &Value)| {
+        name == "state"
+            && !mapping.mentions_column(name)
+            && value.as_str().is_some_and(|state| EXPORT_STATES.contains(&state))
+    };
+    names.iter().zip(values).any(is_export_state)
+        && names.iter().all(|name| name == TALLY_TOTAL_COLUMN || FIELD_NAMES.contains(&name.as_str()))
 }
 
 fn parse_object(line: &[u8]) -> anyhow::Result<Object> {

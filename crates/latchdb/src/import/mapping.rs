@@ -2,6 +2,7 @@
 
 use anyhow::{Context, anyhow, bail, ensure};
 
+use super::null_markers::reject_null_marker;
 use super::template::{Part, Template, iter_columns, normalize_column_name, parse_template};
 use super::truncation::UnterminatedCell;
 use crate::row::{EXPORT_STATES, OPEN_STATE, TALLY_TOTAL_COLUMN};
@@ -52,7 +53,7 @@ pub struct Mapping {
     /// Skip every column that no option uses, and whose name is not that of a field.
     #[arg(long)]
     pub ignore_others: bool,
-    /// Take CSV cells with exactly this text as data, although it usually marks a missing value, as NULL or NA does.
+    /// Take cells with exactly this text as data, although it usually marks a missing value, as NULL or NA does.
     #[arg(long = "literal", value_name = "TEXT", allow_hyphen_values = true)]
     pub literals: Vec<String>,
 }
@@ -104,6 +105,7 @@ pub struct Layout {
     /// The column `TALLY_TOTAL_COLUMN`, which no option turns off either.
     tally_total_index: Option<usize>,
     has_constant_key: bool,
+    literals: Vec<String>,
 }
 
 impl Mapping {
@@ -145,7 +147,15 @@ impl Mapping {
         let key = assignments.iter().find(|assignment| assignment.0 == "key");
         let key = key.context("has no column \"key\": pass --map key=COLUMN or --template key=TEMPLATE")?;
         let has_constant_key = iter_columns(&key.1).next().is_none();
-        Ok(Layout { columns, assignments, path_index, hidden_state_index, tally_total_index, has_constant_key })
+        Ok(Layout {
+            columns,
+            assignments,
+            path_index,
+            hidden_state_index,
+            tally_total_index,
+            has_constant_key,
+            literals: self.literals.clone(),
+        })
     }
 
     pub fn validate_options(&self) -> anyhow::Result<()> {
@@ -168,7 +178,7 @@ impl Mapping {
         self.iter_assignments().filter(|assignment| assignment.0 == field).count()
     }
 
-    fn mentions_column(&self, name: &String) -> bool {
+    pub fn mentions_column(&self, name: &String) -> bool {
         self.ignored_columns.iter().any(|ignored| normalize_column_name(ignored) == *name)
             || self.iter_assignments().any(|assignment| iter_columns(&assignment.1).any(|used| used == name))
     }
@@ -205,7 +215,12 @@ impl Layout {
         self.assignments.iter().flat_map(|assignment| iter_columns(&assignment.1)).map(|&index| &self.columns[index])
     }
 
-    pub fn build_row(&self, cells: &impl Cells) -> anyhow::Result<Row> {
+    pub fn has_tally_total(&self) -> bool {
+        self.tally_total_index.is_some()
+    }
+
+    /// With `is_export`, no text marks a missing value.
+    pub fn build_row(&self, cells: &impl Cells, is_export: bool) -> anyhow::Result<Row> {
         let mut row = Row::default();
         if let Some(index) = self.path_index {
             row.path = cells.get_path(index).map_err(|error| anyhow!("path {error}"))?;
@@ -216,7 +231,7 @@ impl Layout {
             row.state = state.filter(|state| EXPORT_STATES.contains(&state.as_str()));
         }
         for (field, template) in &self.assignments {
-            let text = self.render_template(field, template, cells)?;
+            let text = self.render_template(field, template, cells, is_export)?;
             match *field {
                 "key" => row.key = text,
                 "path" => row.path.push(text.context("a path segment is missing")?),
@@ -244,6 +259,7 @@ impl Layout {
         field: &str,
         template: &Template<usize>,
         cells: &impl Cells,
+        is_export: bool,
     ) -> anyhow::Result<Option<String>> {
         let usage = match field {
             "key" => CellUsage::Subject,
@@ -251,7 +267,11 @@ impl Layout {
             "member" | "path" | "event_id" => CellUsage::Identifier,
             _ => CellUsage::Content,
         };
-        let get_text = |index| cells.get_text(index, usage).map_err(|error| anyhow!("{} {error}", self.columns[index]));
+        let read_cell = |index| match cells.get_text(index, usage)? {
+            Some(text) if !is_export => reject_null_marker(&text, &self.literals).map(|()| Some(text)),
+            text => Ok(text),
+        };
+        let get_text = |index: usize| read_cell(index).map_err(|error| anyhow!("{} {error}", self.columns[index]));
         if let [Part::Column(index)] = template[..] {
             return get_text(index);
         }

@@ -1,4 +1,6 @@
-//! Recognizes what other programs write into a CSV cell that has no value.
+//! Recognizes what other programs write into a cell that has no value.
+
+use anyhow::ensure;
 
 /// The markers of databases and their clients, of programming languages, of spreadsheets, and of people.
 #[rustfmt::skip]
@@ -10,9 +12,18 @@ const NULL_MARKERS: &[&str] = &[
 ];
 
 /// Ignores letter case, and the brackets of forms such as `(nil)`, `<NA>` and `[NULL]`.
-pub fn is_null_marker(cell: &str) -> bool {
+fn is_null_marker(cell: &str) -> bool {
     let cell = cell.trim();
     let strip_brackets = |(open, close)| cell.strip_prefix(open)?.strip_suffix(close);
     let text = [('(', ')'), ('<', '>'), ('[', ']')].into_iter().find_map(strip_brackets).unwrap_or(cell);
-    NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+    cell.is_empty() || NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+}
+
+/// Fails if `cell` is a marker, and is not one of `literals`.
+pub fn reject_null_marker(cell: &str, literals: &[String]) -> anyhow::Result<()> {
+    ensure!(
+        !is_null_marker(cell) || literals.iter().any(|literal| literal == cell),
+        "'{cell}' usually marks a missing value: remove it or its row, or pass --literal '{cell}' if it is data"
+    );
+    Ok(())
 }
