@@ -17,6 +17,25 @@ tests:
           - { labels: '{alertname="LatchdbReplicaDown", region="us"}', value: 1 }
           - { labels: '{alertname="LatchdbRegionRefusesUpdates", region="us"}', value: 1 }
 
+  - name: a keyspace alerts once for all regions, and not for a minority of replicas
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_ready{region="eu", instance="eu-1"}', values: 1x10 }
+      - series: 'latchdb_keyspace_refusing_updates{region="eu", instance="eu-1", keyspace="wins", reason="sealing"}'
+        values: 1x10
+      - { series: 'latchdb_ready{region="us", instance="us-1"}', values: 1x10 }
+      - series: 'latchdb_keyspace_refusing_updates{region="us", instance="us-1", keyspace="wins", reason="sealing"}'
+        values: 1x10
+      - { series: 'latchdb_ready{region="ap", instance="ap-1"}', values: 1x10 }
+      - series: 'latchdb_keyspace_refusing_updates{region="ap", instance="ap-1", keyspace="rounds", reason="sealing"}'
+        values: 1x10
+      - { series: 'latchdb_ready{region="ap", instance="ap-2"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbKeyspaceRefusesUpdates"}', value: 1 }
+
   - name: seals are stalled only where no replica makes progress
     interval: 1m
     input_series:

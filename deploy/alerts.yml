@@ -17,6 +17,18 @@ groups:
         annotations:
           summary: "No replica in {{ $labels.region }} accepts every update. Its status page gives the reason."
 
+      # One alert for each keyspace that most replicas of some region refuse.
+      - alert: LatchdbKeyspaceRefusesUpdates
+        expr: >-
+          count by (keyspace, reason) (
+            count by (keyspace, reason, region) (latchdb_keyspace_refusing_updates == 1)
+            > on (region) group_left count by (region) (latchdb_ready) / 2
+          )
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Keyspace {{ $labels.keyspace }} refuses updates in {{ $value }} regions: {{ $labels.reason }}."
+
       - alert: LatchdbReplicaNotReady
         expr: latchdb_routable == 0
         for: 5m

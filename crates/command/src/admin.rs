@@ -156,10 +156,12 @@ pub struct Status {
     pub is_serving: bool,
     /// Whether the replica serves, keeps up with the cluster, and can append or forward updates, sealable ones included.
     pub is_ready: bool,
-    /// Whether it refuses some updates although it may be ready: a home region is unreachable, the memory limit is reached, or a
-    /// keyspace is being moved, sealed or retired.
+    /// Whether it refuses updates that would grow the store, although it may be ready.
     #[serde(default)]
-    pub is_refusing_some_updates: bool,
+    pub has_reached_memory_limit: bool,
+    /// The open keyspaces that refuse updates even at a ready replica, each with the reason.
+    #[serde(default)]
+    pub refusing_keyspaces: BTreeMap<String, String>,
     /// Whether a load balancer should send traffic here. An impaired replica stays routable unless others can replace it.
     pub is_routable: bool,
     pub impairment: Option<ImpairmentReport>,

@@ -16,6 +16,9 @@ pub struct Explanation {
     pub waiting_for: Vec<SealBlocker>,
     /// Whether the key is closed, and waits for `AcceptLoss` after a restore or a loss of logs.
     pub is_held: bool,
+    /// For a `closed` or `sealing` key. A keyspace seal needs every member, and so does a stream that has lost its holders.
+    #[serde(default)]
+    pub unreachable_members: Vec<String>,
     #[serde(flatten)]
     pub summary: KeySummary,
 }

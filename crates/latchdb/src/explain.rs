@@ -36,8 +36,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn format_explanation(explanation: &Explanation) -> String {
-    let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held, summary } = explanation;
-    let description = match (state.as_str(), slot_count) {
+    let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held, unreachable_members, summary } =
+        explanation;
+    let mut description = match (state.as_str(), slot_count) {
         ("not_sealable", _) => "is not sealable: it becomes final only through `latchdb schema seal`.".to_owned(),
         ("open", Some(slot_count)) if !missing_slots.is_empty() => format!(
             "is pending: this replica has no value for {} of its {slot_count} slots.\nMissing slots: {}",
@@ -53,11 +54,14 @@ fn format_explanation(explanation: &Explanation) -> String {
         }
         ("closed", _) => format!(
             "is pending: it is closed, but these streams may still carry an update to it.\n\n{}\n\
-             Each must advance, or be closed by two of its holders.",
+             Each must advance, or be closed by two of its holders. If two have lost their logs, that needs every member.",
             format_seal_blockers(waiting_for)
         ),
         (state, _) => format!("is {state}."),
     };
+    if !unreachable_members.is_empty() {
+        description += &format!("\nUnreachable members: {}", unreachable_members.join(", "));
+    }
     format!("{} {description}{}", format_bytes(key), format_summary(summary))
 }
 

@@ -41,6 +41,8 @@ fn format_status(status: &Status) -> String {
         "{} acknowledged, {} refused, {} unknown, {} applied",
         counters.acknowledged_updates, counters.refused_updates, counters.unknown_updates, counters.applied_updates
     );
+    let refusing_keyspaces =
+        Vec::from_iter(status.refusing_keyspaces.iter().map(|(name, reason)| format!("{name} ({reason})")));
     let fields = [
         ("name", Some(status.name.clone())),
         ("region", Some(status.region.clone())),
@@ -53,6 +55,7 @@ fn format_status(status: &Status) -> String {
         ("routable", Some(if status.is_routable { "yes" } else { "no" }.to_owned())),
         ("impairment", status.impairment.as_ref().map(|impairment| impairment.reason.clone())),
         ("refusal_reason", status.refusal_reason.clone()),
+        ("refusing_keyspaces", (!refusing_keyspaces.is_empty()).then(|| refusing_keyspaces.join(", "))),
         ("restart_blocker", status.restart_blocker.clone()),
         ("digest", status.digest.clone()),
         ("key_count", Some(status.key_count.to_string())),
@@ -64,7 +67,7 @@ fn format_status(status: &Status) -> String {
         ("updates", Some(update_counts)),
     ];
     let alarms = status.alarms.iter().map(|alarm| ("ALARM", Some(alarm.clone())));
-    let lines = fields.into_iter().chain(alarms).filter_map(|(name, value)| Some(format!("{name:18}{}\n", value?)));
+    let lines = fields.into_iter().chain(alarms).filter_map(|(name, value)| Some(format!("{name:17} {}\n", value?)));
     let mut text: String = lines.collect();
 
     let member_rows = status.members.iter().cloned().map(|member| {

@@ -114,7 +114,7 @@ async fn imports_its_export_of_every_type_but_tallies_in_every_state() {
     let rows = slots.into_iter().chain([("conflict", 1, "c")]);
     let rows =
         rows.map(|(name, index, value)| format!(r#"{{"key":"rounds:{name}","index":{index},"value":"{value}"}}"#));
-    import_file(&source, "rounds.jsonl", Vec::from_iter(rows).join("\n")).unwrap();
+    import_file(&source, "rounds.jsonl --literal=", Vec::from_iter(rows).join("\n")).unwrap();
     wait_until_final(&source).await;
     let exported = export_sorted_rows(&source);
     assert_contains(&exported, r#"{"key":"k4:empty","state":"final"}"#);

@@ -1,5 +1,7 @@
 //! Reports for operators.
 
+use std::collections::BTreeMap;
+
 use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, Status};
 use latchdb_command::explanation::Explanation;
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
@@ -81,22 +83,33 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
     }
 }
 
-fn is_home_region_unreachable(state: &ReplicatedState) -> bool {
-    let keyspaces = state.get_store().get_schema().get_keyspaces();
-    state.get_membership().list_regions().zip(state.get_catalog().get_regions()).any(|(region, name)| {
-        state.list_reachable_members(region).is_empty()
-            && keyspaces.iter().any(|keyspace| {
-                !keyspace.is_retired
-                    && keyspace.seal_state == SealState::Open
-                    && keyspace.home_region.as_ref() == Some(name)
-            })
-    })
+/// Returns the reason for each keyspace that refuses updates, and is not sealed or retired yet.
+fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> {
+    let regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
+    let unreachable_regions = Vec::from_iter(
+        regions.filter_map(|(region, name)| state.list_reachable_members(region).is_empty().then_some(name)),
+    );
+    let find_reason = |keyspace: &Keyspace| match keyspace {
+        _ if keyspace.is_retired => None,
+        _ if keyspace.is_receiving_keys() || keyspace.moved_to.is_some() => Some("moving"),
+        _ if keyspace.is_retiring => Some("retiring"),
+        _ if keyspace.is_sealing() || state.get_store().get_proposed_seal() == Some(&keyspace.name) => Some("sealing"),
+        Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } => {
+            unreachable_regions.contains(&name).then_some("home_region_unreachable")
+        }
+        _ => None,
+    };
+    let keyspaces = state.get_store().get_schema().get_keyspaces().iter();
+    keyspaces
+        .filter_map(|keyspace| find_reason(keyspace).map(|reason| (keyspace.name.clone(), reason.to_owned())))
+        .collect()
 }
 
-/// Whether `keyspace` refuses updates until its move, its seal or its retirement ends.
-fn is_changing(keyspace: &Keyspace) -> bool {
-    !keyspace.is_retired
-        && (keyspace.is_receiving_keys() || keyspace.is_retiring || keyspace.seal_state == SealState::Sealing)
+/// Returns the names of the members that `Status` shows as unreachable.
+pub(crate) fn list_unreachable_members(state: &ReplicatedState) -> Vec<String> {
+    let is_unreachable = |member: &ReplicaId| state.get_replicator().is_reported_reachable(*member) == Some(false);
+    let members = state.get_membership().list_members().filter(is_unreachable);
+    members.map(|member| state.get_member_name(member).to_owned()).collect()
 }
 
 fn list_member_statuses(state: &ReplicatedState, arrivals: &ArrivalTimes) -> Vec<MemberStatus> {
@@ -137,9 +150,8 @@ pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, dig
             && replicator.accepts_sealable_updates()
             && !replicator.is_backlogged()
             && !replicator.is_lagging(),
-        is_refusing_some_updates: replicator.has_reached_memory_limit()
-            || is_home_region_unreachable(state)
-            || state.get_store().get_schema().get_keyspaces().iter().any(is_changing),
+        has_reached_memory_limit: replicator.has_reached_memory_limit(),
+        refusing_keyspaces: list_refusing_keyspaces(state),
         is_routable: replicator.is_routable(),
         impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
             reason: impairment.get_name().to_owned(),
@@ -198,6 +210,11 @@ pub(crate) fn explain_key(
         missing_slots,
         waiting_for,
         is_held,
+        unreachable_members: if matches!(key_state, "closed" | "sealing") {
+            list_unreachable_members(state)
+        } else {
+            Vec::new()
+        },
         summary: report.summary,
     })
 }

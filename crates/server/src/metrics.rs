@@ -121,8 +121,8 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
         ("serving", "1 if the replica answers queries", status.is_serving.into()),
         (
             "ready",
-            "1 if the replica accepts updates to every keyspace",
-            (status.is_ready && !status.is_refusing_some_updates).into(),
+            "1 if the replica accepts updates, unless their keyspace refuses them",
+            (status.is_ready && !status.has_reached_memory_limit).into(),
         ),
         ("routable", "1 if /ready answers 200", status.is_routable.into()),
         ("refusing_updates", "1 if the replica refuses updates", status.refusal_reason.is_some().into()),
@@ -194,6 +194,15 @@ fn register_reasons(registry: &mut Registry, status: &Status, gateway: &Gateway)
     let reason = status.impairment.as_ref().map_or("none", |impairment| &impairment.reason);
     impaired.get_or_create(&build_label(reason)).set(status.impairment.is_some().into());
     registry.register("impaired", "1 with the worst reason why another replica may serve clients better", impaired);
+
+    let keyspaces = Family::<_, Gauge>::default();
+    for (keyspace, reason) in &status.refusing_keyspaces {
+        keyspaces.get_or_create(&[("keyspace", keyspace.clone()), ("reason", reason.clone())]).set(1);
+    }
+    if status.refusing_keyspaces.is_empty() {
+        keyspaces.get_or_create(&[("keyspace", String::new()), ("reason", "none".to_owned())]).set(0);
+    }
+    registry.register("keyspace_refusing_updates", "1 for each open keyspace that refuses updates", keyspaces);
 
     let refusals = Family::<_, Counter>::default();
     let server_counts = [

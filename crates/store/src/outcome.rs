@@ -135,6 +135,20 @@ impl Store {
         definitions.filter(|definition| definition.is_sealing()).collect()
     }
 
+    pub fn get_proposed_seal(&self) -> Option<&str> {
+        self.keyspaces.proposed_seal.as_deref()
+    }
+
+    /// Makes the keyspace `name` refuse changes, because its `BeginSeal` is proposed. No answer depends on that.
+    pub fn set_proposed_seal(&mut self, name: Option<String>) {
+        if name != self.keyspaces.proposed_seal {
+            self.keyspaces.modify_resident_from(0, |keyspace| {
+                keyspace.is_seal_proposed = name.as_ref() == Some(&keyspace.definition.name);
+            });
+            self.keyspaces.proposed_seal = name;
+        }
+    }
+
     /// `keyspace_index` counts the catalog, as in a batch.
     pub fn is_keyspace_sealing(&self, keyspace_index: u32) -> bool {
         self.keyspaces[keyspace_index as usize].definition.is_sealing()

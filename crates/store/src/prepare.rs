@@ -122,6 +122,9 @@ fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(
     if keyspace.definition.is_retiring {
         return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
     }
+    if keyspace.is_seal_proposed {
+        return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace whose seal has been requested"));
+    }
     Ok(())
 }
 
@@ -419,6 +422,7 @@ impl<'a> Preparation<'a> {
         } else if is_changing_key
             && (keyspace.definition.is_sealable
                 || keyspace.definition.is_retiring
+                || keyspace.is_seal_proposed
                 || keyspace.definition.seal_state != SealState::Open
                 || self.context.memory_pressure != MemoryPressure::Normal)
         {

@@ -3,7 +3,7 @@
 Steps: fill a round of a keyspace whose home is us, and run `schema seal`. Lose us, and follow the runbook:
 `declare-destroyed`, `accept-loss` and `schema move`, which refuses a sealed keyspace. With CONTROL=1, the home is eu.
 Promises: M9, M6. The critical alert LatchdbRegionRefusesUpdates must end once the runbook is complete.
-Expected: `latchdb_ready` is 1 in eu, since the sealed keyspace would accept no update in any case.
+Expected: `latchdb_ready` is 1 in eu, and no keyspace counts as refusing, since the sealed one would accept no update in any case.
 """
 
 import time
@@ -35,7 +35,10 @@ def check_ready_metric(cluster: Cluster) -> Verdict:
     cluster.require_readiness(*EU_NAMES)
 
     def list_metrics() -> list[float]:
-        return [cluster.get_metric(name, "latchdb_ready") for name in EU_NAMES]
+        return [
+            0 if cluster.list_refusing_keyspaces(name) else cluster.get_metric(name, "latchdb_ready")
+            for name in EU_NAMES
+        ]
 
     holds = wait_until(lambda: list_metrics() == [1] * 3, 20)
     return Verdict(holds, f"latchdb_ready is {list_metrics()}, expected 1; schema move printed {output!r}")

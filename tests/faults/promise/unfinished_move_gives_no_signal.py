@@ -1,9 +1,9 @@
-"""A move that waits for a replica shows in `latchdb_ready` and `EXPLAIN`, and `cancel-move` rejects its destination.
+"""A move that waits for a replica shows in the metrics and `EXPLAIN`, and `cancel-move` rejects its destination.
 
 Steps: start `schema move`, and stop one replica so that the move waits. CONTROL=1 lets the move finish, and checks
 only the metric.
 Promises: M9, M6, M8.
-Expected: `latchdb_ready` is 0 exactly while updates are refused, `EXPLAIN` of a key of the destination gets `LAGGING`,
+Expected: `latchdb_keyspace_refusing_updates` has both keyspaces exactly while updates are refused, `EXPLAIN` of a key of the destination gets `LAGGING`,
 and `cancel-move` of the destination fails.
 """
 
@@ -30,14 +30,14 @@ def check_signals(cluster: Cluster) -> Verdict:
             cluster.kill_replicas("eu-1")
             move.kill()
     time.sleep(5)
-    metric = int(cluster.get_metric("eu-2", "latchdb_ready"))
+    metric = cluster.list_refusing_keyspaces("eu-2")
     if IS_CONTROL:
-        return Verdict(metric == 1, f"latchdb_ready is {metric} after the move, expected 1")
+        return Verdict(metric == [], f"the refusing keyspaces are {metric} after the move, expected none")
     session = cluster.open_session("eu-2")
     require_equal(session.execute_command("TALLY", "wins:ada", "match-2"), Error("REFUSED"), "an update in the move")
     explanation = session.execute_command("EXPLAIN", "wins_v2:player-0")
     is_cancelled, _ = cluster.try_latchdb("schema", "cancel-move", "wins_v2", at="eu-2")
-    actual, expected = (metric, explanation, is_cancelled), (0, Error("LAGGING"), False)
+    actual, expected = (metric, explanation, is_cancelled), (["wins", "wins_v2"], Error("LAGGING"), False)
     return Verdict(actual == expected, f"the metric, EXPLAIN and cancel-move give {actual}, expected {expected}")
 
 

@@ -4,12 +4,13 @@
 //! `Completion` then waits on a barrier, and proposes `FinishSeal` with its own frontier. Each replica applies that
 //! change once it has reached the frontier, so a session token covers it. See `journal/keyspace-seal.md`.
 
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::{Schema, SchemaChange, SealState};
 
 use super::completion::Completion;
 use super::{CatalogOperation, Step, convert_schema_error};
-use crate::catalog::CatalogChange;
+use crate::catalog::{CatalogChange, format_catalog_key};
 use crate::outbox::Outbox;
 use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 
@@ -23,6 +24,21 @@ pub(super) fn has_open_stream_of_removed_origin(state: &ReplicatedState) -> bool
     let membership = state.get_membership();
     let mut streams = membership.list_regions().flat_map(|region| state.get_table().list_open_streams(region));
     streams.any(|open| !open.descriptor.is_genesis() && !membership.is_member(open.descriptor.stream.get_origin()))
+}
+
+/// Returns the keyspace of a `BeginSeal` that is the only proposal for the next catalog version. A partition can keep it
+/// undecided for hours after the end of a season, so that keyspace refuses updates already.
+///
+/// After a loss, only `accept-loss` lets the proposal be decided, so the keyspace must first accept the replay. Before
+/// `LOSS_WIRE_VERSION`, the replay precedes any sign of the loss.
+pub(super) fn find_proposed_seal(state: &ReplicatedState) -> Option<String> {
+    let proposals = state.get_store().list_catalog_values(&format_catalog_key(state.get_catalog().get_version() + 1));
+    let [proposal] = &proposals[..] else { return None };
+    let Ok(CatalogChange::Schema(changes)) = postcard::from_bytes(proposal) else { return None };
+    let [SchemaChange::BeginSeal { keyspace }] = &changes[..] else { return None };
+    let may_need_replay =
+        is_finality_held(state) || state.is_loss_suspected() || state.get_wire_version() < LOSS_WIRE_VERSION;
+    (!may_need_replay).then(|| keyspace.clone())
 }
 
 impl CatalogOperation {
@@ -61,7 +77,14 @@ impl CatalogOperation {
 
     /// Makes a timeout name the missing replicas while a partition keeps `BeginSeal` undecided.
     pub(super) fn explain_proposed_seal(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
-        if let Step::Wait(error) = self.await_completion(state, outbox, "the keyspace is still open, and its seal") {
+        let subject = match (&self.request, state.get_store().get_proposed_seal()) {
+            (AdminRequest::SealKeyspace { keyspace }, Some(proposed)) if keyspace == proposed => {
+                "the keyspace refuses updates here, but replicas behind a partition accept them until you stop their \
+                 clients. Its seal"
+            }
+            _ => "the keyspace still accepts updates, and its seal",
+        };
+        if let Step::Wait(error) = self.await_completion(state, outbox, subject) {
             self.timeout_error = error;
         }
     }

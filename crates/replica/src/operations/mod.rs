@@ -11,6 +11,7 @@ mod loss_acceptance;
 mod members;
 mod report_requests;
 mod task;
+mod timeout_causes;
 mod undecided_requests;
 mod upgrade;
 
@@ -23,11 +24,12 @@ use rand_chacha::ChaCha8Rng;
 
 use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
-use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
+use self::keyspace_seal::{find_proposed_seal, is_finality_held};
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
 use self::task::Task;
+use self::timeout_causes::add_timeout_causes;
 use self::undecided_requests::adjust_error;
 use self::upgrade::VersionActivation;
 use crate::catalog::CatalogChange;
@@ -186,6 +188,7 @@ impl Operations {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, updates: &mut UpdatePipeline) {
+        state.set_proposed_seal(find_proposed_seal(state));
         for (task_id, result) in updates.open.take_operation_results() {
             self.iter_tasks().for_each(|task| task.handle_update_result(state.get_time(), task_id, &result));
         }
@@ -200,7 +203,7 @@ impl Operations {
                 match operation.advance(state, outbox, updates, &mut self.removed_before_voters, &mut self.random) {
                     Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
                     Ok(false) if state.get_time() < operation.deadline => return true,
-                    Ok(false) => Err(operation.timeout_error.clone()),
+                    Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
                     Err(error) => Err(error),
                 };
             let response = response.map_err(|error| adjust_error(state, &operation.request, error));

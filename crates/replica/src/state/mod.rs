@@ -208,6 +208,11 @@ impl ReplicatedState {
         members.filter(|&member| self.replicator.is_reachable(member) == Some(true)).collect()
     }
 
+    /// See `Store::set_proposed_seal`.
+    pub fn set_proposed_seal(&mut self, name: Option<String>) {
+        self.store.set_proposed_seal(name);
+    }
+
     /// Whether the counter columns match the table's frontier.
     pub fn can_take_snapshot(&self) -> bool {
         !self.is_installing && self.bulk.is_empty()

@@ -97,7 +97,9 @@ impl Store {
         let state = match cell.get_close_timestamp() {
             None if keyspace.is_final(&cell) && !missing_slots.is_empty() => KeyState::Incomplete { missing_slots },
             _ if keyspace.is_final(&cell) => KeyState::Final,
-            None if keyspace.definition.seal_state == SealState::Sealing => KeyState::Sealing { missing_slots },
+            None if keyspace.definition.seal_state == SealState::Sealing || keyspace.is_seal_proposed => {
+                KeyState::Sealing { missing_slots }
+            }
             _ if !keyspace.definition.is_sealable => KeyState::NotSealable,
             Some(close_timestamp) => KeyState::Closed { close_timestamp, home_region: keyspace.home_region },
             None => KeyState::Open { missing_slots },
