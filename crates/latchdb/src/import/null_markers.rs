@@ -16,13 +16,13 @@ fn is_null_marker(cell: &str) -> bool {
     let cell = cell.trim();
     let strip_brackets = |(open, close)| cell.strip_prefix(open)?.strip_suffix(close);
     let text = [('(', ')'), ('<', '>'), ('[', ']')].into_iter().find_map(strip_brackets).unwrap_or(cell);
-    cell.is_empty() || NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+    NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
 }
 
 /// Fails if `cell` is a marker, and is not one of `literals`.
 pub fn reject_null_marker(cell: &str, literals: &[String]) -> anyhow::Result<()> {
     ensure!(
-        !is_null_marker(cell) || literals.iter().any(|literal| literal == cell),
+        !(cell.is_empty() || is_null_marker(cell)) || literals.iter().any(|literal| literal == cell),
         "'{cell}' usually marks a missing value: remove it or its row, or pass --literal '{cell}' if it is data"
     );
     Ok(())
