@@ -73,7 +73,17 @@ impl Replicator {
     pub(super) fn is_deposit_pending(&self) -> bool {
         let is_recent = self.deposits.leaving_since.is_some_and(|since| self.view.now < since + RESPONSE_TIMEOUT);
         (self.deposits.is_enabled && is_recent && self.find_unreachable_peer().is_some())
+            || self.is_deposit_deferred()
             || self.deposits.outgoing.iter().flat_map(|(_, unsent)| unsent).any(|&witness| self.view.is_live(witness))
+    }
+
+    /// Whether this process is stopping, and leaves a deposit once it has caught up. Until then it asks its peers for their
+    /// frontiers, which has used up the deposit of its predecessor, and would use up its own.
+    fn is_deposit_deferred(&self) -> bool {
+        self.deposits.is_enabled
+            && self.view.status.is_leaving
+            && self.deposits.outgoing.is_none()
+            && Deposit::create_if_needed(&self.view, self.catch_up.is_voter(), 0).is_some()
     }
 
     /// Answers the probe that the process `prober` has sent at `probed_at`.

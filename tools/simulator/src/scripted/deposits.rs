@@ -8,7 +8,7 @@ use latchdb_replica::Settings;
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, write_scores};
 use crate::cluster::{NodeIndex, Notice, StopKind};
-use crate::time::SECOND;
+use crate::time::{MILLISECOND, SECOND};
 
 /// Without a cache, only a log can supply a batch.
 fn build_settings() -> Settings {
@@ -134,6 +134,24 @@ fn seals_continue_after_a_graceful_restart_that_directly_follows_the_stop_of_a_p
 }
 
 #[test]
+fn seals_and_truncation_continue_after_a_graceful_stop_during_catch_up() {
+    for uptime_ms in [1, 100, 700, 1400] {
+        run_scripts(&[3], &build_settings(), |script| {
+            stop_nodes(script, &[2]);
+            script.run_for(4 * SECOND);
+            for _ in 0..3 {
+                stop_gracefully(script, 1);
+                start_nodes(script, &[1]);
+                script.run_for(uptime_ms * MILLISECOND);
+            }
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.time_seal(1);
+            assert!(write_and_truncate(script, 0), "after stops {uptime_ms} ms after the start");
+        });
+    }
+}
+
+#[test]
 fn seals_resume_after_a_second_failure_group_has_stopped_member_by_member() {
     run_scripts(&[6], &build_settings(), |script| {
         stop_nodes(script, &[2, 5]);
@@ -164,7 +182,7 @@ fn seals_resume_after_a_second_failure_group_has_restarted_at_once() {
     }
 }
 
-/// Restarts the third failure group of six replicas `restart_count` times, before the first voter can be replaced.
+/// Restarts the third failure group of six replicas `restart_count` times, before the first voter can become the tie loser.
 fn restart_group_without_first_voter(script: &mut Script, restart_count: usize) {
     stop_together(script, &[0, 3]);
     for _ in 0..restart_count {
