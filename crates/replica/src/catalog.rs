@@ -27,6 +27,8 @@ const PAGE_BYTES: usize = 4 << 20;
 const KEYED_EVENT_HASH_WIRE_VERSION: u16 = 5;
 /// From this wire version on, the catalog names the voters of each region.
 pub(crate) const VOTERS_WIRE_VERSION: u16 = 5;
+/// From this wire version on, the voters of a region can have a tie loser.
+pub(crate) const TIE_LOSER_WIRE_VERSION: u16 = 6;
 /// From this wire version on, a drained region closes its streams itself.
 const DRAINED_CLOSE_WIRE_VERSION: u16 = 5;
 
@@ -68,6 +70,11 @@ pub(crate) enum CatalogChange {
     DropInitialVoters(Vec<ReplicaId>),
     /// The next change finishes no seal and no move, so their keyspaces can accept the replay of a loss.
     HoldSeals,
+    /// Needs `TIE_LOSER_WIRE_VERSION`. `FinishVoterChange` follows it.
+    BeginTieLoserChange {
+        region: RegionId,
+        tie_loser: ReplicaId,
+    },
 }
 
 impl CatalogChange {
@@ -445,6 +452,9 @@ impl Catalog {
                 replicas.sort_by_key(|replica| Some(replica) != next.first());
                 self.voters.entry(*region).and_modify(|voters| voters.begin_change(replicas));
             }
+            CatalogChange::BeginTieLoserChange { region, tie_loser } => {
+                self.voters.entry(*region).and_modify(|voters| voters.begin_tie_loser_change(*tie_loser));
+            }
             CatalogChange::DropInitialVoters(removed) => {
                 self.voters.values_mut().for_each(|voters| voters.current.retain(|voter| !removed.contains(voter)));
             }
@@ -519,6 +529,26 @@ mod tests {
         let catalog = Catalog { changes: vec![change.clone().into(); 5], ..Catalog::default() };
         assert_eq!([0, 2, 4, 5].map(|version| catalog.list_page(version).len()), [2, 2, 1, 0]);
         assert_eq!(encode_value(&catalog.list_page(4)), encode_value(&vec![change]));
+    }
+
+    /// Release 0.3.0 proposes such changes to move the tie-breaker, and its catalogs keep them.
+    #[test]
+    fn voter_change_keeps_its_first_voter_first() {
+        let define_member = |index| MemberDefinition {
+            name: format!("eu-{index}"),
+            region: "eu".to_owned(),
+            failure_group: format!("group-{index}"),
+            peer_address: format!("eu-{index}.invalid:1"),
+        };
+        let members = Vec::from_iter((0..3).map(define_member));
+        let genesis =
+            Genesis { cluster_id: latchdb_command::ClusterId(1), event_seed: 1, members, schema: String::new() };
+        let (mut catalog, _, mut store) = Catalog::load_genesis(&genesis).unwrap();
+        let change = CatalogChange::BeginVoterChange { region: RegionId(0), voters: [2, 1, 0].map(ReplicaId).to_vec() };
+        for change in [CatalogChange::ActivateWireVersion(VOTERS_WIRE_VERSION), change] {
+            catalog.apply_change(change, &mut store);
+        }
+        assert_eq!(catalog.voters[&RegionId(0)].next, Some([2, 0, 1].map(ReplicaId).to_vec()));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 
 use crate::entry::{Descriptor, Holder};
-use crate::voters::Voters;
+use crate::voters::{TieBreak, Voters};
 
 /// The vote of one failure group. Every group size up to 16 divides it, so that small regions tie exactly.
 const GROUP_WEIGHT: u64 = 720_720;
@@ -200,24 +200,28 @@ impl Membership {
 
     /// Like `is_strict_majority`, if every member were a voter. Such a set need not intersect a majority.
     pub fn is_majority_of_members(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
-        self.has_most_votes(self.get_region_members(region), is_included, false)
+        self.has_most_votes(self.get_region_members(region), is_included, None)
     }
 
     fn has_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool, has_tie_break: bool) -> bool {
         let members = self.get_region_members(region);
-        let has_most_votes = |voters: &[ReplicaId]| self.has_most_votes(voters, &is_included, has_tie_break);
-        let Some(voters) = self.get_voters(region) else { return has_most_votes(members) };
-        let mut sets = voters.list_sets().filter(|set| set.iter().any(|&voter| self.is_member(voter))).peekable();
+        let has_most_votes = |(voters, tie_break): (&[ReplicaId], Option<TieBreak>)| {
+            self.has_most_votes(voters, &is_included, tie_break.filter(|_| has_tie_break))
+        };
+        let Some(voters) = self.get_voters(region) else {
+            return has_most_votes((members, members.first().copied().map(TieBreak::Winner)));
+        };
+        let mut sets = voters.list_sets().filter(|(set, _)| set.iter().any(|&voter| self.is_member(voter))).peekable();
         members.iter().all(|&member| is_included(member)) || (sets.peek().is_some() && sets.all(has_most_votes))
     }
 
-    /// Each failure group has one vote, which its `voters` share, so the loss of the largest group leaves a majority. The
-    /// first voter breaks a tie. A removed voter keeps its share, and is never included.
+    /// Each failure group has one vote, which its `voters` share, so the loss of the largest group leaves a majority.
+    /// A removed voter keeps its share, and is never included.
     fn has_most_votes(
         &self,
         voters: &[ReplicaId],
         is_included: impl Fn(ReplicaId) -> bool,
-        has_tie_break: bool,
+        tie_break: Option<TieBreak>,
     ) -> bool {
         let Some(&first) = voters.first() else { return false };
         let mut group_sizes = vec![0; self.regions[usize::from(self.get_region(first).0)].failure_groups.len()];
@@ -225,7 +229,8 @@ impl Membership {
         let get_weight = |&voter: &ReplicaId| GROUP_WEIGHT / group_sizes[self.get_failure_group(voter)];
         let is_present = |voter: ReplicaId| self.is_member(voter) && is_included(voter);
         let included_weight: u64 = voters.iter().filter(|&&voter| is_present(voter)).map(get_weight).sum();
-        2 * included_weight + u64::from(has_tie_break && is_present(first)) > voters.iter().map(get_weight).sum()
+        let wins_tie = tie_break.is_some_and(|tie_break| tie_break.is_won(is_present));
+        2 * included_weight + u64::from(wins_tie) > voters.iter().map(get_weight).sum()
     }
 }
 
@@ -241,6 +246,27 @@ mod tests {
             }
         }
         membership
+    }
+
+    #[test]
+    fn exactly_one_side_of_a_split_is_a_majority_with_any_tie_loser() {
+        for group_sizes in [&[2, 2, 2][..], &[2, 1, 1], &[1, 1, 1, 1], &[3, 2, 2]] {
+            let mut membership = build_region(group_sizes);
+            let members = membership.get_region_members(RegionId(0)).to_vec();
+            for (&loser, is_dropped) in members.iter().flat_map(|loser| [(loser, false), (loser, true)]) {
+                let mut voters = Voters::new(members.clone());
+                voters.begin_tie_loser_change(loser);
+                voters.finish_change();
+                voters.begin_change(members.iter().copied().filter(|&voter| !is_dropped || voter != loser).collect());
+                voters.finish_change();
+                assert_eq!(voters.get_tie_loser(), (!is_dropped).then_some(loser));
+                membership.set_voters(RegionId(0), &voters);
+                let is_majority = |bits: u32| membership.is_majority(RegionId(0), |member| bits >> member.0 & 1 == 1);
+                for bits in 0..1 << members.len() {
+                    assert_ne!(is_majority(bits), is_majority(!bits), "{voters:?}, side {bits:b}");
+                }
+            }
+        }
     }
 
     #[test]

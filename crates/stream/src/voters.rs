@@ -8,30 +8,72 @@ use latchdb_command::ReplicaId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Voters {
-    /// The first one breaks a tie. It may include removed replicas.
+    /// It may include removed replicas.
     pub current: Vec<ReplicaId>,
     /// The voters that replace `current` when the change in progress finishes.
     pub next: Option<Vec<ReplicaId>>,
+    /// The member of `current` whose side loses a tie. Without one, the side of the first voter wins.
+    tie_loser: Option<ReplicaId>,
+    /// The same for `next`.
+    next_tie_loser: Option<ReplicaId>,
+}
+
+/// Decides which of two sides with exactly half of the votes each is the majority.
+#[derive(Clone, Copy)]
+pub(crate) enum TieBreak {
+    Winner(ReplicaId),
+    /// While the loser is unreachable, the reachable voters win every tie, whichever of them is missing.
+    Loser(ReplicaId),
+}
+
+impl TieBreak {
+    pub fn is_won(self, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        match self {
+            TieBreak::Winner(voter) => is_included(voter),
+            TieBreak::Loser(voter) => !is_included(voter),
+        }
+    }
 }
 
 impl Voters {
     pub fn new(current: Vec<ReplicaId>) -> Voters {
-        Voters { current, next: None }
+        Voters { current, next: None, tie_loser: None, next_tie_loser: None }
     }
 
-    /// Has no effect during another change.
+    pub fn get_tie_loser(&self) -> Option<ReplicaId> {
+        self.tie_loser
+    }
+
+    /// Keeps the tie loser, if `next` has it. Has no effect during another change.
     pub fn begin_change(&mut self, next: Vec<ReplicaId>) {
-        self.next.get_or_insert(next);
+        self.set_next(next, self.tie_loser);
+    }
+
+    /// Like `begin_change`, to the same voters.
+    pub fn begin_tie_loser_change(&mut self, tie_loser: ReplicaId) {
+        self.set_next(self.current.clone(), Some(tie_loser));
+    }
+
+    fn set_next(&mut self, next: Vec<ReplicaId>, tie_loser: Option<ReplicaId>) {
+        if self.next.is_none() {
+            // Both sides of a tie would lack a loser that is no voter.
+            self.next_tie_loser = tie_loser.filter(|loser| next.contains(loser));
+            self.next = Some(next);
+        }
     }
 
     /// Requires a finished `VoterHandover`.
     pub fn finish_change(&mut self) {
         if let Some(next) = self.next.take() {
-            self.current = next;
+            (self.current, self.tie_loser) = (next, self.next_tie_loser.take());
         }
     }
 
-    pub(crate) fn list_sets(&self) -> impl Iterator<Item = &[ReplicaId]> {
-        std::iter::once(&self.current).chain(&self.next).map(Vec::as_slice)
+    /// Returns each set that a majority must outvote.
+    pub(crate) fn list_sets(&self) -> impl Iterator<Item = (&[ReplicaId], Option<TieBreak>)> {
+        let next = self.next.as_ref().map(|next| (next, self.next_tie_loser));
+        std::iter::once((&self.current, self.tie_loser)).chain(next).map(|(voters, tie_loser)| {
+            (voters.as_slice(), tie_loser.map(TieBreak::Loser).or(voters.first().copied().map(TieBreak::Winner)))
+        })
     }
 }

@@ -168,6 +168,7 @@ impl BackupHeader {
             CatalogChange::AddReplicas(_)
             | CatalogChange::SetAddresses(_)
             | CatalogChange::BeginVoterChange { .. }
+            | CatalogChange::BeginTieLoserChange { .. }
             | CatalogChange::FinishVoterChange(_)
             | CatalogChange::DropInitialVoters(_)
             | CatalogChange::BeginDrain(_)

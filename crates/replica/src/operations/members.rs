@@ -8,7 +8,7 @@ use latchdb_replication::VoterChange;
 
 use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Step};
-use crate::catalog::CatalogChange;
+use crate::catalog::{CatalogChange, TIE_LOSER_WIRE_VERSION};
 use crate::departure::find_other_region;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -100,6 +100,8 @@ pub(super) fn plan_voter_change(state: &ReplicatedState) -> Option<CatalogChange
     // An unaccepted loss holds the finality of the catalog too.
     state.list_unaccepted_losses().next().is_none().then_some(match change {
         VoterChange::Begin(voters) => CatalogChange::BeginVoterChange { region, voters },
+        VoterChange::BeginTieLoser(_) if state.get_wire_version() < TIE_LOSER_WIRE_VERSION => return None,
+        VoterChange::BeginTieLoser(tie_loser) => CatalogChange::BeginTieLoserChange { region, tie_loser },
         VoterChange::Finish => CatalogChange::FinishVoterChange(region),
     })
 }

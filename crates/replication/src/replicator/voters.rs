@@ -7,13 +7,14 @@ use super::Replicator;
 use crate::clock::{Micros, SECOND};
 use crate::readiness::ServiceLevel;
 
-/// A move of the tie-breaker takes two catalog changes, so it waits until the failure has lasted this long.
+/// A new tie loser takes two catalog changes, so it waits until the failure has lasted this long.
 const TIE_BREAKER_DELAY: Micros = SECOND;
 
 /// The next change to the `Voters` of a region.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VoterChange {
     Begin(Vec<ReplicaId>),
+    BeginTieLoser(ReplicaId),
     Finish,
 }
 
@@ -48,39 +49,38 @@ impl Replicator {
     }
 
     pub(super) fn update_tie_breaker_timer(&mut self) {
-        let first =
-            self.view.membership.get_voters(self.view.region).and_then(|voters| voters.current.first().copied());
-        if self.reached_tie_breaker.is_none() || first.is_some_and(|voter| self.view.is_live(voter)) {
-            self.reached_tie_breaker = first;
-        }
-        let (is_needed, since) = (self.plan_tie_breaker_move().is_some(), self.tie_breaker_lost_since);
+        let (is_needed, since) = (self.plan_tie_loser().is_some(), self.tie_breaker_lost_since);
         self.tie_breaker_lost_since = is_needed.then(|| since.unwrap_or(self.view.now));
     }
 
-    /// Returns the voters with this replica first, if the failure group of the first one is unreachable, and a voter that
-    /// restarts would lose a tie without it. That one could then never catch up with a majority of its peers.
-    fn plan_tie_breaker_move(&self) -> Option<Vec<ReplicaId>> {
+    /// Returns a voter of a failed failure group, if the reachable peers of a voter that restarts would be a majority only
+    /// with that tie loser. The restarted voter must catch up with a majority of its peers.
+    fn plan_tie_loser(&self) -> Option<ReplicaId> {
         let (view, membership) = (&self.view, &self.view.membership);
-        let voters = &membership.get_voters(view.region).filter(|voters| voters.next.is_none())?.current;
-        let mut live_voters = voters.iter().copied().filter(|&voter| view.is_live(voter));
-        // A voter that took the role while it was unreachable runs behind a partial cut, and would take it back.
-        self.reached_tie_breaker.filter(|reached| voters.first() == Some(reached))?;
+        let voters = membership.get_voters(view.region).filter(|voters| voters.next.is_none())?;
         // While a region is unreachable, no catalog change becomes final.
-        if live_voters.clone().any(|voter| membership.is_same_failure_group(voter, voters[0]))
-            || !self.is_voter_coordinator()
-            || view.has_unreachable_region()
-        {
+        if !self.is_voter_coordinator() || view.has_unreachable_region() {
             return None;
         }
-        let mut reordered = voters.clone();
-        reordered.sort_by_key(|&voter| (voter != view.replica, voter));
-        let mut planned = membership.clone();
-        planned.set_voters(view.region, &Voters::new(reordered.clone()));
-        let is_tie = |restarted| {
+        let list_voters = || voters.current.iter().copied();
+        let list_live_voters = || list_voters().filter(|&voter| view.is_live(voter));
+        // Behind a partial cut, each side would otherwise make the other one the loser, in turn.
+        let has_failed = |voter| {
+            let is_confirmed = |peer| peer == view.replica || self.members.is_reported_unreachable(peer, voter);
+            !view.is_live(voter) && list_live_voters().all(is_confirmed)
+        };
+        let loser = list_voters().filter(|&voter| !view.is_live(voter)).find(|&voter| {
+            list_voters().filter(|&other| membership.is_same_failure_group(voter, other)).all(has_failed)
+        })?;
+        let (mut planned, mut planned_voters) = (membership.clone(), voters.clone());
+        planned_voters.begin_tie_loser_change(loser);
+        planned_voters.finish_change();
+        planned.set_voters(view.region, &planned_voters);
+        let loses_tie = |restarted| {
             let is_peer = |member| member != restarted && view.is_live(member);
             !membership.is_majority(view.region, is_peer) && planned.is_majority(view.region, is_peer)
         };
-        (reordered[0] == view.replica && live_voters.any(is_tie)).then_some(reordered)
+        list_live_voters().any(loses_tie).then_some(loser)
     }
 
     /// Whether the votes of removed members keep this region from losing a failure group.
@@ -109,13 +109,20 @@ impl Replicator {
         if is_rebuilt && 2 * next.len() <= membership.get_region_members(region).len() {
             return None;
         }
-        if next.len() == voters.current.len() && next.iter().all(|member| voters.current.contains(member)) {
+        let mut planned_voters = voters.clone();
+        let change = if next.len() == voters.current.len() && next.iter().all(|member| voters.current.contains(member))
+        {
             self.tie_breaker_lost_since.filter(|&since| self.view.now >= since + TIE_BREAKER_DELAY)?;
-            next = self.plan_tie_breaker_move()?;
-        }
+            let loser = self.plan_tie_loser()?;
+            planned_voters.begin_tie_loser_change(loser);
+            VoterChange::BeginTieLoser(loser)
+        } else {
+            planned_voters.begin_change(next.clone());
+            VoterChange::Begin(next)
+        };
         // A change that cannot finish would only raise the number of members that a majority needs.
         let mut planned = membership.clone();
-        planned.set_voters(region, &Voters { current: voters.current.clone(), next: Some(next.clone()) });
-        planned.is_majority(region, |member| self.view.is_live(member)).then_some(VoterChange::Begin(next))
+        planned.set_voters(region, &planned_voters);
+        planned.is_majority(region, |member| self.view.is_live(member)).then_some(change)
     }
 }

@@ -48,6 +48,8 @@ enum MemberChange {
     RemoveFirst,
     /// The last replica becomes the first voter, which breaks ties.
     MoveTieBreaker,
+    /// The first replica, which wins ties, becomes their loser.
+    SetTieLoser,
 }
 
 /// What a replica knows of the member change.
@@ -178,13 +180,15 @@ impl StorageModel {
         let all = Vec::from_iter((0..self.bounds.replica_count).map(to_replica));
         let reversed = Vec::from_iter(all.iter().copied().rev());
         let (old, new) = match self.bounds.member_change {
-            None => (&all[..], &all[..]),
+            None | Some(MemberChange::SetTieLoser) => (&all[..], &all[..]),
             Some(MemberChange::AddLast) => (&all[..all.len() - 1], &all[..]),
             Some(MemberChange::RemoveFirst) => (&all[..], &all[1..]),
             Some(MemberChange::MoveTieBreaker) => (&all[..], &reversed[..]),
         };
         let mut voters = Voters::new(old.to_vec());
-        if knowledge.catalog_version >= 1 {
+        if knowledge.catalog_version >= 1 && self.bounds.member_change == Some(MemberChange::SetTieLoser) {
+            voters.begin_tie_loser_change(all[0]);
+        } else if knowledge.catalog_version >= 1 {
             voters.begin_change(new.to_vec());
         }
         if knowledge.catalog_version == 2 || self.mutant == Some(Mutant::IgnoreOldVotersDuringChange) {
@@ -545,6 +549,8 @@ const REMOVED_VOTER: Bounds = Bounds {
 /// The same, for a move of the tie-breaker.
 const MOVED_TIE_BREAKER: Bounds =
     Bounds { disk_loss_count: 0, member_change: Some(MemberChange::MoveTieBreaker), ..SPLIT_REGION };
+/// The same, for a new tie loser.
+const NEW_TIE_LOSER: Bounds = Bounds { member_change: Some(MemberChange::SetTieLoser), ..MOVED_TIE_BREAKER };
 
 #[test]
 fn truncation_and_counter_adoption_are_safe() {
@@ -585,6 +591,11 @@ fn moved_tie_breaker_makes_no_second_majority() {
 }
 
 #[test]
+fn new_tie_loser_makes_no_second_majority() {
+    assert_safe(StorageModel::new(Bounds { disk_loss_count: 1, requires_all_reports: true, ..NEW_TIE_LOSER }, None));
+}
+
+#[test]
 fn region_survives_a_disk_loss_during_a_voter_change() {
     for bounds in [
         Bounds { disk_loss_count: 1, requires_all_reports: true, ..ADDED_VOTER },
@@ -618,6 +629,7 @@ fn detects_every_mutant() {
         (Mutant::SkipHandover, ADDED_VOTER, "region_can_converge"),
         (Mutant::SkipHandover, REMOVED_VOTER, "region_can_converge"),
         (Mutant::SkipHandover, MOVED_TIE_BREAKER, "region_can_converge"),
+        (Mutant::SkipHandover, NEW_TIE_LOSER, "region_can_converge"),
         (Mutant::CountReportOfOtherCatalog, ADDED_VOTER, "region_can_converge"),
     ] {
         assert_violation(StorageModel::new(bounds, Some(mutant)), invariant);

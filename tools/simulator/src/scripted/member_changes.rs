@@ -351,9 +351,8 @@ fn removal_waits_for_the_voter_change_during_a_series_of_schema_changes() {
     });
 }
 
-fn find_first_voter(script: &Script, node: NodeIndex) -> Option<ReplicaId> {
-    let voters = get_replicator(script, node).get_membership().get_voters(RegionId(0)).unwrap();
-    voters.next.is_none().then(|| voters.current[0])
+fn find_tie_loser(script: &Script, node: NodeIndex) -> Option<ReplicaId> {
+    get_replicator(script, node).get_membership().get_voters(RegionId(0))?.get_tie_loser()
 }
 
 #[test]
@@ -369,13 +368,55 @@ fn logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the
         start_nodes(script, &[0, 3]);
         script.wait_for_keys();
         script.run_for(4 * SECOND);
-        assert!((0..6).all(|node| find_first_voter(script, node) == Some(ReplicaId(1))));
+        assert!((0..6).all(|node| find_tie_loser(script, node) == Some(ReplicaId(0))));
     });
 }
 
 #[test]
-fn first_voter_changes_only_if_a_restart_would_cause_a_tie() {
-    for (region_size, failed_nodes) in [(3, &[0][..]), (6, &[0]), (6, &[1, 4]), (9, &[0, 3, 6])] {
+fn logs_are_truncated_after_the_crash_of_any_voter_while_any_failure_group_is_down() {
+    for failed_nodes in [[0, 3], [1, 4], [2, 5]] {
+        run_scripts(&[6], &build_settings(), |script| {
+            stop_nodes(script, &failed_nodes);
+            script.run_for(4 * SECOND);
+            for node in (0..6).filter(|node| !failed_nodes.contains(node)) {
+                stop_nodes(script, &[node]);
+                start_nodes(script, &[node]);
+                script.run_for(4 * SECOND);
+                assert!(!write_and_checkpoint(script, node), "after the crash of node {node} without {failed_nodes:?}");
+            }
+            start_nodes(script, &failed_nodes);
+            script.wait_for_keys();
+        });
+    }
+}
+
+#[test]
+fn addition_keeps_the_tie_loser() {
+    run_scripts(&[6], &build_settings(), |script| {
+        stop_nodes(script, &[0, 3]);
+        script.wait_until(|script| find_tie_loser(script, 1).is_some());
+        add_members(script, 1, &[1]);
+        start_nodes(script, &[6]);
+        script.wait_until(|script| {
+            get_replicator(script, 1).get_membership().get_voters(RegionId(0)).unwrap().current.len() == 7
+        });
+        assert_eq!(find_tie_loser(script, 1), Some(ReplicaId(0)));
+    });
+}
+
+#[test]
+fn cut_between_two_failure_groups_makes_no_tie_loser() {
+    run_scripts(&[6], &build_settings(), |script| {
+        let version = script.get_status(2).catalog_version;
+        script.cut(&[0, 3], &[1, 4]);
+        script.run_for(10 * SECOND);
+        assert_eq!(script.get_status(2).catalog_version, version);
+    });
+}
+
+#[test]
+fn tie_loser_changes_only_if_a_restart_would_cause_a_tie() {
+    for (region_size, failed_nodes) in [(3, &[0][..]), (6, &[0]), (6, &[1]), (9, &[0, 3, 6])] {
         run_scripts(&[region_size], &build_settings(), |script| {
             let version = script.get_status(2).catalog_version;
             stop_nodes(script, failed_nodes);
