@@ -6,14 +6,14 @@ import asyncio
 import socket
 import sys
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import pytest
-from support import ClientFactory
+from support import SCHEMA_FILE, ClientFactory
 
 import latchdb
-from latchdb.testing import LocalCluster
+from latchdb.testing import LocalCluster, start_cluster
 
 ADDRESS = "db.invalid:1"
 
@@ -32,9 +32,13 @@ class FakeResolver:
         return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in self.ports]
 
 
+def get_first_port(cluster: LocalCluster) -> int:
+    return int(cluster.list_addresses("eu-1")[0].rpartition(":")[2])
+
+
 @pytest.fixture
 def resolver(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> FakeResolver:
-    fake_resolver = FakeResolver([int(cluster.list_addresses("eu-1")[0].rpartition(":")[2])])
+    fake_resolver = FakeResolver([get_first_port(cluster)])
     monkeypatch.setattr(socket, "getaddrinfo", fake_resolver.resolve_address)
     return fake_resolver
 
@@ -48,6 +52,28 @@ def test_connects_after_a_slow_lookup_and_during_a_dns_outage(
     resolver.ports, resolver.delay_seconds = [], 0
     cluster.run_action("restart", "eu-1")
     assert client.check_at_least(f"shots:{name}", 1) is latchdb.YES
+
+
+def test_repeats_the_lookup_after_a_rejection_at_a_cached_address(
+    cluster: LocalCluster, create_client: ClientFactory, resolver: FakeResolver, name: str
+) -> None:
+    client = create_client([ADDRESS])
+    client.increment_counter(f"shots:{name}")
+    with start_cluster(SCHEMA_FILE, ["eu"]) as other_cluster:
+        own_ports, resolver.ports = resolver.ports, [get_first_port(other_cluster)]
+        cluster.run_action("kill", "eu-1")
+        with pytest.raises(latchdb.InvalidRequestError, match="is in cluster"):
+            client.check_at_least(f"shots:{name}", 1)
+        cluster.run_action("restart", "eu-1")
+        resolver.ports, resolver.delay_seconds = own_ports, 0.5
+        assert client.check_at_least(f"shots:{name}", 1) is latchdb.YES
+
+
+def test_verifies_a_host_name_with_a_final_dot(create_client: ClientFactory, resolver: FakeResolver) -> None:
+    with start_cluster(SCHEMA_FILE, ["eu"], arguments=["--tls"]) as secure_cluster:
+        resolver.ports = [get_first_port(secure_cluster)]
+        options = replace(secure_cluster.build_client_options(), request_timeout_seconds=60)
+        assert create_client("localhost.:1", options).check_at_least("shots:unwritten", 1) is latchdb.NOT_YET_KNOWN
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="Linux drops the SYN to a listener whose backlog is full")
