@@ -22,12 +22,17 @@ DIRECTORY = Path(__file__).parent
 @contextlib.contextmanager
 def run_haproxy(cluster: LocalCluster) -> Iterator[tuple[int, int]]:
     """Yields its RESP and HTTP ports."""
-    with socket.create_server(("127.0.0.1", 0)) as resp_socket, socket.create_server(("127.0.0.1", 0)) as http_socket:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as resp_socket,
+        socket.create_server(("127.0.0.1", 0)) as http_socket,
+        socket.socket(type=socket.SOCK_DGRAM) as name_server,
+    ):
+        name_server.bind(("127.0.0.1", 0))
         replacements = {
             "bind [::]:7379 v4v6": f"bind fd@{resp_socket.fileno()}",
             "bind [::]:7380 v4v6": f"bind fd@{http_socket.fileno()}",
             "/etc/haproxy/latchdb-ca.pem": str(cluster.build_client_options().ca_file),
-            "parse-resolv-conf": "",
+            "parse-resolv-conf": f"nameserver silent 127.0.0.1:{name_server.getsockname()[1]}",
         }
         for replica in cluster.list_replicas():
             check_port = replica.http_address.rpartition(":")[2]

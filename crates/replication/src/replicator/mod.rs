@@ -112,10 +112,8 @@ pub struct Replicator {
     deposits: DepositState,
     renewal: IncarnationRenewal,
     truncator: Truncator,
-    /// Since when this replica has had a reason to become the first voter.
+    /// Since when this replica has had a reason to propose a tie loser.
     tie_breaker_lost_since: Option<Micros>,
-    /// The first voter at the start of this process, or the last one that it has reached in that role.
-    reached_tie_breaker: Option<ReplicaId>,
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
     refiller: LogRefiller,
@@ -202,7 +200,6 @@ impl Replicator {
             renewal: IncarnationRenewal::default(),
             truncator: Truncator::default(),
             tie_breaker_lost_since: None,
-            reached_tie_breaker: None,
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),
             refiller: LogRefiller::default(),
