@@ -1,4 +1,4 @@
-# A dot that is reused concurrently counts in two regions (open)
+# A dot that is reused concurrently counts in two regions (a limit)
 
 **Found** in the fix of [K51](reused_dot_counts_in_two_regions.md), of which it is the remainder.
 

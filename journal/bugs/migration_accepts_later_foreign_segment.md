@@ -1,4 +1,4 @@
-# Open: the migration from 0.1.0 accepts a foreign segment that contradicts nothing
+# Limit: the migration from 0.1.0 accepts a foreign segment that contradicts nothing
 
 - **Found** as the limit of [the fix of K13](migration_accepts_foreign_files.md).
 - **Symptom:** a segment that another cluster of the same schema wrote after a restart gives all replicas its keys.

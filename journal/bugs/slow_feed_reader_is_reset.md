@@ -1,4 +1,4 @@
-# Slow feed reader is reset (open)
+# Slow feed reader is reset (a limit)
 
 **Found by** an independent tester (a model).
 
