@@ -7,4 +7,6 @@
   replica before anything changes. Hosts are normalized, also in the Python client.
 - **Rejected:** rcgen's `Issuer::from_ca_cert_der`. It keeps one attribute of each type, so `DC=com, DC=example` would give a wrong issuer. The subject's
   bytes are copied instead.
-- **Tests:** `promise/replaced_authority_issues_invalid_certificates`, and the unit tests of `setup/authority.rs`.
+- **Gaps of the first fix,** which a second tester found: the Python client rejected a `ca.pem` with only an intermediate authority. An authority's extended
+  key usage and path length were not checked, and `localhost` violated its name constraints. The loopback names are now left out in that case.
+- **Tests:** `promise/python_rejects_intermediate_authority`, `promise/replaced_authority_issues_invalid_certificates`, and the unit tests of `setup/authority.rs`.

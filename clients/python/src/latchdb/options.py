@@ -41,4 +41,7 @@ class ClientOptions:
         """Returns `None` if TLS is disabled."""
         if self.ca_file is None:
             return self.ssl_context
-        return ssl.create_default_context(cafile=self.ca_file)
+        context = ssl.create_default_context(cafile=self.ca_file)
+        # As for a replica, each certificate of the file is a trust anchor, even an intermediate one.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        return context

@@ -17,6 +17,7 @@ use crate::security::{format_peer_name, verify_peer_chain};
 
 const AUTHORITY_VALIDITY: Duration = Duration::days(20 * 365);
 const CERTIFICATE_VALIDITY: Duration = Duration::days(10 * 365);
+const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
 /// A certificate and its private key in PEM form. It must not implement `Debug`.
 pub(super) struct CertificateWithKey {
@@ -50,43 +51,80 @@ pub(super) fn issue_certificate(
         .map_err(|_| "expected PEM certificates")?;
     let parsed =
         Result::<Vec<_>, _>::from_iter(trusted.iter().map(|der| parse_x509_certificate(der).map(|pair| pair.1)))?;
-    let issuer = find_issuer(&parsed, &issuer_key)?;
+    let issuer = find_newest(&parsed, |certificate| {
+        certificate.public_key().subject_public_key.data == issuer_key.public_key_raw()
+    })
+    .ok_or("no certificate of that file belongs to this private key")?;
+    let intermediates = list_intermediates(&parsed, issuer)?;
 
     let key = KeyPair::generate()?;
-    let mut chain =
-        vec![sign_certificate(build_replica_parameters(replica_name, client_hosts)?, &key, issuer, &issuer_key)?];
-    let find_parent = |child: &&X509Certificate<'_>| parsed.iter().find(|parent| parent.subject() == child.issuer());
-    let ancestors = std::iter::successors(Some(issuer), find_parent).take(parsed.len());
-    let intermediates = ancestors.take_while(|ancestor| ancestor.subject() != ancestor.issuer());
-    chain.extend(intermediates.map(|intermediate| intermediate.as_raw().to_vec().into()));
-
+    let issue_chain = |hosts: &[&str]| -> Result<_, Box<dyn Error>> {
+        let certificate = sign_certificate(build_replica_parameters(replica_name, hosts)?, &key, issuer, &issuer_key)?;
+        let chain = [&[certificate], &intermediates[..]].concat();
+        verify_peer_chain(&trusted, chain.clone(), PrivateKeyDer::Pkcs8(key.serialize_der().into()), replica_name)?;
+        Ok(chain)
+    };
+    // The name constraints of the authority may exclude loopback.
+    let chain = issue_chain(&[client_hosts, &LOOPBACK_HOSTS].concat()).or_else(|_| issue_chain(client_hosts))?;
     let blocks = Vec::from_iter(chain.iter().map(|der| pem::Pem::new("CERTIFICATE", der.to_vec())));
-    verify_peer_chain(&trusted, chain, PrivateKeyDer::Pkcs8(key.serialize_der().into()), replica_name)?;
     let certificate = pem::encode_many_config(&blocks, pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF));
     Ok(CertificateWithKey { certificate, private_key: key.serialize_pem() })
 }
 
-/// Returns the certificate for `key` that expires last. Fails if OpenSSL would reject it as an issuer, which rustls does
-/// not check for a trust anchor.
-fn find_issuer<'a>(trusted: &'a [X509Certificate<'a>], key: &KeyPair) -> Result<&'a X509Certificate<'a>, String> {
-    let issuer = trusted
-        .iter()
-        .filter(|certificate| certificate.public_key().subject_public_key.data == key.public_key_raw())
-        .max_by_key(|certificate| certificate.validity.not_after)
-        .ok_or("no certificate of that file belongs to this private key")?;
-    let is_authority = issuer.version == X509Version::V1 || issuer.is_ca();
-    if !is_authority || issuer.key_usage().ok().flatten().is_some_and(|usage| !usage.value.key_cert_sign()) {
-        return Err(format!("the certificate of {} lacks CA:TRUE or the key usage keyCertSign", issuer.subject()));
+/// Returns the matching certificate that expires last.
+fn find_newest<'a>(
+    trusted: &'a [X509Certificate<'a>],
+    is_match: impl Fn(&X509Certificate<'_>) -> bool,
+) -> Option<&'a X509Certificate<'a>> {
+    trusted.iter().filter(|certificate| is_match(certificate)).max_by_key(|certificate| certificate.validity.not_after)
+}
+
+/// Returns `issuer` and its ancestors in `trusted`, without the root. Fails unless all of them pass `check_authority`.
+fn list_intermediates<'a>(
+    trusted: &'a [X509Certificate<'a>],
+    issuer: &'a X509Certificate<'a>,
+) -> Result<Vec<CertificateDer<'static>>, String> {
+    let find_parent = |child: &&X509Certificate<'_>| find_newest(trusted, |parent| parent.subject() == child.issuer());
+    let mut intermediates = Vec::new();
+    for ancestor in std::iter::successors(Some(issuer), find_parent).take(trusted.len()) {
+        check_authority(ancestor, intermediates.len())
+            .map_err(|reason| format!("the certificate of {} {reason}", ancestor.subject()))?;
+        if ancestor.subject() == ancestor.issuer() {
+            break;
+        }
+        intermediates.push(ancestor.as_raw().to_vec().into());
     }
-    if issuer.validity.not_after.to_datetime() < OffsetDateTime::now_utc() {
-        return Err(format!("the certificate of {} expired on {}", issuer.subject(), issuer.validity.not_after));
+    Ok(intermediates)
+}
+
+/// Checks what OpenSSL requires of an authority above `intermediate_count` others. rustls checks none of it for a trust anchor.
+fn check_authority(certificate: &X509Certificate<'_>, intermediate_count: usize) -> Result<(), String> {
+    let is_authority = certificate.version == X509Version::V1 || certificate.is_ca();
+    if !is_authority || certificate.key_usage().ok().flatten().is_some_and(|usage| !usage.value.key_cert_sign()) {
+        return Err("lacks CA:TRUE or the key usage keyCertSign".to_owned());
     }
-    Ok(issuer)
+    if certificate
+        .extended_key_usage()
+        .ok()
+        .flatten()
+        .is_some_and(|usage| !(usage.value.server_auth && usage.value.client_auth))
+    {
+        return Err("lacks the extended key usage serverAuth or clientAuth".to_owned());
+    }
+    let max_path_length =
+        certificate.basic_constraints().ok().flatten().and_then(|constraints| constraints.value.path_len_constraint);
+    if let Some(length) = max_path_length.filter(|&length| (length as usize) < intermediate_count) {
+        return Err(format!("has pathlen {length}, expected at least {intermediate_count}"));
+    }
+    if certificate.validity.not_after.to_datetime() < OffsetDateTime::now_utc() {
+        return Err(format!("expired on {}", certificate.validity.not_after));
+    }
+    Ok(())
 }
 
 fn build_replica_parameters(replica_name: &str, client_hosts: &[&str]) -> Result<CertificateParams, rcgen::Error> {
     let mut names = vec![format_peer_name(replica_name)];
-    for host in client_hosts.iter().chain(&["localhost", "127.0.0.1", "::1"]).map(|host| normalize_host(host)) {
+    for host in client_hosts.iter().map(|host| normalize_host(host)) {
         if !names.contains(&host) {
             names.push(host);
         }
@@ -185,12 +223,36 @@ mod tests {
         assert_rejected(|parameters| parameters.is_ca = IsCa::ExplicitNoCa, true, "CA:TRUE");
         assert_rejected(|parameters| parameters.key_usages = vec![KeyUsagePurpose::CrlSign], true, "keyCertSign");
         assert_rejected(|parameters| parameters.not_after = rcgen::date_time_ymd(2001, 1, 1), true, "expired");
+        assert_rejected(
+            |parameters| parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth],
+            true,
+            "serverAuth",
+        );
         let constrain_names = |parameters: &mut CertificateParams| {
             let permitted_subtrees = vec![rcgen::GeneralSubtree::DnsName("example.invalid".to_owned())];
             parameters.name_constraints =
                 Some(rcgen::NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
         };
         assert_rejected(constrain_names, true, "NameConstraintViolation");
+    }
+
+    #[test]
+    fn omits_loopback_if_the_authority_may_not_sign_for_it() {
+        let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        let permitted_subtrees = vec![rcgen::GeneralSubtree::DnsName("latchdb.internal".to_owned())];
+        parameters.name_constraints = Some(rcgen::NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let authority = CertificateWithKey {
+            certificate: parameters.self_signed(&key).unwrap().pem(),
+            private_key: key.serialize_pem(),
+        };
+        assert!(issue_certificate(&authority, "eu-1", &["db.latchdb.internal"]).is_ok());
+    }
+
+    #[test]
+    fn rejects_an_intermediate_that_its_root_does_not_allow() {
+        let root = parse_pem(&create_authority(ClusterId(1)).unwrap().certificate);
+        assert!(check_authority(&parse_x509_certificate(&root).unwrap().1, 1).unwrap_err().contains("pathlen 0"));
     }
 
     #[test]
