@@ -10,3 +10,5 @@ other keyspaces, but let other writers' finishers pass them there.
 **Fix.** That attempt was undone.
 
 **Tests.** `wrong/blocked_writer_loses_second_race`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

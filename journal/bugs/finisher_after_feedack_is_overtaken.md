@@ -14,3 +14,5 @@ while an earlier request of it has a `FEEDACK`.
 **Cost.** Each such sequence in one request takes two more commits for the rest of its keyspace.
 
 **Tests.** `wrong/finisher_after_feedack_is_overtaken`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

@@ -12,3 +12,5 @@ first portion were still forwarded or blocked.
 **Cost.** Those portions are committed one after the other, and are refused after 3.5 s.
 
 **Tests.** `wrong/large_request_reorders_race_finishers`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

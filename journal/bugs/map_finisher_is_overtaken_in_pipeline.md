@@ -16,3 +16,5 @@ map lacks.
 
 The first fix treated every increment after a key's first as a finisher. A second tester showed that 8,000 increments of one
 existing member then took 23 s.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

@@ -13,3 +13,5 @@ increment, or none.
 **Cost.** One more commit for such an update.
 
 **Tests.** `wrong/max_of_later_request_overtakes_finisher`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

@@ -9,3 +9,5 @@
 **Fix.** It records every update that finishes a key.
 
 **Tests.** `wrong/max_overtakes_contains_finisher`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

@@ -13,3 +13,5 @@ that is no increment is the local stream, or the home region.
 **Cost.** Such a finisher waits for one more commit if it follows a finisher of another route.
 
 **Tests.** `wrong/max_overtakes_counter_finisher`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

@@ -17,3 +17,5 @@ Allowing one request in flight for each such keyspace was not built: a shared co
 The order could still differ in a [failover](failover_reorders_race_finishers.md), whose fix does allow only one request in flight.
 
 **Tests.** `wrong/pipeline_reorders_race_finishers` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
+
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.

@@ -56,7 +56,7 @@ class ScriptedTransport:
             return Reply([], None if self.is_lagging else TOKEN)
         assert isinstance(request, UpdateRequest)
         errors = self._list_errors(len(self.requests))
-        self.requests.append(request)
+        self.requests.append(UpdateRequest(request.items, request.item_count))
         return Reply([errors.get(index) for index in range(request.item_count)], TOKEN)
 
 

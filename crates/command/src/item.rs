@@ -62,7 +62,7 @@ impl PathBuffer {
 }
 
 /// One update to `key`, which has the form `keyspace:name`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Update<'a> {
     pub key: &'a [u8],
     pub path: Path<'a>,
@@ -75,7 +75,7 @@ pub fn get_keyspace(key: &[u8]) -> &[u8] {
     key.iter().position(|&byte| byte == b':').map_or(key, |index| &key[..index])
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Operation<'a> {
     Tally {
         event_id: &'a [u8],

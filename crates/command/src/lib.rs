@@ -17,6 +17,8 @@ mod request;
 mod ruling;
 mod token;
 mod update_codec;
+mod update_order;
+mod update_tokens;
 
 pub use error::{
     ACCESS_TOKEN_PREFIX, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, quote_bytes, redact_access_tokens,
@@ -29,3 +31,5 @@ pub use refusal::RefusalKind;
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use ruling::Ruling;
 pub use token::SessionToken;
+pub use update_order::{EARLIER_UPDATE_FAILED, RetryBarrier};
+pub use update_tokens::UpdateTokens;

@@ -6,7 +6,7 @@ use crate::CommandError;
 use crate::limits::{MAX_RULING_BYTES, MAX_SLOT_VALUE_BYTES, validate_range};
 
 /// Slot indexes with their values, packed in order of index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ruling<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Ruling<'a> {

@@ -10,6 +10,8 @@ pub struct ReplicaIdentity {
     pub name: String,
     pub region: String,
     pub failure_group: String,
+    /// Whether `BATCH` has the kind for updates with tokens. Release 0.3.0 closes a connection that sends it.
+    pub accepts_update_tokens: bool,
 }
 
 impl ReplicaIdentity {
@@ -27,6 +29,7 @@ impl ReplicaIdentity {
             name: get_field("replica")?.to_owned(),
             region: get_field("region")?.to_owned(),
             failure_group: get_field("failure_group")?.to_owned(),
+            accepts_update_tokens: get_field("update_tokens") == Some("yes"),
         })
     }
 }

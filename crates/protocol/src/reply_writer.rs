@@ -188,6 +188,7 @@ impl<'a> ReplyWriter<'a> {
             ("replica", &identity.name),
             ("region", &identity.region),
             ("failure_group", &identity.failure_group),
+            ("update_tokens", if identity.accepts_update_tokens { "yes" } else { "no" }),
         ];
         let version_number = if self.version == RespVersion::Resp2 { 2 } else { 3 };
         let integer_fields = [("proto", version_number), ("id", connection_id as i64)];

@@ -93,8 +93,14 @@ fn every_kind_of_request_and_reply_round_trips() {
     let (mut link, token) = (Link::default(), build_token(1, [(1, 1)]));
     let mut packer = UpdatePacker::default();
     packer.push(&Update { key: b"m:a", path: Path::ROOT, operation: Operation::Max(1) }).unwrap();
-    link.transfer_request(BatchRequest::Updates(packer.finish()));
-    link.transfer_request(BatchRequest::Updates(packer.finish()));
+    link.transfer_request(BatchRequest::Updates(packer.finish(), None));
+    link.transfer_request(BatchRequest::Updates(packer.finish(), None));
+    let mut tokens = latchdb_command::UpdateTokens::default();
+    for (index, token) in (0..).zip([None, Some(&token), None, Some(&token)]) {
+        packer.push(&Update { key: b"best:a", path: Path::ROOT, operation: Operation::Seal }).unwrap();
+        tokens.push_token(index, token);
+    }
+    link.transfer_request(BatchRequest::Updates(packer.finish(), Some(tokens)));
     link.transfer_request(BatchRequest::Admin(AdminRequest::GetStatus { include_digest: true }));
     link.transfer_request(build_queries(None));
     link.transfer_request(build_queries(Some(SessionStart::New)));
@@ -142,7 +148,7 @@ fn example_of_the_manual_is_what_the_codec_produces() {
         let operation = Operation::Increment { amount, dot: Dot { writer_id: WriterId(9), sequence } };
         packer.push(&Update { key: b"c:a", path: Path::ROOT, operation }).unwrap();
     }
-    assert_eq!(Link::default().encode_request(7, &BatchRequest::Updates(packer.finish())), expected);
+    assert_eq!(Link::default().encode_request(7, &BatchRequest::Updates(packer.finish(), None)), expected);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::open_requests::{OpenRequests, Part};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::wire::PeerMessage;
+use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
 
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
 const REMEMBERED_PROCESS_COUNT: usize = 32;
@@ -47,8 +47,6 @@ pub(crate) struct Forwarder {
     sent_bytes: usize,
     /// The highest request ID from each recent process of each member, by issuer, oldest first.
     received: BTreeMap<ReplicaId, VecDeque<(u64, u64)>>,
-    /// By home region, the member that got the last part.
-    last_home_targets: BTreeMap<RegionId, ReplicaId>,
     random: ChaCha8Rng,
 }
 
@@ -60,7 +58,6 @@ impl Forwarder {
             last_id: 0,
             sent_bytes: 0,
             received: BTreeMap::new(),
-            last_home_targets: BTreeMap::new(),
             random,
         }
     }
@@ -79,10 +76,7 @@ impl Forwarder {
     ) {
         let mut members = state.list_reachable_members(home);
         members.shuffle(&mut self.random);
-        // One route keeps the order in which the updates of a pipeline finish their keys.
-        let preferred = self.last_home_targets.get(&home).filter(|_| state.get_store().has_open_race_in_region(home));
-        let rate_member =
-            |member: &ReplicaId| (state.get_replicator().rate_update_receiver(*member), preferred == Some(member));
+        let rate_member = |member: &ReplicaId| state.get_replicator().rate_update_receiver(*member);
         let Some(target) = members.into_iter().max_by_key(rate_member) else {
             let message = format!(
                 "the keyspace's home region {:?} is unreachable",
@@ -90,7 +84,6 @@ impl Forwarder {
             );
             return open.fail_part(state, outbox, &part, &CommandError::new(ErrorCode::WrongRegion, message));
         };
-        self.last_home_targets.insert(home, target);
         self.send_part(state, outbox, open, part, target);
     }
 
@@ -113,19 +106,16 @@ impl Forwarder {
             after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
         }
         self.sent_bytes += updates.len();
-        outbox.send_message(
-            state,
-            target,
-            PeerMessage::Forward {
-                incarnation: incarnation.unwrap_or(0),
-                issuer: state.get_issuer(),
-                id: self.last_id,
-                hop_count,
-                kind: part.kind,
-                after,
-                updates,
-            },
-        );
+        let request = ForwardedRequest {
+            incarnation: incarnation.unwrap_or(0),
+            issuer: state.get_issuer(),
+            id: self.last_id,
+            hop_count,
+            kind: part.kind,
+            after,
+            updates,
+        };
+        outbox.send_message(state, target, build_forward_message(state, &part, request));
         let removed_count = state.get_membership().get_removed_count();
         self.sent.insert(self.last_id, SentPart { part, target, incarnation, removed_count });
     }
@@ -190,6 +180,20 @@ impl Forwarder {
         failed.extend(unapplied.map(|answered| answered.sent.part));
         failed.iter().for_each(|part| open.fail_part(state, outbox, part, &NOT_CONFIRMED));
     }
+}
+
+/// Adds the tokens of `part` to `request` if its receiver may know an open race.
+fn build_forward_message(state: &ReplicatedState, part: &Part, request: ForwardedRequest) -> PeerMessage {
+    let has_newer_catalog =
+        || part.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
+    if part.tokens.is_empty()
+        || state.get_wire_version() < RACE_ORDER_WIRE_VERSION
+        || !(state.get_store().has_undecided_races() || has_newer_catalog())
+    {
+        return PeerMessage::Forward(request);
+    }
+    let token_timeout = part.token_deadline.saturating_sub(state.get_time());
+    PeerMessage::ForwardWithTokens { request, tokens: part.tokens.encode().into(), token_timeout }
 }
 
 fn is_expired(part: &Part, now: Micros) -> bool {

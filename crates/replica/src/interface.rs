@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, Response};
+use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, Response, UpdateTokens};
 use latchdb_replication::{Lane, Message, Micros};
 
 use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
@@ -19,6 +19,8 @@ pub struct UpdateContext {
     pub is_overdue: bool,
     /// How long they were held behind earlier updates of their connection, which shortens their timeout.
     pub delay: Micros,
+    /// An update that finishes a key ranks it after the finishers that its token covers.
+    pub tokens: UpdateTokens,
 }
 
 pub enum Input {

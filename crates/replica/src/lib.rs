@@ -66,7 +66,6 @@ pub use interface::{Input, Output, RequestId, UpdateContext};
 pub use join_catalog::{encode_initial_catalog, merge_join_catalogs};
 pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
 pub use latchdb_store::{ColdJob, ColdLane};
-pub use open_requests::{EARLIER_CLOSE_FAILED, list_retried_keys};
 pub use removal_marker::{describe_removal, write_removal_marker};
 pub use replica::Replica;
 pub use settings::Settings;

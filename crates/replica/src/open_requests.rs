@@ -6,14 +6,13 @@
 //! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress, apart
 //! from those that wait for the finality of other keys.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
-    CommandError, ErrorCode, Frontier, Operation, PackedUpdates, RefusalKind, ReplicaId, Response, ResponseBody,
-    Update, UpdatePacker, get_keyspace,
+    CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, PackedUpdates, RefusalKind, ReplicaId, Response,
+    ResponseBody, RetryBarrier, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
 use serde::{Deserialize, Serialize};
@@ -22,6 +21,7 @@ use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::RULING_TIMEOUT;
+use crate::updates::TOKEN_TIMEOUT;
 use crate::wire::PeerMessage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,23 +84,21 @@ struct OpenRequest {
     awaited_keys: BTreeMap<Vec<u8>, u32>,
 }
 
-/// The error of an update that has waited for a key of `list_retried_keys`.
-pub const EARLIER_CLOSE_FAILED: CommandError =
-    CommandError { code: ErrorCode::Refused, message: Cow::Borrowed("an earlier SEAL or FILL of the key has failed") };
-
-/// Returns the keys of `updates` with a `SEAL` or a `FILL` that is among `failures`, and that the client may retry.
-pub fn list_retried_keys<'a, 'b>(
-    updates: &'a PackedUpdates,
-    failures: impl IntoIterator<Item = (u32, &'b CommandError)>,
-) -> BTreeSet<&'a [u8]> {
-    let failures = failures.into_iter().filter(|failure| failure.1.code.is_transient());
-    let indexes = BTreeSet::from_iter(failures.map(|failure| failure.0));
-    let updates = updates.iter().zip(0..indexes.last().map_or(0, |last| last + 1));
-    let is_closing = |update: &Update<'_>| matches!(update.operation, Operation::Seal | Operation::Fill { .. });
-    updates
-        .filter(|(update, index)| is_closing(update) && indexes.contains(index))
-        .map(|(update, _)| update.key)
-        .collect()
+impl OpenRequest {
+    /// Returns the index of the first failure with each key and barrier.
+    fn list_retry_barriers(&self) -> BTreeMap<(&[u8], RetryBarrier), u32> {
+        let failures = self.failures.iter().filter(|failure| failure.1.code.is_transient());
+        let errors = BTreeMap::from_iter(failures.map(|(index, error)| (*index, error)));
+        let mut barriers = BTreeMap::new();
+        for (update, index) in self.updates.iter().zip(0..errors.keys().last().map_or(0, |last| last + 1)) {
+            if let Some(barrier) =
+                errors.get(&index).and_then(|error| RetryBarrier::from_failure(&update.operation, error))
+            {
+                barriers.entry((update.key, barrier)).or_insert(index);
+            }
+        }
+        barriers
+    }
 }
 
 /// Returns the names of the home regions of the keyspaces of `updates`.
@@ -113,11 +111,15 @@ fn list_home_regions<'a>(state: &'a ReplicatedState, updates: &PackedUpdates) ->
 pub(crate) struct Part {
     request: u64,
     pub received_at: Micros,
-    /// Whether `received_at` includes time that the request spent in its connection.
+    /// Whether `received_at` includes time that the request spent in its connection, or waiting for its tokens.
     pub is_backdated: bool,
     /// `RULING_TIMEOUT`, less the time in its connection that `received_at` omits.
     pub ruling_timeout: Micros,
     pub updates: PackedUpdates,
+    /// They are indexed by offset.
+    pub tokens: UpdateTokens,
+    /// When its origin stops waiting for `tokens`.
+    pub token_deadline: Micros,
     /// The index of each update in the request; `None` if the part is the whole request.
     indexes: Option<Vec<u32>>,
     /// The sorted offsets of the updates that have left this part.
@@ -218,6 +220,8 @@ impl OpenRequests {
             is_backdated: false,
             ruling_timeout: RULING_TIMEOUT,
             updates,
+            tokens: UpdateTokens::default(),
+            token_deadline: received_at + TOKEN_TIMEOUT,
             indexes: None,
             excluded: Vec::new(),
             after: None,
@@ -251,10 +255,13 @@ impl OpenRequests {
         let request = self.get_request(part);
         request.open_part_count += 1;
         let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
+        let mut result = Ok(());
         for (update, offset) in part.updates.iter().zip(0..).filter(|(_, offset)| offsets.binary_search(offset).is_ok())
         {
-            // A selection can be larger than the whole, since it breaks runs of dots.
-            match packer.push(&update) {
+            // A selection can be larger than the whole, since it breaks runs of dots. No later update overtakes one that
+            // does not fit.
+            result = result.and_then(|()| packer.push(&update));
+            match result.clone() {
                 Ok(()) => indexes.push(part.get_index(offset)),
                 Err(error) => {
                     request.failures.push((part.get_index(offset), CommandError { code: ErrorCode::Refused, ..error }))
@@ -263,6 +270,7 @@ impl OpenRequests {
         }
         Part {
             updates: packer.finish(),
+            tokens: part.tokens.select_tokens(offsets.iter().copied()),
             indexes: Some(indexes),
             excluded: Vec::new(),
             after: part.after.clone(),
@@ -331,21 +339,21 @@ impl OpenRequests {
         Some(part)
     }
 
-    /// Refuses the updates that would overtake the retry of an update that can close their key.
+    /// Refuses the updates that would overtake the retry of an earlier update of their key.
     fn unblock_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
-        let request = self.get_request(&part);
-        let retried_keys =
-            list_retried_keys(&request.updates, request.failures.iter().map(|(index, error)| (*index, error)));
-        if retried_keys.is_empty() {
+        let barriers = self.get_request(&part).list_retry_barriers();
+        if barriers.is_empty() {
             return self.unblocked_parts.push(part);
         }
-        let (mut failures, mut offsets) = (Vec::new(), Vec::new());
-        for (update, offset) in part.updates.iter().zip(0..) {
-            match retried_keys.contains(update.key) {
-                true => failures.push((offset, EARLIER_CLOSE_FAILED)),
-                false => offsets.push(offset),
-            }
-        }
+        let blocked_offsets = RetryBarrier::list_blocked_offsets(part.updates.iter(), |offset, update| {
+            let is_earlier = |&index: &u32| index < part.get_index(offset);
+            [RetryBarrier::AllUpdates, RetryBarrier::Seals]
+                .into_iter()
+                .find(|&barrier| barriers.get(&(update.key, barrier)).is_some_and(is_earlier))
+        });
+        let offsets =
+            Vec::from_iter(part.list_offsets().filter(|offset| blocked_offsets.binary_search(offset).is_err()));
+        let failures = blocked_offsets.into_iter().map(|offset| (offset, EARLIER_UPDATE_FAILED));
         outbox.count_refusals(RefusalKind::UpdateQueue, failures.len() as _);
         if !offsets.is_empty() {
             let remaining = self.select_updates(&part, &offsets);

@@ -7,7 +7,7 @@ use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, 
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::wire::PeerMessage;
+use crate::wire::{PeerMessage, RACE_ORDER_WIRE_VERSION};
 
 pub(crate) struct RepairHost<'a> {
     pub state: &'a mut ReplicatedState,
@@ -116,7 +116,12 @@ impl Host for RepairHost<'_> {
 
     fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: DeltaMessage) {
         if !destinations.is_empty() {
-            self.outbox.multicast_message(self.state, destinations, &PeerMessage::Delta(message));
+            let max_timestamp = self.state.get_replicator().get_max_observed_timestamp();
+            let message = match self.state.get_wire_version() >= RACE_ORDER_WIRE_VERSION {
+                true => PeerMessage::DeltaWithTimestamp { message, max_timestamp },
+                false => PeerMessage::Delta(message),
+            };
+            self.outbox.multicast_message(self.state, destinations, &message);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
-use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Request};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, Request, UpdateTokens};
 use latchdb_repair::DeltaExchange;
 use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
@@ -23,7 +23,6 @@ use crate::cold_monitor::ColdMonitor;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::disk_losses::DiskLossTracker;
 use crate::divergence::DivergenceMonitor;
-use crate::forward::NOT_CONFIRMED;
 use crate::frame_router::FrameRouter;
 use crate::genesis::StartError;
 use crate::genesis_confirmation::GenesisConfirmation;
@@ -481,16 +480,16 @@ impl Replica {
             PeerMessage::Delta(message) => {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
             }
-            PeerMessage::Forward { incarnation, issuer, id, hop_count, kind, after, updates } => {
-                let Ok(updates) = PackedUpdates::parse(updates) else { return };
-                if incarnation != state.get_replicator().get_incarnation() {
-                    // The earlier process may have accepted another copy of this message.
-                    let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
-                    let frontier = Frontier::default();
-                    outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
-                } else if self.updates.forwarder.accept_request(state.get_membership(), source, issuer, id) {
-                    let requester = Requester::Peer { source, issuer, id, hop_count, kind };
-                    self.updates.submit_forwarded_request(state, outbox, requester, updates, after);
+            PeerMessage::DeltaWithTimestamp { message, max_timestamp } => {
+                state.observe_delta_timestamp(max_timestamp);
+                self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
+            }
+            PeerMessage::Forward(request) => {
+                self.updates.submit_forwarded_request(state, outbox, source, request, UpdateTokens::default(), 0)
+            }
+            PeerMessage::ForwardWithTokens { request, tokens, token_timeout } => {
+                if let Some(tokens) = UpdateTokens::decode(&tokens) {
+                    self.updates.submit_forwarded_request(state, outbox, source, request, tokens, token_timeout)
                 }
             }
             PeerMessage::ForwardReply { issuer, id, failures, frontier } => {

@@ -6,6 +6,7 @@ mod batch_limit;
 mod deferred;
 mod overdue;
 mod repetitions;
+mod token_waits;
 mod writer_issuer;
 mod writer_routing;
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use latchdb_command::{
     CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
-    get_keyspace,
+    UpdateTokens, get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
@@ -27,11 +28,13 @@ use self::awaited_claims::AwaitedClaims;
 use self::deferred::DeferredParts;
 use self::overdue::allow_short_wait;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
+use self::token_waits::TokenWaits;
+pub(crate) use self::token_waits::{ObservedPositions, TOKEN_TIMEOUT};
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
 use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
 use crate::awaited_rulings::AwaitedRulings;
-use crate::forward::Forwarder;
+use crate::forward::{Forwarder, NOT_CONFIRMED};
 use crate::interface::{RequestId, UpdateContext};
 use crate::open_requests::{OpenRequests, Part, RequestKind, Requester};
 use crate::outbox::Outbox;
@@ -39,6 +42,7 @@ use crate::settings::Settings;
 use crate::shedding::OverloadDetector;
 use crate::state::{ReplicatedState, UpdatePermissions};
 use crate::timing::REQUEST_TIMEOUT;
+use crate::wire::{ForwardedRequest, PeerMessage};
 
 /// About a millisecond of validation.
 const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
@@ -76,6 +80,7 @@ pub(crate) struct UpdatePipeline {
     pub open: OpenRequests,
     pub forwarder: Forwarder,
     pub writer_issuer: WriterIssuer,
+    token_waits: TokenWaits,
     queue: VecDeque<Part>,
     queue_bytes: usize,
     overload: OverloadDetector,
@@ -127,6 +132,7 @@ impl UpdatePipeline {
     pub fn new(settings: &Settings, mut random: ChaCha8Rng) -> UpdatePipeline {
         UpdatePipeline {
             open: OpenRequests::default(),
+            token_waits: TokenWaits::default(),
             queue: VecDeque::new(),
             queue_bytes: 0,
             overload: OverloadDetector::default(),
@@ -175,6 +181,7 @@ impl UpdatePipeline {
         let requester = if is_overdue { Requester::OverdueClient(id) } else { Requester::Client(id) };
         let counted_delay = context.delay.min(REQUEST_TIMEOUT).saturating_sub(MAX_UNCOUNTED_DELAY);
         let mut part = self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
+        part.tokens = context.tokens;
         part.is_backdated = counted_delay > 0;
         part.ruling_timeout -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_part(state, outbox, part);
@@ -184,12 +191,26 @@ impl UpdatePipeline {
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
-        requester: Requester,
-        updates: PackedUpdates,
-        after: Frontier,
+        source: ReplicaId,
+        request: ForwardedRequest,
+        tokens: UpdateTokens,
+        token_timeout: Micros,
     ) {
+        let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
+        let Ok(updates) = PackedUpdates::parse(updates) else { return };
+        if incarnation != state.get_replicator().get_incarnation() {
+            // The earlier process may have accepted another copy of this message.
+            let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
+            let frontier = Frontier::default();
+            return outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+        }
+        if !self.forwarder.accept_request(state.get_membership(), source, issuer, id) {
+            return;
+        }
+        let requester = Requester::Peer { source, issuer, id, hop_count, kind };
         let mut part = self.open.open_request(requester, updates, state.get_time());
         part.after = Some(Arc::new(after));
+        (part.tokens, part.token_deadline) = (tokens, part.received_at + token_timeout.min(TOKEN_TIMEOUT));
         self.admit_part(state, outbox, part);
     }
 
@@ -205,6 +226,14 @@ impl UpdatePipeline {
         } else if state.get_replicator().is_region_backlogged() {
             self.shed_part(state, outbox, part);
         } else {
+            self.enqueue_after_tokens(state, part);
+        }
+    }
+
+    fn enqueue_after_tokens(&mut self, state: &ReplicatedState, part: Part) {
+        if self.token_waits.get_byte_count() > self.max_queue_bytes {
+            self.enqueue_part(part);
+        } else if let Some(part) = self.token_waits.admit_part(state, part) {
             self.enqueue_part(part);
         }
     }
@@ -216,7 +245,7 @@ impl UpdatePipeline {
             if is_urgent_admitted { state.get_store().list_urgent_offsets(&part.updates) } else { Vec::new() };
         if !offsets.is_empty() {
             let urgent = self.open.select_updates(&part, &offsets);
-            self.enqueue_part(urgent);
+            self.enqueue_after_tokens(state, urgent);
             offsets.into_iter().for_each(|offset| part.exclude_update(offset));
         }
         let error =
@@ -251,6 +280,7 @@ impl UpdatePipeline {
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
         self.resume_unblocked_parts(state, outbox);
+        self.token_waits.take_ready_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
         while let Some(part) = self.repetitions.pop_confirmed_part(state) {
             self.enqueue_part(part);
         }
@@ -285,7 +315,6 @@ impl UpdatePipeline {
             self.shed_queued_parts(state, outbox);
         }
         if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
-            self.deferred.take_overtakable_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
             self.append_batch(state, outbox);
             self.overload.record_queue(state.get_time(), self.queue.is_empty());
         }
@@ -394,7 +423,8 @@ impl UpdatePipeline {
                     is_import: matches!(part.kind, RequestKind::Baseline | RequestKind::Import),
                     has_confirmed_copies: part.has_confirmed_copies,
                 };
-                validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
+                validated
+                    .push((batch.add_updates(&part.updates, &part.tokens, permissions, part.after.as_deref()), part));
             }
             byte_count = batch.get_size();
         });
@@ -510,6 +540,7 @@ impl UpdatePipeline {
     /// Fails the parts that have waited too long.
     pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
+        self.token_waits.take_expired_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
         let is_admitted = Scope::BOTH.into_iter().all(|scope| state.get_replicator().is_admitted(scope));
         self.behind_watermark_since =
             state.get_replicator().is_behind_announced_watermark().then(|| self.behind_watermark_since.unwrap_or(now));

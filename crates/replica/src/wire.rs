@@ -3,9 +3,9 @@
 //! No file stores a type of this module. `docs/compatibility.md` has the rules for changing one.
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, WriterId};
+use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, Timestamp, WriterId};
 use latchdb_repair::DeltaMessage;
-use latchdb_replication::{Lane, Message};
+use latchdb_replication::{Lane, Message, Micros};
 use latchdb_stream::{Batch, Descriptor, Holder};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ use crate::open_requests::RequestKind;
 
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// The first wire version with `ForwardWithTokens` and `DeltaWithTimestamp`.
+pub(crate) const RACE_ORDER_WIRE_VERSION: u16 = 6;
 
 /// The first byte of the body of these `PeerMessage` variants.
 const REPLICATION_TAG: u8 = 0;
@@ -85,20 +88,7 @@ pub(crate) enum PeerMessage {
         previous_version: u32,
         changes: Vec<EncodedChange>,
     },
-    /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases
-    /// within the process `issuer`.
-    Forward {
-        incarnation: u64,
-        issuer: u64,
-        id: u64,
-        /// How often the updates have been forwarded, this time included.
-        hop_count: u8,
-        kind: RequestKind,
-        /// What the sender has applied, and of that only the receiver's region if it is another. It may have closed a key
-        /// that these updates change.
-        after: Frontier,
-        updates: Bytes,
-    },
+    Forward(ForwardedRequest),
     /// `frontier` covers the acknowledged updates.
     ForwardReply {
         issuer: u64,
@@ -176,6 +166,37 @@ pub(crate) enum PeerMessage {
         removed: ReplicaId,
         is_confirmed: bool,
     },
+    /// A `Forward` with the session tokens of its updates. Since wire version 6.
+    ForwardWithTokens {
+        request: ForwardedRequest,
+        /// Encoded `UpdateTokens`.
+        tokens: Bytes,
+        /// How much longer the updates may wait for them.
+        token_timeout: Micros,
+    },
+    /// Replaces `Delta` from wire version 6 on.
+    DeltaWithTimestamp {
+        message: DeltaMessage,
+        /// No update in the sender's store has a greater timestamp. The receiver may log claims for the keys of a chunk before
+        /// it adopts their streams, so it advances its clock first.
+        max_timestamp: Timestamp,
+    },
+}
+
+/// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases
+/// within the process `issuer`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ForwardedRequest {
+    pub incarnation: u64,
+    pub issuer: u64,
+    pub id: u64,
+    /// How often the updates have been forwarded, this time included.
+    pub hop_count: u8,
+    pub kind: RequestKind,
+    /// What the sender has applied, and of that only the receiver's region if it is another. It may have closed a key
+    /// that these updates change.
+    pub after: Frontier,
+    pub updates: Bytes,
 }
 
 /// A replica passes once it has applied `frontier`, and knows of no unacknowledged old event of these groups.
@@ -259,7 +280,9 @@ impl PeerMessage {
     pub fn get_lane(&self) -> Lane {
         match self {
             PeerMessage::Replication(message) => message.get_lane(),
-            PeerMessage::Delta(message) if message.is_bulk() => Lane::Repair,
+            PeerMessage::Delta(message) | PeerMessage::DeltaWithTimestamp { message, .. } if message.is_bulk() => {
+                Lane::Repair
+            }
             PeerMessage::BackupLog(LogMessage::Batches(_)) => Lane::Repair,
             _ => Lane::Control,
         }

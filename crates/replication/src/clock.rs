@@ -21,6 +21,8 @@ const MIN_EXCHANGE_COUNT: u32 = 5;
 pub(crate) struct HybridClock {
     timestamp: Timestamp,
     updated_at: Micros,
+    /// The greatest argument of `observe_delta_timestamp`.
+    delta_timestamp: Timestamp,
     delay_estimators: BTreeMap<RegionId, DelayEstimator>,
     /// `None` once the clock is set.
     wall_clocks: Option<WallClocks>,
@@ -58,7 +60,13 @@ impl DelayEstimator {
 impl HybridClock {
     pub fn new(wall_clock: Timestamp, now: Micros) -> HybridClock {
         let wall_clocks = WallClocks { own_offset: wall_clock.wrapping_sub(now), peer_offsets: BTreeMap::new() };
-        HybridClock { timestamp: 0, updated_at: now, delay_estimators: BTreeMap::new(), wall_clocks: Some(wall_clocks) }
+        HybridClock {
+            timestamp: 0,
+            updated_at: now,
+            delta_timestamp: 0,
+            delay_estimators: BTreeMap::new(),
+            wall_clocks: Some(wall_clocks),
+        }
     }
 
     pub fn is_set(&self) -> bool {
@@ -97,7 +105,15 @@ impl HybridClock {
 
     /// Returns a timestamp greater than every observed one.
     pub fn get_next_timestamp(&self, now: Micros) -> Timestamp {
-        self.read(now).max(self.timestamp + 1)
+        self.read(now).max(self.timestamp + 1).max(self.delta_timestamp + 1)
+    }
+
+    pub fn get_delta_timestamp(&self) -> Timestamp {
+        self.delta_timestamp
+    }
+
+    pub fn observe_delta_timestamp(&mut self, timestamp: Timestamp) {
+        self.delta_timestamp = self.delta_timestamp.max(timestamp.min(Timestamp::MAX / 2));
     }
 
     /// `timestamp` is at least the result of `get_next_timestamp`.

@@ -131,7 +131,7 @@ impl Gateway {
         identity: &Identity,
         mut request: Request,
         sender: &ReplySender,
-        delivery: Delivery,
+        mut delivery: Delivery,
     ) -> Result<Ticket, CommandError> {
         let identity = self.get_current_identity(identity)?;
         let rights = &identity.rights;
@@ -142,12 +142,14 @@ impl Gateway {
                     denied_items = list_errors(updates.iter().zip(0..).map(|(update, index)| {
                         rights.authorize_update(&update)?;
                         let is_refused = delivery.refused_indexes.binary_search(&index).is_ok();
-                        if is_refused { Err(latchdb_replica::EARLIER_CLOSE_FAILED) } else { Ok(()) }
+                        if is_refused { Err(latchdb_command::EARLIER_UPDATE_FAILED) } else { Ok(()) }
                     }));
                 }
                 if !denied_items.is_empty() {
                     let mut packer = UpdatePacker::default();
                     skip_denied_items(updates.iter(), &denied_items).try_for_each(|update| packer.push(&update))?;
+                    let tokens = &mut delivery.update_context.tokens;
+                    *tokens = tokens.select_tokens(skip_denied_items(0..updates.get_count(), &denied_items));
                     *updates = packer.finish();
                 }
                 (true, updates.get_count())
@@ -203,8 +205,18 @@ impl Gateway {
         identity: &Identity,
         request: Request,
     ) -> Result<(Response, Reservation), CommandError> {
+        self.execute_request_with_context(identity, request, Default::default()).await
+    }
+
+    pub async fn execute_request_with_context(
+        &self,
+        identity: &Identity,
+        request: Request,
+        update_context: latchdb_replica::UpdateContext,
+    ) -> Result<(Response, Reservation), CommandError> {
         let reservation = Arc::new(Mutex::new(Reservation::new(&self.client_buffers)));
-        let delivery = Delivery { result_reservation: Some(reservation.clone()), ..Delivery::default() };
+        let delivery =
+            Delivery { update_context, result_reservation: Some(reservation.clone()), ..Delivery::default() };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
         let ticket = self.submit_request(identity, request, &sender, delivery)?;

@@ -154,8 +154,13 @@ impl Server {
         )?;
         let (region, failure_group) =
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();
-        let identity =
-            ReplicaIdentity { cluster_id: genesis.cluster_id, name: config.name.clone(), region, failure_group };
+        let identity = ReplicaIdentity {
+            cluster_id: genesis.cluster_id,
+            name: config.name.clone(),
+            region,
+            failure_group,
+            accepts_update_tokens: true,
+        };
         let gateway = Arc::new(Gateway::new(identity, engine, security, metrics));
 
         let [resp_limit, http_limit] = limit_connections(config, open_file_limit, transport.count_members());

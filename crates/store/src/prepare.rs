@@ -14,7 +14,7 @@ use crate::codec::payload::{Change, PayloadBuilder};
 use crate::decision::{Proposal, includes_ruling};
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Requirement, Target, get_inline_number};
-use crate::request_order::{AcknowledgementOrder, FinisherOrder, RequestOrder};
+use crate::request_order::RequestOrder;
 use crate::store::{build_key_error, convert_type_error};
 use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
 use crate::{GROUP_LENGTH, Store};
@@ -45,6 +45,9 @@ pub struct OriginContext<'a> {
     pub is_counted_globally: bool,
     /// Whether the stream may carry the claims of keyspaces whose home is `region`.
     pub is_counted_regionally: bool,
+    /// Whether the origin has applied the session token of the update at an index, as far as it can cover the claims of a
+    /// keyspace with a given home region.
+    pub is_token_applied: &'a dyn Fn(u32, Option<RegionId>) -> bool,
     pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,
@@ -145,8 +148,8 @@ struct Preparation<'a> {
     builder: &'a mut PayloadBuilder,
     dots: DotValidator<'a>,
     order: RequestOrder<'a>,
-    acknowledgement_order: AcknowledgementOrder<'a>,
-    finisher_order: FinisherOrder<'a>,
+    /// The index of the update that is being validated.
+    update_index: u32,
     /// The keyspace index and the name of each key whose marks are in the batch. No division of a request separates the
     /// fills of a round that has a `ConcurrentFill`, so a record for each of them and each group would have no bound.
     marked_keys: HashSet<(u32, Vec<u8>)>,
@@ -170,9 +173,8 @@ impl Store {
             context,
             builder,
             dots: DotValidator::new(&self.writers, context),
-            order: RequestOrder::default(),
-            acknowledgement_order: AcknowledgementOrder::new(updates),
-            finisher_order: FinisherOrder::default(),
+            order: RequestOrder::new(updates),
+            update_index: 0,
             marked_keys: HashSet::new(),
         };
         let mut remaining_updates = updates.iter();
@@ -213,12 +215,8 @@ impl<'a> Preparation<'a> {
     #[inline(always)]
     fn prepare_in_order(&mut self, index: u32, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
-        let is_sealable = keyspace.definition.is_sealable;
-        let is_blocked = is_sealable && self.order.is_blocked(target, &update.operation)
-            || self
-                .acknowledgement_order
-                .is_blocked(update.key, target, &update.operation, || self.store.has_open_race(keyspace));
-        let mut result = match is_blocked {
+        self.update_index = index;
+        let mut result = match self.order.is_blocked(update, keyspace, target) {
             true => Err(Exception::Blocked),
             false
                 if keyspace.cold.has_files()
@@ -229,13 +227,7 @@ impl<'a> Preparation<'a> {
             }
             false => self.prepare_update(update, target),
         };
-        if matches!(update.operation, Operation::FeedAck { .. }) {
-            result =
-                result.map_err(|exception| self.acknowledgement_order.order_exception(index, update.key, exception));
-        }
-        if is_sealable {
-            self.order.record_result(keyspace, target, &update.operation, &mut result);
-        }
+        self.order.record_result((index, update), keyspace, target, &mut result);
         result
     }
 
@@ -369,15 +361,6 @@ impl<'a> Preparation<'a> {
                 keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
             return Err(convert_type_error(declared_error.err().unwrap_or(error)).into());
         }
-        let is_remainder_blocked = self.finisher_order.is_remainder_blocked();
-        if (is_remainder_blocked || !keyspace.triggers.is_empty())
-            && (dot.is_some() || !update.path.is_root() && keyspace.get_type().has_counter())
-            && (is_remainder_blocked
-                || self.store.has_open_race(keyspace)
-                    && self.is_finisher_blocked(update, &lattice_update, keyspace, target))
-        {
-            return Err(Exception::Blocked);
-        }
         if let Err(exception) = self.check_home_region(keyspace) {
             if let (Exception::Forward(_), Operation::Increment { amount, dot }) = (&exception, update.operation) {
                 self.dots.check_forwarded_dot(dot, keyspace, compute_fingerprint(target, update.path, amount))?;
@@ -429,7 +412,7 @@ impl<'a> Preparation<'a> {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
         if !keyspace.triggers.is_empty() && !is_contained {
-            self.check_race_order(update.path, &lattice_update, keyspace, target)?;
+            self.check_race_order(update, &lattice_update, keyspace, target)?;
         }
         if self.context.is_baseline {
             self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
@@ -440,30 +423,6 @@ impl<'a> Preparation<'a> {
             self.dots.consume_dot();
         }
         Ok(())
-    }
-
-    /// Records `update` in `finisher_order`. An update other than an increment counts only if it adds a member, or finishes.
-    fn is_finisher_blocked(
-        &mut self,
-        update: &Update<'a>,
-        lattice_update: &lattice::Update<'_>,
-        keyspace: &Keyspace,
-        target: &Target<'a>,
-    ) -> bool {
-        let missing_member_count = self.store.count_missing_members(target, update.path, lattice_update);
-        let is_forwarded = self.is_forwarded(update, keyspace);
-        let is_finishing = || self.store.would_finish_race(target, update.path, lattice_update);
-        let (amount, route) = match update.operation {
-            Operation::Increment { amount, dot } => (Some(amount), self.dots.find_route(dot, is_forwarded)),
-            _ if missing_member_count.is_none() && !is_finishing() => return false,
-            _ => (None, (!is_forwarded).then_some(WriterOwner::Stream(self.context.stream))),
-        };
-        let would_finish = |total| {
-            let increment = lattice::Update::Increment { column: self.context.region.0, amount: total };
-            amount.map_or_else(is_finishing, |_| self.store.would_finish_race(target, update.path, &increment))
-        };
-        let key_path = (target, update.path);
-        self.finisher_order.record_update(key_path, amount.unwrap_or(0), route, missing_member_count, would_finish)
     }
 
     /// Acknowledges, for every group, the thresholds that `lattice_update` meets on an empty key. An outcome would hold
@@ -524,8 +483,8 @@ impl<'a> Preparation<'a> {
     #[inline(always)]
     fn check_race_order(
         &mut self,
-        path: Path<'_>,
-        update: &lattice::Update<'_>,
+        update: &Update<'_>,
+        lattice_update: &lattice::Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
     ) -> Result<(), Exception> {
@@ -533,10 +492,21 @@ impl<'a> Preparation<'a> {
             Some(_) => self.context.is_counted_regionally,
             None => self.context.is_counted_globally,
         };
-        if is_counted && !self.store.has_race_backfills() {
+        let is_behind_token = keyspace.triggers.iter().any(|trigger| trigger.winner_count.is_some())
+            && !(self.context.is_token_applied)(self.update_index, keyspace.home_region);
+        let can_order = is_counted && !is_behind_token;
+        if can_order && !self.store.has_race_backfills() {
             return Ok(());
         }
-        self.store.admit_race_update(target, (path, update), is_counted, self.builder.get_unapplied_gains())
+        let gains = self.builder.get_unapplied_gains();
+        match self.store.admit_race_update(target, (update.path, lattice_update), can_order, gains) {
+            Err(Exception::Deferred) if is_behind_token => Err(reject_update(
+                ErrorCode::Refused,
+                update.key,
+                "would finish a race, and this replica is behind the session token: retry, or try another replica",
+            )),
+            result => result,
+        }
     }
 
     /// Admits an update that the state contains. It changes a key only if the original is lost, and seals must then

@@ -4,15 +4,11 @@
 //! shows no effect of the request until its batch is applied, and some updates leave that batch for another origin.
 
 use hashbrown::{HashMap, HashSet};
-use latchdb_command::limits::MAX_AMOUNT;
-use latchdb_command::{ErrorCode, Operation, PackedUpdates, Path};
+use latchdb_command::{ErrorCode, Operation, PackedUpdates, RetryBarrier, Update};
 use latchdb_lattice::{LatticeType, Value};
 
+use crate::Exception;
 use crate::keyspace::{Keyspace, Target};
-use crate::{Exception, WriterOwner};
-
-/// Each blocked finisher is a gap in its writer's window, until it is logged. A window keeps those of a few requests.
-const MAX_BLOCKED_FINISHER_COUNT: u32 = 1024;
 
 /// The index of a keyspace, and a name.
 type KeyId<'a> = (u32, &'a [u8]);
@@ -21,134 +17,79 @@ fn get_key_id<'a>(target: &Target<'a>) -> KeyId<'a> {
     (target.keyspace_index, target.key.name)
 }
 
-#[derive(Default)]
 pub struct RequestOrder<'a> {
+    updates: &'a PackedUpdates,
+    /// By key, the index of the first update that is no `FEEDACK`. It is built when it is first needed.
+    first_change_indexes: Option<HashMap<&'a [u8], u32>>,
+    /// The keys with an earlier `FEEDACK` that may be validated again, because its event has not fired or is not loaded.
+    undecided_keys: HashSet<&'a [u8]>,
     /// The keys that an earlier update closes, or may close once it is validated.
     closing_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier `SEAL` that is in the batch or in the state. Another one has the same outcome.
     sealed_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier `SEAL` that goes to their home region.
     forwarded_seal_keys: HashSet<KeyId<'a>>,
-    /// The keys with an earlier update that is validated later or elsewhere.
+    /// The keys with an earlier update that is validated later or elsewhere, or that its client may retry.
     postponed_keys: HashSet<KeyId<'a>>,
     /// The slots that are empty in the store and that the request fills, and their number for each key.
     added_slots: HashSet<(KeyId<'a>, u32)>,
     added_slot_counts: HashMap<KeyId<'a>, u32>,
 }
 
-/// The routes of some updates. See `DotValidator::find_route`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Routes {
-    Single(Option<WriterOwner>),
-    Multiple,
-}
-
-impl Routes {
-    fn join_routes(&mut self, other: Routes) {
-        if *self != other {
-            *self = Routes::Multiple;
-        }
-    }
-}
-
-/// Orders the updates that finish keys of a race. Only those that take one route keep their order by themselves.
-#[derive(Default)]
-pub struct FinisherOrder<'a> {
-    /// The sum of the amounts, and the routes, of each key's updates so far.
-    keys: HashMap<KeyId<'a>, (u64, Routes)>,
-    /// The paths of each key's updates so far that add a member to the stored value.
-    added_member_paths: HashMap<KeyId<'a>, HashSet<Path<'a>>>,
-    /// By keyspace index, the routes of the keys that these updates finish.
-    finisher_routes: HashMap<u32, Routes>,
-    blocked_count: u32,
-}
-
-impl<'a> FinisherOrder<'a> {
-    /// Whether all further increments, and all updates that share a race with increments, have to wait. They then add no
-    /// gap, and none of them overtakes another.
-    #[inline]
-    pub fn is_remainder_blocked(&self) -> bool {
-        self.blocked_count >= MAX_BLOCKED_FINISHER_COUNT
-    }
-
-    /// Records an update, and returns whether it has to wait for earlier ones. `would_finish` tests a sum of increments.
-    /// `missing_member_count` is the result of `Store::count_missing_members`.
-    pub fn record_update(
-        &mut self,
-        (target, path): (&Target<'a>, Path<'a>),
-        amount: u64,
-        route: Option<WriterOwner>,
-        missing_member_count: Option<i64>,
-        would_finish: impl FnOnce(u64) -> bool,
-    ) -> bool {
-        let (total, routes) = self.keys.entry(get_key_id(target)).or_insert((0, Routes::Single(route)));
-        *total = total.saturating_add(amount).min(MAX_AMOUNT);
-        routes.join_routes(Routes::Single(route));
-        let has_all_members = missing_member_count.is_some_and(|missing_count| {
-            let paths = self.added_member_paths.entry(get_key_id(target)).or_default();
-            paths.insert(path);
-            paths.len() as i64 >= missing_count
-        });
-        if !has_all_members && !would_finish(*total) {
-            return false;
-        }
-        let finisher_routes = self.finisher_routes.entry(target.keyspace_index).or_insert(*routes);
-        finisher_routes.join_routes(*routes);
-        let is_blocked = *finisher_routes == Routes::Multiple;
-        self.blocked_count += u32::from(is_blocked);
-        is_blocked
-    }
-}
-
-/// Orders each `FEEDACK` whose event has not fired, or is not loaded, with the updates that could fire it.
-pub struct AcknowledgementOrder<'a> {
-    updates: &'a PackedUpdates,
-    /// By key, the index of the first update that is no `FEEDACK`. It is built for the first undecided `FEEDACK`.
-    first_change_indexes: Option<HashMap<&'a [u8], u32>>,
-    /// The keys with an earlier `FEEDACK` that may be validated again.
-    undecided_keys: HashSet<&'a [u8]>,
-    /// The indexes of the keyspaces with an open race in which such a key's update is blocked.
-    blocked_races: HashSet<u32>,
-}
-
-impl<'a> AcknowledgementOrder<'a> {
-    pub fn new(updates: &'a PackedUpdates) -> AcknowledgementOrder<'a> {
-        AcknowledgementOrder {
+impl<'a> RequestOrder<'a> {
+    pub fn new(updates: &'a PackedUpdates) -> RequestOrder<'a> {
+        RequestOrder {
             updates,
             first_change_indexes: None,
             undecided_keys: HashSet::new(),
-            blocked_races: HashSet::new(),
+            closing_keys: HashSet::new(),
+            sealed_keys: HashSet::new(),
+            forwarded_seal_keys: HashSet::new(),
+            postponed_keys: HashSet::new(),
+            added_slots: HashSet::new(),
+            added_slot_counts: HashMap::new(),
         }
     }
 
-    /// Whether `operation` has to wait for the outcome of an earlier `FEEDACK` of `key`, or could overtake an update that
-    /// does in a race.
-    #[inline]
-    pub fn is_blocked(
+    /// Whether `update` has to wait for the outcome of earlier updates.
+    #[inline(always)]
+    pub fn is_blocked(&self, update: &Update<'a>, keyspace: &Keyspace, target: &Target<'a>) -> bool {
+        keyspace.definition.is_sealable && self.is_blocked_by_close(target, &update.operation)
+            || !self.undecided_keys.is_empty()
+                && !matches!(update.operation, Operation::FeedAck { .. })
+                && self.undecided_keys.contains(update.key)
+    }
+
+    /// Records the `result` of `update`, which is at `index`. Replaces it with `Blocked` if it would change their order.
+    #[inline(always)]
+    pub fn record_result(
         &mut self,
-        key: &[u8],
-        target: &Target<'_>,
-        operation: &Operation<'_>,
-        has_open_race: impl FnOnce() -> bool,
-    ) -> bool {
-        if self.undecided_keys.is_empty() || matches!(operation, Operation::FeedAck { .. }) {
-            return false;
+        (index, update): (u32, &Update<'a>),
+        keyspace: &Keyspace,
+        target: &Target<'a>,
+        result: &mut Result<(), Exception>,
+    ) {
+        if let Err(exception) = result
+            && self.record_exception(index, update, exception)
+        {
+            *exception = Exception::Blocked;
         }
-        let is_key_blocked = self.undecided_keys.contains(key);
-        if is_key_blocked && has_open_race() {
-            self.blocked_races.insert(target.keyspace_index);
+        if keyspace.definition.is_sealable {
+            self.record_sealable_result(keyspace, target, &update.operation, result);
         }
-        is_key_blocked || self.blocked_races.contains(&target.keyspace_index)
     }
 
-    /// Returns the exception of the `FEEDACK` at `index`, for which the validation has found `exception`.
+    /// Returns whether `update` would be validated again before an earlier update of its key has its outcome.
     #[cold]
-    pub fn order_exception(&mut self, index: u32, key: &'a [u8], exception: Exception) -> Exception {
-        // An origin that is behind the sender of the request defers the update instead of replying `LAGGING`.
-        if matches!(&exception, Exception::Rejected(error) if error.code != ErrorCode::Lagging) {
-            return exception;
+    fn record_exception(&mut self, index: u32, update: &Update<'a>, exception: &Exception) -> bool {
+        match (update.operation, exception) {
+            // An origin that is behind the sender of the request defers the update instead of replying `LAGGING`.
+            (_, Exception::Rejected(error)) if error.code != ErrorCode::Lagging => return false,
+            (Operation::FeedAck { .. }, _) => _ = self.undecided_keys.insert(update.key),
+            // The stub of a cold tally accepts events, and only its `SEAL` waits for the load.
+            (Operation::Seal, Exception::Loading) => {}
+            _ => return false,
         }
-        self.undecided_keys.insert(key);
         let first_change_indexes = self.first_change_indexes.get_or_insert_with(|| {
             let mut indexes = HashMap::new();
             for (update, index) in self.updates.iter().zip(0..) {
@@ -158,14 +99,11 @@ impl<'a> AcknowledgementOrder<'a> {
             }
             indexes
         });
-        if first_change_indexes.get(key).is_some_and(|&first| first < index) { Exception::Blocked } else { exception }
+        first_change_indexes.get(update.key).is_some_and(|&first| first < index)
     }
-}
 
-impl<'a> RequestOrder<'a> {
-    /// Whether `operation` has to wait for the outcome of earlier updates.
     #[inline]
-    pub fn is_blocked(&self, target: &Target<'a>, operation: &Operation<'_>) -> bool {
+    fn is_blocked_by_close(&self, target: &Target<'a>, operation: &Operation<'_>) -> bool {
         let key = get_key_id(target);
         if *operation == Operation::Seal && self.sealed_keys.contains(&key) {
             return false;
@@ -176,7 +114,7 @@ impl<'a> RequestOrder<'a> {
 
     /// Blocks an increment that would reach the home region on another route than an earlier `SEAL`.
     #[inline]
-    pub fn record_result(
+    fn record_sealable_result(
         &mut self,
         keyspace: &Keyspace,
         target: &Target<'a>,
@@ -191,6 +129,9 @@ impl<'a> RequestOrder<'a> {
             // The client retries it, and a later increment could be accepted at another origin meanwhile.
             (Operation::Seal, Err(Exception::Rejected(error))) if error.code.is_transient() => {
                 _ = self.closing_keys.insert(key)
+            }
+            (_, Err(Exception::Rejected(error))) if RetryBarrier::from_failure(operation, error).is_some() => {
+                _ = self.postponed_keys.insert(key)
             }
             (_, Err(Exception::Rejected(_))) => {}
             // These updates go to the home region in one request, and keep their order there.

@@ -1,15 +1,16 @@
-"""The positions of a race follow the order of a pipeline whose replica lacks an earlier increment of a finisher.
+"""A finisher ranks after the one whose token it has, even if its replica lacks that one, and an earlier increment of its own key.
 
-Steps: `kills` is a counter race to 10. Block the link between eu-2 and eu-3, and add 5 to `second` at eu-3. One pipeline
-of the same session at eu-2 then finishes `first` with two writers, and finishes `second`.
+Steps: `kills` is a counter race to 10. Block the link between eu-2 and eu-3, and add 5 to `second` at eu-3. The session
+then finishes `first` there with two writers, and finishes `second` at eu-2.
 With CONTROL=1, the link stays open, and eu-2 has applied the earlier increment.
-Promises: Q18, Q21. Expected: `first` has position 1.
+Promises: Q18, Q34. Expected: `first` has position 1.
 """
 
 import time
 
-from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
-from known_support import IS_CONTROL, read_events
+from harness import EU_NAMES, Cluster, Verdict, run_checks
+from known_support import IS_CONTROL
+from race_order import check_order, send_after
 
 SCHEMA = """
 [keyspaces.kills]
@@ -25,19 +26,12 @@ def check_race_order(cluster: Cluster) -> Verdict:
     time.sleep(1)
     if not IS_CONTROL:
         cluster.run_action("partition", "eu-2", "eu-3")
-    require_equal(earlier.execute_command("INCRBY", "kills:second", 5, "DOT", writers["eu-3"], 1), "OK", "INCRBY")
-    cluster.require_replies(EU_NAMES if IS_CONTROL else ["eu-1"], ("ATLEAST", "kills:second", 5, "WAIT", 1000), 1)
-    later.execute_command("SESSION", earlier.execute_command("SESSION"))
-    updates = [
-        ("INCRBY", "kills:first", 5, "DOT", writers["eu-1"], 1),
-        ("INCRBY", "kills:first", 5, "DOT", writers["eu-2"], 1),
-        ("INCRBY", "kills:second", 5, "DOT", writers["eu-1"], 2),
-    ]
-    require_equal(later.execute_pipeline(updates), ["OK"] * 3, "the replies to the pipeline")
+    token = send_after(earlier, "new", ("INCRBY", "kills:second", 5, "DOT", writers["eu-3"], 1))
+    increments = [("INCRBY", "kills:first", 5, "DOT", writers[name], 2) for name in ("eu-1", "eu-3")]
+    token = send_after(earlier, token, *increments)
+    send_after(later, token, ("INCRBY", "kills:second", 5, "DOT", writers["eu-2"], 1))
     cluster.run_action("heal")
-    wait_until(lambda: len(read_events(cluster, "eu-1", "race", "payer")) == 2, 20)
-    winners = [event[0] for event in sorted(read_events(cluster, "eu-1", "race", "payer"), key=lambda event: event[2])]
-    return Verdict(winners == ["kills:first", "kills:second"], f"the winners are {winners}, expected kills:first first")
+    return check_order(cluster, {"race": ["kills:first", "kills:second"]})
 
 
 run_checks(check_race_order)

@@ -94,7 +94,7 @@ pub(crate) fn build_batch_seeds() -> Vec<Vec<u8>> {
         |session| BatchRequest::Queries { queries: pack_commands(&QUERIES[..4]).1, wait_ms: 5, session };
     let build_session_queries = |count| build_queries(Some(SessionStart::After(Arc::new(build_token(count)))));
     let connections = [
-        vec![BatchRequest::Updates(pack_commands(&UPDATES).0)],
+        vec![BatchRequest::Updates(pack_commands(&UPDATES).0, None)],
         vec![build_queries(None), build_queries(Some(SessionStart::New))],
         [2, 2, 4, 1].map(build_session_queries).into(),
         vec![BatchRequest::Admin(AdminRequest::Explain { key: "rounds:1".into() })],

@@ -43,6 +43,7 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
         is_admitted_regionally: true,
         is_counted_globally: true,
         is_counted_regionally: true,
+        is_token_applied: &|_, _| true,
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,

@@ -140,7 +140,7 @@ impl Pool {
 
 fn count_items(request: &BatchRequest) -> u32 {
     match request {
-        BatchRequest::Updates(updates) => updates.get_count(),
+        BatchRequest::Updates(updates, _) => updates.get_count(),
         BatchRequest::Queries { queries, .. } => queries.get_count(),
         BatchRequest::Admin(_) => 1,
     }

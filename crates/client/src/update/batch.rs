@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_BYTES};
 use latchdb_command::{
-    CommandError, Dot, Operation, PackedUpdates, Path, SessionToken, Update, UpdatePacker, WriterId,
+    CommandError, Dot, Operation, PackedUpdates, Path, SessionToken, Update, UpdatePacker, UpdateTokens, WriterId,
 };
 
 use super::writers::Writer;
@@ -48,6 +48,8 @@ pub struct UpdateBatch {
     pub(super) increment_count: u64,
     /// What a replica's state must cover before a late fill is sent to it.
     pub(super) required_token: Option<Arc<SessionToken>>,
+    /// The token that the session of each update had at its submission.
+    pub(super) session_tokens: UpdateTokens,
 }
 
 impl UpdateBatch {

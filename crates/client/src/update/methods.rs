@@ -1,6 +1,6 @@
 //! The update methods of `Client`.
 
-use latchdb_command::{CommandError, Operation, Update, get_keyspace};
+use latchdb_command::{CommandError, Operation, Update, UpdateTokens, get_keyspace};
 
 use super::submission::run_submission;
 use crate::{BatchOutcome, Client, Target, UpdateBatch, UpdateOutcome};
@@ -8,8 +8,9 @@ use crate::{BatchOutcome, Client, Target, UpdateBatch, UpdateOutcome};
 /// Dropping the future of an update leaves its outcome unknown.
 impl Client {
     /// Sends `batch` as one request, with retries and hedging. It first waits while `max_pending_bytes` are in use.
-    pub async fn submit_updates(&self, batch: UpdateBatch) -> BatchOutcome {
+    pub async fn submit_updates(&self, mut batch: UpdateBatch) -> BatchOutcome {
         let _permit = self.shared.request_limit.acquire_permit(batch.get_count(), batch.packer.get_byte_count()).await;
+        batch.session_tokens = UpdateTokens::from_token(self.session.get_token());
         let outcome = run_submission(&self.shared, batch).await;
         self.observe_outcome(&outcome);
         outcome
@@ -98,6 +99,11 @@ impl Client {
         let build_executor = || {
             let shared = self.shared.clone();
             |batch| async move { run_submission(&shared, batch).await }
+        };
+        let token = self.session.get_token();
+        let push_update = |batch: &mut UpdateBatch| {
+            let index = batch.get_count();
+            push_update(batch).map(|()| batch.session_tokens.push_token(index, token.as_ref()))
         };
         let ticket = match self.shared.update_batcher.add_item(partition, permit, push_update, build_executor) {
             Ok(ticket) => ticket,

@@ -143,6 +143,7 @@ impl BatchOutcome {
             histories,
             writers: self.writers.clone(),
             increment_count: 0,
+            session_tokens: Default::default(),
             required_token,
         }
     }

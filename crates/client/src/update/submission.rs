@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use latchdb_command::{
     CommandError, Dot, ErrorCode, Operation, PackedUpdates, Response, ResponseBody, SessionToken, UpdatePacker,
-    get_keyspace,
+    UpdateTokens, get_keyspace,
 };
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
@@ -51,6 +51,7 @@ impl ItemStatus {
 
 struct Submission {
     updates: PackedUpdates,
+    session_tokens: UpdateTokens,
     histories: Vec<ItemHistory>,
     writers: Vec<Arc<Writer>>,
     statuses: Vec<ItemStatus>,
@@ -73,6 +74,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
     let order = SealOrder::new(&updates);
     let mut submission = Submission {
         updates,
+        session_tokens: batch.session_tokens,
         held_indexes: order.list_held_indexes(|_| true),
         late_fills: Vec::new(),
         finality_region: None,
@@ -187,8 +189,13 @@ impl Submission {
         // A hedge would take a late fill to a replica that may not cover `required_token`.
         let may_hedge =
             self.required_token.is_none() || !indexes.iter().any(|&index| self.histories[index].is_late_fill);
-        let (request, class) = (BatchRequest::Updates(updates.clone()), may_hedge.then_some(LatencyClass::Update));
-        let select_part = || select_independent_part(&updates);
+        let tokens = match indexes.len() == self.statuses.len() {
+            true => self.session_tokens.clone(),
+            false => self.session_tokens.select_tokens(indexes.iter().map(|&index| index as u32)),
+        };
+        let request = BatchRequest::Updates(updates.clone(), Some(tokens.clone()));
+        let class = may_hedge.then_some(LatencyClass::Update);
+        let select_part = || select_independent_part(&updates, &tokens);
         let handle_result = |result, is_partial: bool| {
             if !is_partial {
                 return self.record_attempt(&indexes, result);
@@ -376,14 +383,16 @@ fn list_independent_offsets(updates: &PackedUpdates) -> Vec<usize> {
     independent.map(|(offset, _)| offset).collect()
 }
 
-fn select_independent_part(updates: &PackedUpdates) -> IndependentPart {
+fn select_independent_part(updates: &PackedUpdates, tokens: &UpdateTokens) -> IndependentPart {
     let offsets = list_independent_offsets(updates);
     if offsets.len() == updates.get_count() as usize {
         IndependentPart::Whole
     } else if offsets.is_empty() {
         IndependentPart::Empty
     } else {
-        IndependentPart::Partial(BatchRequest::Updates(pack_selection(updates, offsets.into_iter()).finish()))
+        let tokens = tokens.select_tokens(offsets.iter().map(|&offset| offset as u32));
+        let updates = pack_selection(updates, offsets.into_iter()).finish();
+        IndependentPart::Partial(BatchRequest::Updates(updates, Some(tokens)))
     }
 }
 

@@ -67,6 +67,7 @@ impl MockReplica {
         let address = listener.local_addr().unwrap().to_string();
         let parts: Vec<&str> = name.split('-').collect();
         let identity = ReplicaIdentity {
+            accepts_update_tokens: true,
             cluster_id: ClusterId(1),
             name: name.into(),
             region: parts[0].into(),
@@ -116,7 +117,8 @@ impl MockReplica {
     }
 
     pub fn list_updates(&self) -> Vec<PackedUpdates> {
-        let select_updates = |request| if let BatchRequest::Updates(updates) = request { Some(updates) } else { None };
+        let select_updates =
+            |request| if let BatchRequest::Updates(updates, _) = request { Some(updates) } else { None };
         self.list_requests().into_iter().filter_map(select_updates).collect()
     }
 

@@ -276,7 +276,7 @@ async fn seal_is_not_sent_while_an_earlier_update_of_its_key_is_unknown() {
 async fn retry_of_an_update_after_a_seal_repeats_the_seal() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_script(|request| match request {
-        BatchRequest::Updates(updates) if updates.get_count() == 2 => fail_items(&[(1, ErrorCode::Unknown)]),
+        BatchRequest::Updates(updates, _) if updates.get_count() == 2 => fail_items(&[(1, ErrorCode::Unknown)]),
         _ => Reaction::Succeed,
     });
     let mut batch = UpdateBatch::default();
@@ -423,7 +423,7 @@ async fn update_without_a_reply_is_unknown_at_the_request_timeout() {
 async fn concurrent_calls_share_requests_and_get_their_own_outcomes() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_script(|request| {
-        let BatchRequest::Updates(updates) = request else { panic!("expected updates") };
+        let BatchRequest::Updates(updates, _) = request else { panic!("expected updates") };
         let odd_items = (0..)
             .zip(updates.iter())
             .filter(|item| matches!(item.1.operation, Operation::Max(value) if value % 2 == 1));
@@ -454,7 +454,7 @@ async fn concurrent_calls_share_requests_and_get_their_own_outcomes() {
 async fn stalled_update_does_not_delay_a_concurrent_call_for_another_keyspace() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_script(|request| match request {
-        BatchRequest::Updates(updates) if updates.iter().any(|update| update.key == b"remote:a") => Reaction::Hold,
+        BatchRequest::Updates(updates, _) if updates.iter().any(|update| update.key == b"remote:a") => Reaction::Hold,
         _ => Reaction::Succeed,
     });
     let client = connect_client(&replicas, |_| {}).await;
@@ -469,7 +469,7 @@ async fn stalled_update_does_not_delay_a_concurrent_call_for_another_keyspace() 
 async fn waiting_ruling_does_not_delay_a_concurrent_fill() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_script(|request| match request {
-        BatchRequest::Updates(updates) if updates.iter().any(|update| update.key == b"rounds:1") => Reaction::Hold,
+        BatchRequest::Updates(updates, _) if updates.iter().any(|update| update.key == b"rounds:1") => Reaction::Hold,
         _ => Reaction::Succeed,
     });
     let client = connect_client(&replicas, |_| {}).await;
@@ -507,4 +507,28 @@ async fn calls_wait_while_max_pending_bytes_are_in_use() {
         assert!(call.await.unwrap().is_acknowledged());
     }
     client.submit_updates(build_increments(&["shots:a"; 1000])).await.into_result().unwrap();
+}
+
+#[tokio::test]
+async fn each_update_of_a_shared_request_has_the_token_of_its_session_in_every_attempt() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    let client = connect_client(&replicas, |_| {}).await;
+    let other_session = client.create_session();
+    replicas[0].set_frontier([(1, 7)]);
+    assert!(client.raise_max("best:a", 1).await.is_acknowledged());
+    replicas[0].set_script(|request| match request {
+        BatchRequest::Updates(updates, _) if updates.get_count() == 2 => fail_items(&[(1, ErrorCode::Refused)]),
+        _ => Reaction::Succeed,
+    });
+    let outcomes = tokio::join!(biased; other_session.raise_max("best:b", 1), client.raise_max("best:c", 1));
+    assert!(outcomes.0.is_acknowledged() && outcomes.1.is_acknowledged());
+    let mut sent_frontiers = Vec::new();
+    for request in replicas[0].list_requests() {
+        if let BatchRequest::Updates(updates, Some(tokens)) = request {
+            let find_frontier = |index| tokens.find_token(index).map(|token| token.frontier.clone());
+            sent_frontiers.push(Vec::from_iter((0..updates.get_count()).map(find_frontier)));
+        }
+    }
+    let frontier = Some(build_frontier([(1, 7)]));
+    assert_eq!(sent_frontiers, [vec![None], vec![None, frontier.clone()], vec![frontier]]);
 }

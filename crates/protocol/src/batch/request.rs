@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::validate_wait_ms;
-use latchdb_command::{CommandError, PackedQueries, PackedUpdates};
+use latchdb_command::{CommandError, PackedQueries, PackedUpdates, UpdateTokens};
 use latchdb_encoding::{Reader, put_varint};
 
 use super::token::{NEW_SESSION, NO_TOKEN, TokenCodec};
@@ -16,10 +16,12 @@ const FORMAT_VERSION: u8 = 1;
 const UPDATES: u8 = 0;
 const QUERIES: u8 = 1;
 const ADMIN: u8 = 2;
+const UPDATES_WITH_TOKENS: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BatchRequest {
-    Updates(PackedUpdates),
+    /// `None` selects the session of the connection.
+    Updates(PackedUpdates, Option<UpdateTokens>),
     Queries {
         queries: PackedQueries,
         wait_ms: u32,
@@ -43,7 +45,15 @@ impl BatchRequestEncoder {
         header.push(FORMAT_VERSION);
         put_varint(header, request_id);
         let items: &[u8] = match request {
-            BatchRequest::Updates(updates) => {
+            BatchRequest::Updates(updates, Some(tokens)) => {
+                header.push(UPDATES_WITH_TOKENS);
+                tokens.encode_with(header, |output, token| match token {
+                    None => output.push(NEW_SESSION),
+                    Some(token) => self.tokens.put_token(output, token),
+                });
+                updates.as_bytes()
+            }
+            BatchRequest::Updates(updates, None) => {
                 header.push(UPDATES);
                 updates.as_bytes()
             }
@@ -88,7 +98,15 @@ impl BatchRequestDecoder {
         }
         let request_id = reader.read_varint().ok_or(build_error("request ID"))?;
         let request = match reader.read_byte() {
-            Some(UPDATES) => PackedUpdates::parse(payload.slice_ref(reader.get_remainder())).map(BatchRequest::Updates),
+            Some(kind @ (UPDATES | UPDATES_WITH_TOKENS)) => {
+                let read_token = |reader: &mut Reader<'_>| self.read_session(reader)?.map(SessionStart::into_token);
+                let tokens = match kind {
+                    UPDATES => None,
+                    _ => Some(UpdateTokens::decode_with(&mut reader, read_token).ok_or(build_error("session tokens"))?),
+                };
+                PackedUpdates::parse(payload.slice_ref(reader.get_remainder()))
+                    .map(|updates| BatchRequest::Updates(updates, tokens))
+            }
             Some(QUERIES) => {
                 let wait_ms = reader.read_varint().ok_or(build_error("wait_ms"))?;
                 let session = self.read_session(&mut reader).ok_or(build_error("session token"))?;

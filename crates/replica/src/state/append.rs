@@ -4,13 +4,14 @@
 //! watermark could pass the close timestamp of a key that the batch still changes.
 
 use bytes::Bytes;
-use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, WriterId};
+use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, UpdateTokens, WriterId};
 use latchdb_replication::{Micros, Replicator, SECOND};
 use latchdb_store::{Exception, MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use super::bulk_queue::BulkQueue;
+use crate::updates::ObservedPositions;
 
 const ALIAS_STREAM_WIRE_VERSION: u16 = 5;
 /// A working stream commits a heartbeat within a fraction of this time after any update.
@@ -19,6 +20,7 @@ const ALIAS_OWNER_TIMEOUT: Micros = SECOND;
 /// The batch under construction. It borrows the state, so nothing can be applied while it exists.
 pub(crate) struct OpenBatch<'a> {
     table: &'a StreamTable,
+    observed_positions: ObservedPositions<'a>,
     store: &'a mut Store,
     payload: &'a mut PayloadBuilder,
     context: OriginContext<'a>,
@@ -102,6 +104,7 @@ impl OpenBatch<'_> {
     pub fn add_updates(
         &mut self,
         updates: &PackedUpdates,
+        tokens: &UpdateTokens,
         permissions: UpdatePermissions,
         after: Option<&Frontier>,
     ) -> Validation {
@@ -111,6 +114,8 @@ impl OpenBatch<'_> {
         let is_state_durable = has_confirmed_copies || is_privileged && self.context.is_state_durable;
         let mut context =
             OriginContext { memory_pressure, is_privileged, is_baseline, is_import, is_state_durable, ..self.context };
+        let is_token_applied = self.observed_positions.build_token_test(tokens);
+        context.is_token_applied = &is_token_applied;
         let is_behind_sender = after.is_some_and(|frontier| !self.table.dominates(frontier));
         if is_behind_sender {
             (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);
@@ -128,6 +133,10 @@ impl OpenBatch<'_> {
 }
 
 impl ReplicatedState {
+    pub fn get_observed_positions(&self) -> ObservedPositions<'_> {
+        ObservedPositions { replicator: &self.replicator, unapplied_positions: &self.unapplied_positions }
+    }
+
     /// Call it before the first batch is applied.
     pub fn configure_writers(&mut self, memory_limit_bytes: Option<u64>) {
         self.store.set_own_region(self.region);
@@ -163,6 +172,7 @@ impl ReplicatedState {
             is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),
             is_counted_globally: self.replicator.is_counted(Scope::Global),
             is_counted_regionally: self.replicator.is_counted(Scope::Regional),
+            is_token_applied: &|_, _| true,
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
@@ -174,6 +184,10 @@ impl ReplicatedState {
             can_name_alias_stream: self.get_wire_version() >= ALIAS_STREAM_WIRE_VERSION,
             region_names: self.catalog.get_regions(),
             table,
+            observed_positions: ObservedPositions {
+                replicator: &self.replicator,
+                unapplied_positions: &self.unapplied_positions,
+            },
             store: &mut self.store,
             payload: &mut self.payload,
             context,

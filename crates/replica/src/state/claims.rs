@@ -1,7 +1,7 @@
 //! Logs the claims of triggers with `first`. Each origin has at most one undecided batch with claims, so it repeats a
 //! claim only if that batch is discarded.
 
-use latchdb_command::RegionId;
+use latchdb_command::{RegionId, Timestamp};
 use latchdb_replication::Replicator;
 use latchdb_stream::{BatchOutcome, Scope};
 
@@ -19,6 +19,11 @@ fn can_log_claims(replicator: &Replicator, region: RegionId, home_region: Option
 }
 
 impl ReplicatedState {
+    /// Makes the claims for the keys of a state delta follow the updates that it includes.
+    pub fn observe_delta_timestamp(&mut self, timestamp: Timestamp) {
+        self.replicator.observe_delta_timestamp(timestamp);
+    }
+
     /// Whether the next batch carries claims.
     pub fn has_due_claims(&self) -> bool {
         let is_decided =

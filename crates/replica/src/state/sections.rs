@@ -162,7 +162,7 @@ impl ReplicatedState {
         }
     }
 
-    pub(super) fn is_in_replay_period(&self) -> bool {
+    pub fn is_in_replay_period(&self) -> bool {
         self.deferral.replay.is_some()
     }
 

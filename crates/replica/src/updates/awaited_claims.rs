@@ -27,6 +27,18 @@ pub(super) struct AwaitedClaims {
     checked_version: u64,
 }
 
+/// Makes the token of the acknowledgement of `part` cover the claims of its keys. During a replay, that token omits other
+/// regions, one of which may have logged them.
+fn cover_claims(state: &mut ReplicatedState, part: &Part) {
+    let store = state.get_store();
+    if state.is_in_replay_period()
+        && store.has_undecided_races()
+        && part.updates.iter().any(|update| store.is_awaiting_position(update.key))
+    {
+        state.claim_frontier(&state.get_session_frontier());
+    }
+}
+
 impl AwaitedClaims {
     /// Acknowledges `part`, whose updates the store contains, once none of them awaits a claim.
     pub fn acknowledge_part(
@@ -44,6 +56,7 @@ impl AwaitedClaims {
             keys.extend(awaiting.map(|(offset, update)| (offset, update.key.to_vec())));
         }
         if keys.is_empty() {
+            cover_claims(state, &part);
             open.resolve_part(state, outbox, &part, []);
         } else {
             self.parts.push((part, keys));
@@ -62,6 +75,7 @@ impl AwaitedClaims {
             keys.is_empty()
         });
         for (part, _) in Vec::from_iter(claimed) {
+            cover_claims(state, &part);
             open.resolve_part(state, outbox, &part, []);
         }
     }
@@ -70,6 +84,7 @@ impl AwaitedClaims {
         let now = state.get_time();
         for (part, mut keys) in self.parts.extract_if(.., |(part, _)| now >= part.received_at + REQUEST_TIMEOUT) {
             keys.retain(|(_, key)| state.get_store().is_awaiting_claim(key));
+            cover_claims(state, &part);
             open.resolve_part(state, outbox, &part, keys.into_iter().map(|(offset, _)| (offset, NOT_CLAIMED)));
         }
     }

@@ -1,10 +1,9 @@
 //! Limits the work and the size of a batch, which its origin validates in one turn and every replica joins in one turn.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use latchdb_command::{Operation, PackedUpdates, get_keyspace};
 use latchdb_schema::{Keyspace, Schema};
-use latchdb_store::Store;
 
 use super::{MAX_BATCH_UPDATE_COUNT, UpdatePipeline};
 use crate::open_requests::{Part, RequestKind};
@@ -44,7 +43,7 @@ fn measure_prefix(schema: &Schema, part: &Part) -> (u32, u32) {
 struct Division {
     /// For the next batch.
     first: Vec<u32>,
-    /// They must follow an update of their key, or of their open race, in `first`.
+    /// They must follow an update of their key in `first`.
     blocked: Vec<u32>,
     independent: Vec<u32>,
 }
@@ -57,13 +56,7 @@ struct OrderedKey {
     indivisible_end: u32,
 }
 
-fn divide_updates(store: &Store, updates: &PackedUpdates, prefix_count: u32) -> Division {
-    let schema = store.get_schema();
-    let prefix = updates.iter().take(prefix_count as usize);
-    let mut race_keyspaces = HashSet::<&[u8]>::from_iter(prefix.map(|update| get_keyspace(update.key)));
-    race_keyspaces.retain(|name| {
-        schema.find_keyspace(name).is_some_and(|keyspace| store.has_open_race_in_keyspace(keyspace.index))
-    });
+fn divide_updates(schema: &Schema, updates: &PackedUpdates, prefix_count: u32) -> Division {
     let is_round = |key| schema.find_keyspace(get_keyspace(key)).and_then(Keyspace::get_slot_count).is_some();
     let mut ordered_keys = HashMap::<&[u8], OrderedKey>::new();
     for (update, offset) in updates.iter().zip(0..).filter(|(update, _)| update.operation.is_order_sensitive()) {
@@ -81,7 +74,6 @@ fn divide_updates(store: &Store, updates: &PackedUpdates, prefix_count: u32) -> 
             }
             Some(key) if key.is_in_prefix => &mut division.blocked,
             _ if offset < prefix_count => &mut division.first,
-            _ if race_keyspaces.contains(get_keyspace(update.key)) => &mut division.blocked,
             _ => &mut division.independent,
         };
         offsets.push(offset);
@@ -132,7 +124,7 @@ impl UpdatePipeline {
 
     /// The updates after the first `prefix_count` move to the end of the queue, or are blocked if their order matters.
     fn divide_first_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, prefix_count: u32) {
-        let division = divide_updates(state.get_store(), &self.queue[0].updates, prefix_count);
+        let division = divide_updates(state.get_store().get_schema(), &self.queue[0].updates, prefix_count);
         let first = self.open.select_updates(&self.queue[0], &division.first);
         self.queue_bytes += first.updates.as_bytes().len();
         let whole = std::mem::replace(&mut self.queue[0], first);

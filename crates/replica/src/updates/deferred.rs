@@ -23,12 +23,6 @@ struct PolledPart {
     part: Part,
     /// The incomplete admission under which it would be deferred again, if that is known.
     blocking_admission: Option<Admission>,
-    /// The admission at its validation, and whether this replica was behind its sender. `None` if it waits for a cold key.
-    validation: Option<(Admission, bool)>,
-}
-
-fn is_behind_sender(state: &ReplicatedState, part: &Part) -> bool {
-    part.after.as_ref().is_some_and(|after| !state.get_table().dominates(after))
 }
 
 #[derive(Default)]
@@ -47,17 +41,16 @@ impl DeferredParts {
     }
 
     pub fn insert_unadmitted_part(&mut self, state: &ReplicatedState, part: Part) {
-        let is_behind_sender = is_behind_sender(state, &part);
+        let is_behind_sender = part.after.as_ref().is_some_and(|after| !state.get_table().dominates(after));
         let is_incomplete = |admission: &Admission| admission.iter().any(|&(is_admitted, _)| !is_admitted);
         let may_await_other_change = is_behind_sender || state.get_store().has_race_backfills();
-        let admission = get_admission(state);
         let blocking_admission =
-            Some(admission).filter(|admission| is_incomplete(admission) && !may_await_other_change);
-        self.polled.push(PolledPart { part, blocking_admission, validation: Some((admission, is_behind_sender)) });
+            Some(get_admission(state)).filter(|admission| is_incomplete(admission) && !may_await_other_change);
+        self.polled.push(PolledPart { part, blocking_admission });
     }
 
     pub fn insert_loading_part(&mut self, part: Part) {
-        self.polled.push(PolledPart { part, blocking_admission: None, validation: None });
+        self.polled.push(PolledPart { part, blocking_admission: None });
     }
 
     pub fn insert_late_part(&mut self, part: Part, scope: Scope, close_timestamp: Timestamp) {
@@ -88,21 +81,6 @@ impl DeferredParts {
             }
         }
         parts
-    }
-
-    /// While a race is open, removes the parts that a later part would overtake in the next batch: those whose admission
-    /// has changed, or whose sender's frontier has been applied, since their validation.
-    pub fn take_overtakable_parts(&mut self, state: &ReplicatedState) -> Vec<Part> {
-        if self.polled.is_empty() || !state.get_store().has_open_races() {
-            return Vec::new();
-        }
-        let admission = get_admission(state);
-        let is_overtakable = |polled: &mut PolledPart| match polled.validation {
-            Some((_, true)) => !is_behind_sender(state, &polled.part),
-            Some((previous, false)) => previous != admission,
-            None => false,
-        };
-        self.polled.extract_if(.., is_overtakable).map(|polled| polled.part).collect()
     }
 
     pub fn take_expired_polled_parts(&mut self, now: Micros, timeout: Micros) -> impl Iterator<Item = Part> {

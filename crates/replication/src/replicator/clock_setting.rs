@@ -8,6 +8,16 @@ use crate::health::PeerStatus;
 use crate::readiness::ServiceLevel;
 
 impl Replicator {
+    /// Returns an upper bound on the timestamps of the applied batches, and of the updates that state deltas have brought.
+    pub fn get_max_observed_timestamp(&self) -> Timestamp {
+        self.view.table.get_max_timestamp().max(self.origin.clock.get_delta_timestamp())
+    }
+
+    /// Makes the timestamp of every later batch exceed the `get_max_observed_timestamp` of the source of a state delta.
+    pub fn observe_delta_timestamp(&mut self, timestamp: Timestamp) {
+        self.origin.clock.observe_delta_timestamp(timestamp);
+    }
+
     /// Handles the `reading` in the reply of `peer`, with `status`, to a probe that was sent at `sent_at`.
     pub(super) fn handle_clock_reading(
         &mut self,

@@ -95,7 +95,7 @@ pub(crate) struct Delivery {
     /// Whether a wait may end early.
     pub can_fail_over: bool,
     pub update_context: UpdateContext,
-    /// The sorted indexes of the updates that get `EARLIER_CLOSE_FAILED`, and are not submitted.
+    /// The sorted indexes of the updates that get `EARLIER_UPDATE_FAILED`, and are not submitted.
     pub refused_indexes: Vec<u32>,
     pub result_reservation: Option<SharedReservation>,
 }
@@ -184,6 +184,7 @@ impl EngineHandle {
     ) -> Result<RequestId, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
         let context = std::mem::take(&mut delivery.update_context);
+        let charged_bytes = charged_bytes + context.tokens.get_heap_size();
         self.submit_input(kind, charged_bytes, sender, delivery, |id| match request {
             Request::Updates(updates) if context != UpdateContext::default() => {
                 Input::UpdatesWithContext { id, updates, context }

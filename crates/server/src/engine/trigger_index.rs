@@ -10,10 +10,8 @@ pub(crate) struct TriggerIndex {
     pub is_schema_current: bool,
     pub keyspace_by_trigger: HashMap<String, String>,
     pub keyspace_names: HashSet<Vec<u8>>,
-    /// The names of the keyspaces that have a trigger with `first`.
-    pub race_keyspaces: HashSet<Vec<u8>>,
-    /// The home region of each of `race_keyspaces` that has one.
-    pub race_home_regions: HashMap<Vec<u8>, String>,
+    /// The names of the keyspaces whose keys no `SEAL` can close.
+    pub unsealable_keyspaces: HashSet<Vec<u8>>,
     /// The triggers of the schema below this index need no further update.
     pub settled_trigger_count: usize,
 }
@@ -23,15 +21,11 @@ impl TriggerIndex {
     pub fn update_triggers(&mut self, schema: &Schema) {
         let (triggers, keyspaces) = (&schema.get_triggers()[self.settled_trigger_count..], schema.get_keyspaces());
         let new_keyspaces = keyspaces[self.keyspace_names.len()..].iter();
+        let unsealable = new_keyspaces.clone().filter(|keyspace| !keyspace.is_sealable);
+        self.unsealable_keyspaces.extend(unsealable.map(|keyspace| keyspace.name.clone().into_bytes()));
         self.keyspace_names.extend(new_keyspaces.map(|keyspace| keyspace.name.clone().into_bytes()));
         for named in triggers.iter().filter_map(|trigger| schema.find_trigger(&trigger.name)) {
             self.keyspace_by_trigger.insert(named.name.clone(), keyspaces[named.keyspace_index as usize].name.clone());
-        }
-        let races = triggers.iter().filter(|trigger| trigger.winner_count.is_some());
-        for keyspace in races.map(|race| &keyspaces[race.keyspace_index as usize]) {
-            let name = keyspace.name.as_bytes();
-            self.race_keyspaces.insert(name.to_vec());
-            self.race_home_regions.extend(keyspace.home_region.clone().map(|region| (name.to_vec(), region)));
         }
         let is_moving = triggers.iter().map(|trigger| keyspaces[trigger.keyspace_index as usize].is_receiving_keys());
         self.settled_trigger_count += is_moving.take_while(|is_moving| !is_moving).count();

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use latchdb_command::{CommandError, Dot, ErrorCode, Operation, Request, Ruling, Update, UpdatePacker, WriterId};
+use latchdb_command::{
+    CommandError, Dot, ErrorCode, Operation, Request, Ruling, Update, UpdatePacker, UpdateTokens, WriterId,
+};
+use latchdb_replica::UpdateContext;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -130,7 +133,9 @@ pub(super) async fn apply_updates(
     // A 429 after the submission would deny acknowledged updates.
     let mut reservation = Reservation::new(&gateway.client_buffers);
     reserve_reply(&mut reservation, update_count * FAILED_RESULT_BYTES)?;
-    let (response, _) = gateway.execute_request(&identity, Request::Updates(packer.finish())).await?;
+    let context = UpdateContext { tokens: UpdateTokens::from_token(after.clone()), ..UpdateContext::default() };
+    let (response, _) =
+        gateway.execute_request_with_context(&identity, Request::Updates(packer.finish()), context).await?;
 
     let results = list_update_results(response.body, update_count);
     let error = combine_errors(results.iter().filter_map(|result| result.as_ref().err()), update_count);

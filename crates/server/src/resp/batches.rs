@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, ErrorCode, Request, ResponseBody};
-use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec};
+use latchdb_command::{CommandError, ErrorCode, Request, ResponseBody, UpdateTokens};
+use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec, SessionStart};
 use latchdb_replica::RequestId;
 
 use super::context::{Context, Submission};
@@ -151,9 +151,17 @@ fn submit_request(
     byte_count: usize,
 ) -> Result<(RequestId, Option<Submission>), CommandError> {
     context.get_identity()?;
+    let mut delivery = Delivery { can_fail_over: true, ..Delivery::default() };
     let request = match request {
         BatchRequest::Admin(request) => return Ok((context.submit_admin(request, byte_count)?, None)),
-        BatchRequest::Updates(updates) => Request::Updates(updates),
+        BatchRequest::Updates(updates, tokens) => {
+            let tokens = tokens.unwrap_or_else(|| UpdateTokens::from_token(context.session.find_token()));
+            for token in tokens.iter_tokens() {
+                context.gateway.accept_session(SessionStart::After(token.clone()))?;
+            }
+            delivery.update_context.tokens = tokens;
+            Request::Updates(updates)
+        }
         BatchRequest::Queries { queries, wait_ms, session } => {
             let after = match session {
                 Some(session) => context.gateway.accept_session(session)?,
@@ -162,6 +170,6 @@ fn submit_request(
             Request::Queries { queries, after, wait_ms }
         }
     };
-    let submission = context.submit_request(request, Delivery { can_fail_over: true, ..Delivery::default() })?;
+    let submission = context.submit_request(request, delivery)?;
     Ok((submission.ticket.id, Some(submission)))
 }

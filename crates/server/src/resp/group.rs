@@ -22,7 +22,7 @@ static NEW_MEMBER_COUNT: Answer = Answer::Progress(0);
 type Prefix = (VecDeque<Result<Answer, CommandError>>, Arc<SessionToken>);
 
 pub(super) struct Group {
-    /// The `AFTER` argument of every query in the group. Updates need no token, so any can share a group.
+    /// The `AFTER` argument of every query in the group. Each update has its own token, so any can share a group.
     pub after: Option<SessionStart>,
     pub state: GroupState,
     pub item_count: u32,

@@ -103,7 +103,7 @@ impl<'a> Handler<'a> {
     /// Returns the memory of plain commands that have no reply yet, and of the tokens that the client has sent.
     pub fn get_pipeline_bytes(&self) -> usize {
         let token_bytes = self.context.session.get_imported_bytes() + self.batches.get_token_bytes();
-        self.pipeline.get_charged_bytes() + self.context.arrivals.get_heap_size() + token_bytes
+        self.pipeline.get_heap_size() + self.context.arrivals.get_heap_size() + token_bytes
     }
 
     /// Whether the replica has refused this connection's plain updates for so long that the client should reconnect.

@@ -4,7 +4,7 @@
 //!
 //! - The replica keeps the order of each key's updates within a request. A group of updates is submitted at once,
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
-//! - Two groups with updates to one race whose home is another region always conflict.
+//! - An update is refused if it would overtake the retry of an earlier one: see `RetryBarrier`.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
 //! - The queries that did not fit the reply to their group are submitted again, once the earlier replies are written.
@@ -15,20 +15,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_PAGE_COUNT, MAX_REQUEST_ITEMS};
 use latchdb_command::{
-    CommandError, Operation, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
-    get_keyspace,
+    CommandError, Operation, PackedQueries, PackedUpdates, Query, QueryPacker, Request, Response, ResponseBody,
+    SessionToken, Update, UpdatePacker, UpdateTokens,
 };
 use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
-use latchdb_replica::{Input, RequestId, UpdateContext, list_retried_keys};
+use latchdb_replica::{Input, RequestId, UpdateContext};
 
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::{PendingKinds, PendingWriters, UpdatesInFlight};
-use crate::engine::{Delivery, Event, RequestKind, TriggerIndex};
+use super::update_order::{FailedUpdates, UpdatesInFlight};
+use crate::engine::{Delivery, Event, RequestKind};
 
 /// Bounds the memory of a response whose answers may each be a page.
 const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
@@ -53,6 +53,8 @@ struct QueryGroup {
 struct UpdateGroup {
     index: GroupIndex,
     is_order_sensitive: bool,
+    /// When its first update was read.
+    received_at: Instant,
     /// Since when it conflicts with a group in flight.
     held_since: Option<Instant>,
 }
@@ -91,14 +93,10 @@ pub(super) struct Pipeline {
     updates: UpdatePacker,
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
-    writers: PendingWriters,
-    kinds: PendingKinds,
-    /// The keys whose `SEAL` or `FILL` got a transient error while `open_updates` was held, each with its item count then.
-    retried_keys: HashMap<Vec<u8>, u32>,
-    /// The schema at the opening of `open_updates`, if it has a race with a home region.
-    race_triggers: Option<Arc<TriggerIndex>>,
-    /// The keyspaces that `open_updates` updates, if they have a race and their home is another region.
-    open_race_keyspaces: HashSet<Vec<u8>>,
+    failed_updates: FailedUpdates,
+    update_tokens: UpdateTokens,
+    /// While `open_updates` is set, the token of the connection. It applies to updates without `AFTER`.
+    connection_token: Option<Arc<SessionToken>>,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
     /// When an update last waited for seals until its timeout.
@@ -120,6 +118,10 @@ impl Pipeline {
 
     pub fn get_charged_bytes(&self) -> usize {
         self.charged_bytes
+    }
+
+    pub fn get_heap_size(&self) -> usize {
+        self.charged_bytes + self.failed_updates.get_heap_size()
     }
 
     /// Returns for how long every update has been refused.
@@ -191,39 +193,24 @@ impl Pipeline {
     ) -> Result<(), CommandError> {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
-        self.pack_update(context, update)?;
+        self.pack_update(update, &after)?;
         self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
     }
 
     /// Adds `update` to the open group, which is held if `update` conflicts with a group in flight.
     #[inline]
-    fn pack_update(&mut self, context: &Context<'_>, update: &Update<'_>) -> Result<(), CommandError> {
+    fn pack_update(&mut self, update: &Update<'_>, after: &Option<SessionStart>) -> Result<(), CommandError> {
         self.updates.push(update)?;
-        let writers = self.writers.include_update(update);
-        self.writers = writers.unwrap_or(self.writers);
-        let follows_other_kind = self.kinds.record_update(update);
+        let token = match after {
+            None => self.connection_token.as_ref(),
+            Some(SessionStart::New) => None,
+            Some(SessionStart::After(token)) => Some(token),
+        };
+        self.update_tokens.push_token(self.updates.get_count() - 1, token);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
-        let mut follows_race_group = false;
-        if let Some(index) = &self.race_triggers
-            && let keyspace = get_keyspace(update.key)
-            && index.race_home_regions.get(keyspace).is_some_and(|region| *region != context.gateway.identity.region)
-            && !self.open_race_keyspaces.contains(keyspace)
-        {
-            self.open_race_keyspaces.insert(keyspace.to_vec());
-            follows_race_group = self.updates_in_flight.has_race_group(keyspace);
-        }
-        // An increment of another writer may take another route, and overtake one that finishes a race.
-        let may_overtake_finisher = || {
-            (writers == Some(PendingWriters::Multiple) || follows_other_kind)
-                && context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(get_keyspace(update.key))
-        };
-        let in_flight = &mut self.updates_in_flight;
-        if !open.is_held()
-            && !in_flight.is_empty()
-            && (follows_race_group || in_flight.conflicts_with(update) || may_overtake_finisher())
-        {
+        if !open.is_held() && !self.updates_in_flight.is_empty() && self.updates_in_flight.conflicts_with(update) {
             open.held_since = Some(Instant::now());
         }
         Ok(())
@@ -246,7 +233,7 @@ impl Pipeline {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
         for update in updates {
-            self.pack_update(context, update).expect("the updates fit an empty packer, and this one has room for them");
+            self.pack_update(update, &after).expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
         self.push_reply(PendingReply::Combined { group, count, after }, byte_count);
@@ -349,6 +336,9 @@ impl Pipeline {
     pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
         let Some(index) = self.group_by_request.remove(&id) else { return };
         self.get_group(index).complete_request(context, response);
+        if self.open_updates.is_some() {
+            self.connection_token = context.session.find_token();
+        }
         if let Some(answered_count) = self.get_group(index).discard_overloaded_suffix() {
             let (group, queries) = self.submitted_queries.take().expect("only one group of queries is in flight");
             self.deferred_queries.push_front((group, queries.skip_queries(answered_count)));
@@ -359,17 +349,20 @@ impl Pipeline {
                 self.get_group(open.index).is_overdue = true;
             }
         }
-        if self.open_updates.is_some_and(|open| open.is_held())
-            && let Some(updates) = self.updates_in_flight.find_order_sensitive_group(index)
-        {
-            let keys = list_retried_keys(updates, self.groups[index - self.first_group].list_update_errors());
-            self.retried_keys.extend(keys.into_iter().map(|key| (key.to_vec(), self.updates.get_count())));
-        }
-        if self.updates_in_flight.remove_group(index) {
+        if let Some(updates) = self.updates_in_flight.remove_group(index) {
+            self.record_update_errors(context, index, &updates);
             self.refusal_period = self.get_group(index).is_refused().then(|| {
                 let now = Instant::now();
                 (self.refusal_period.map_or(now, |(start, _)| start), now)
             });
+        }
+    }
+
+    fn record_update_errors(&mut self, context: &Context<'_>, index: GroupIndex, updates: &PackedUpdates) {
+        let errors = self.groups[index - self.first_group].list_update_errors();
+        if !errors.is_empty() {
+            let keyspaces = context.gateway.engine.triggers.read().unwrap().clone();
+            self.failed_updates.record_errors(&keyspaces, updates, errors, self.updates.get_count());
         }
     }
 
@@ -440,16 +433,12 @@ impl Pipeline {
             Some(open) if !self.updates.is_full() => open.index,
             _ => {
                 self.submit_updates(context);
-                if self.updates_in_flight.is_empty() {
-                    (self.writers, self.kinds) = Default::default();
-                }
-                let triggers = context.gateway.engine.triggers.read().unwrap();
-                self.race_triggers = (!triggers.race_home_regions.is_empty()).then(|| triggers.clone());
-                let index = self.create_group(None);
-                self.finality_timeout_at
-                    .take_if(|timeout_at| *timeout_at < context.arrivals.get_arrival_time(byte_count));
+                self.connection_token = context.session.find_token();
+                let (index, received_at) = (self.create_group(None), context.arrivals.get_arrival_time(byte_count));
+                self.finality_timeout_at.take_if(|timeout_at| *timeout_at < received_at);
                 self.get_group(index).is_overdue = self.finality_timeout_at.is_some();
-                self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, held_since: None });
+                self.open_updates =
+                    Some(UpdateGroup { index, is_order_sensitive: false, received_at, held_since: None });
                 index
             }
         }
@@ -459,26 +448,19 @@ impl Pipeline {
         let Some(open) = self.open_updates.take() else { return };
         assert!(!open.is_held() || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
         let updates = self.updates.finish();
-        self.race_triggers = None;
-        let race_keyspaces = std::mem::take(&mut self.open_race_keyspaces);
         let delay = open.held_since.map(|since| since.elapsed()).filter(|&delay| delay > MAX_UNREPORTED_DELAY);
         let update_context = UpdateContext {
             is_overdue: self.get_group(open.index).is_overdue,
             delay: delay.unwrap_or_default().as_micros() as u64,
+            tokens: std::mem::take(&mut self.update_tokens),
         };
-        let mut refused_indexes = Vec::new();
-        if !self.retried_keys.is_empty() {
-            let keys = std::mem::take(&mut self.retried_keys);
-            let refused = (0..).zip(updates.iter()).filter(|(index, update)| Some(index) < keys.get(update.key));
-            refused_indexes.extend(refused.map(|(index, _)| index));
-        }
+        let refused_indexes = self.failed_updates.take_blocked_indexes(&updates, open.received_at);
         let delivery = Delivery { update_context, refused_indexes, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
-        if !self.get_group(open.index).is_answered() {
+        if self.get_group(open.index).is_answered() {
+            self.record_update_errors(context, open.index, &updates);
+        } else {
             self.updates_in_flight.insert_group(open.index, updates, open.is_order_sensitive);
-            if !race_keyspaces.is_empty() {
-                self.updates_in_flight.mark_race_group(open.index, race_keyspaces);
-            }
         }
     }
 

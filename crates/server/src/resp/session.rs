@@ -49,15 +49,19 @@ impl Session {
     }
 
     pub fn get_token(&self, cluster_id: ClusterId) -> Arc<SessionToken> {
+        self.find_token().unwrap_or_else(|| Arc::new(SessionToken { cluster_id, ..SessionToken::default() }))
+    }
+
+    /// Returns `None` until the connection has had a response or a token.
+    pub fn find_token(&self) -> Option<Arc<SessionToken>> {
         match (&self.local, &self.imported) {
             // `imported` may be the newer one even if this process issued it, on another connection.
             (Some(local), Some(imported)) if !local.covers(imported) => {
                 let mut token = SessionToken::clone(local);
                 token.join(imported);
-                Arc::new(token)
+                Some(Arc::new(token))
             }
-            (Some(token), _) | (None, Some(token)) => token.clone(),
-            (None, None) => Arc::new(SessionToken { cluster_id, ..SessionToken::default() }),
+            (local, imported) => local.as_ref().or(imported.as_ref()).cloned(),
         }
     }
 

@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use latchdb_command::{
-    Answer, ClusterId, ErrorCode, Frontier, Operation, Query, ReplicaId, Request, Response, ResponseBody, SessionToken,
-    StreamId, WriterId,
+    Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
+    UpdateTokens,
 };
 use latchdb_replica::{Input, RequestId};
 use proptest::prelude::*;
@@ -20,7 +20,7 @@ mod shared_limits;
 
 const ISSUER: u64 = 5;
 
-/// A connection to a store of sealable `max` values. An update with a negative value is refused, and any
+/// A connection to a store of sealable `max` values. An update with a negative value is invalid, and any
 /// other fires the event of its key.
 struct Harness<'a> {
     handler: Handler<'a>,
@@ -31,6 +31,7 @@ struct Harness<'a> {
     request_count: usize,
     overdue_count: usize,
     last_delay: u64,
+    last_tokens: UpdateTokens,
     values: HashMap<Vec<u8>, i64>,
     sealed_keys: HashSet<Vec<u8>>,
 }
@@ -51,6 +52,7 @@ impl Harness<'_> {
             request_count: 0,
             overdue_count: 0,
             last_delay: 0,
+            last_tokens: UpdateTokens::default(),
             values: HashMap::new(),
             sealed_keys: HashSet::new(),
         }
@@ -70,6 +72,7 @@ impl Harness<'_> {
                     self.request_count += 1;
                     self.overdue_count += usize::from(context.is_overdue);
                     self.last_delay = context.delay;
+                    self.last_tokens = context.tokens;
                     self.unanswered.push((id, Request::Updates(updates)));
                 }
                 Event::Input(Input::BackdateQueries { .. }) => {}
@@ -104,6 +107,7 @@ impl Harness<'_> {
                             failures.push((index, CommandError::new(ErrorCode::Sealed, "model")));
                         }
                         Operation::Add { .. } => {}
+                        Operation::Max(..0) => failures.push((index, CommandError::new_malformed("model"))),
                         Operation::Max(value @ 0..) => {
                             let entry = self.values.entry(update.key.to_vec()).or_default();
                             *entry = value.max(*entry);
@@ -259,40 +263,59 @@ fn holds_only_updates_that_conflict_with_a_request_in_flight() {
 }
 
 #[test]
-fn increments_in_a_race_wait_together_for_those_of_other_writers() {
+fn held_updates_report_their_delay() {
     let gateway = create_gateway();
-    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"race".to_vec());
     let mut harness = Harness::new(&gateway);
-    let mut send_increment = |key: &str, issuer, number| {
-        harness.send_input(&format!("INCRBY {key} 1 DOT {} 1\r\n", WriterId::new(ReplicaId(issuer), number).0))
-    };
-    for (key, issuer, number) in
-        [("race:a", 1, 1), ("race:b", 1, 1), ("other:a", 2, 3), ("race:c", 1, 2), ("race:d", 2, 3)]
-    {
-        assert_eq!(send_increment(key, issuer, number), Stop::NeedsInput);
-    }
-    assert_eq!(harness.request_count, 3);
+    harness.send_input("MAX a 1\r\n");
+    harness.send_input("SEAL a\r\n");
+    std::thread::sleep(Duration::from_millis(150));
     harness.take_replies();
-    assert_eq!(harness.request_count, 4);
+    assert!(harness.last_delay >= 150_000, "the delay is {} µs", harness.last_delay);
 }
 
 #[test]
-fn updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay() {
+fn each_update_has_the_token_of_its_own_session() {
     let gateway = create_gateway();
-    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap())
-        .race_home_regions
-        .insert(b"race".to_vec(), "other".to_owned());
     let mut harness = Harness::new(&gateway);
-    let writer_id = WriterId::new(ReplicaId(1), 1).0;
-    let increment = format!("INCRBY race:c 1 DOT {writer_id} 1");
-    for command in ["MAX other:a 1", "MAX race:a 1", "MAX other:b 1", "MAX race:b 1", &increment] {
-        assert_eq!(harness.send_input(&format!("{command}\r\n")), Stop::NeedsInput);
-    }
-    assert_eq!(harness.request_count, 3);
-    std::thread::sleep(Duration::from_millis(150));
+    let [imported, given] = [build_token(6, 2), build_token(7, 3)];
+    harness.send_input(&format!("SESSION {}\r\nMIN z 1\r\n", imported.format_text()));
+    // The `SEAL` is refused before its submission, which shifts the indexes of the others.
+    harness.send_input(&format!("SEAL z\r\nMAX a 1\r\nMAX b 1 AFTER new\r\nMAX c 1 AFTER {}\r\n", given.format_text()));
     harness.take_replies();
-    assert_eq!(harness.request_count, 4);
-    assert!(harness.last_delay >= 150_000, "the delay is {} µs", harness.last_delay);
+    let tokens = [0, 1, 2].map(|index| harness.last_tokens.find_token(index).map(|token| &**token));
+    assert_eq!(tokens, [Some(&imported), None, Some(&given)]);
+}
+
+/// The model refuses every `MIN`.
+#[test]
+fn seal_is_refused_once_after_a_transient_error_of_its_key() {
+    let gateway = create_gateway();
+    for separator in ["", "PROGRESS a AFTER new\r\n", "SESSION NEW\r\n"] {
+        let mut harness = Harness::new(&gateway);
+        harness.send_input("MIN a 1\r\nMAX b -1\r\n");
+        harness.send_input(&format!("{separator}SEAL a\r\nSEAL b\r\n"));
+        let replies = harness.take_replies();
+        assert!(replies.ends_with("retry that one first\r\n+OK\r\n"), "{replies:?}");
+        assert!(!harness.sealed_keys.contains(&b"a"[..]));
+        harness.send_input("SEAL a\r\n");
+        assert_eq!(harness.take_replies(), "+OK\r\n");
+    }
+}
+
+#[test]
+fn only_the_retry_of_a_failed_update_lets_a_later_seal_and_its_successors_run() {
+    let gateway = create_gateway();
+    for (next_value, expected_refusal_count) in [(1, 0), (2, 2)] {
+        let mut harness = Harness::new(&gateway);
+        harness.send_input("MAX a 1\r\n");
+        let (id, _) = harness.unanswered.remove(0);
+        harness.send_response(id, ResponseBody::Failed(CommandError::new(ErrorCode::Unknown, "model")));
+        harness.send_input(&format!("MAX a {next_value}\r\n"));
+        harness.take_replies();
+        harness.send_input("SEAL a\r\nMAX a 3\r\n");
+        assert_eq!(harness.take_replies().matches("-REFUSED").count(), expected_refusal_count);
+        assert_eq!(harness.values[&b"a"[..]], next_value);
+    }
 }
 
 #[test]

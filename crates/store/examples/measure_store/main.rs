@@ -114,6 +114,7 @@ fn prepare_payload(
         is_admitted_regionally: true,
         is_counted_globally: true,
         is_counted_regionally: true,
+        is_token_applied: &|_, _| true,
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,

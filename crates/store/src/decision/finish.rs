@@ -1,7 +1,8 @@
 //! Keeps an update from finishing a key at an origin that cannot give that key its position in a race.
 //!
 //! An origin cannot do so while its stream is not counted, because it logs no claim. Nor can it before the keys that met
-//! the condition when the race was added have their claims, because those rank first.
+//! the condition when the race was added have their claims, because those rank first. Nor can it before it has applied the
+//! update's session token, which may cover the claim of a key that has to rank first.
 
 use std::collections::BTreeMap;
 
@@ -74,6 +75,14 @@ impl Decisions {
         })
     }
 
+    /// Whether `trigger` has `first`, and fewer keys than that have won.
+    fn is_race_undecided(&self, trigger: &Trigger) -> bool {
+        trigger.winner_count.is_some_and(|winner_count| {
+            let contest = self.contests.get(&get_subject(trigger));
+            contest.is_none_or(|contest| contest.proposals.get_decided_count() < winner_count)
+        })
+    }
+
     /// Whether the race of `trigger` is open, and the key `name` has no claim in it.
     pub(crate) fn can_enter_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
         self.is_race_open(trigger)
@@ -94,6 +103,22 @@ impl Keyspace {
         let mut value = cell.value.clone();
         value.apply_update(self.get_type(), path.iter(), update).expect("the update is valid for the type");
         Cell::new(value)
+    }
+
+    /// Returns `false` only if `update` makes no value meet the condition of `trigger` that does not meet it already.
+    fn may_finish_key(&self, trigger: &Trigger, update: &Update<'_>) -> bool {
+        let lattice_update = match update.operation {
+            Operation::Max(number) => lattice::Update::Max(number),
+            Operation::Min(number) => lattice::Update::Min(number),
+            Operation::Add { member } => lattice::Update::Add { member },
+            operation => return !matches!(operation, Operation::Seal | Operation::Rule(_) | Operation::FeedAck { .. }),
+        };
+        if self.get_type().check_update(update.path.iter(), &lattice_update).is_err() {
+            return false;
+        }
+        let cell = self.preview_update(&Cell::default(), update.path, &lattice_update);
+        is_firing_when_final(self.get_type(), trigger, &cell)
+            || self.find_additive_quantity(trigger, &cell).is_some_and(|(quantity, _)| quantity > 0)
     }
 
     /// Returns the quantity that `trigger` compares in `cell` and its bound, if several updates can add up to that bound.
@@ -140,18 +165,19 @@ impl Store {
     }
 
     /// Defers `update` of the key `target` if it could finish that key in a race whose order this origin cannot record.
-    /// Otherwise the caller must add it to the batch. `is_counted` applies to the origin's stream in the keyspace's scope.
+    /// Otherwise the caller must add it to the batch. `can_order` tells whether the origin's stream is counted in the
+    /// keyspace's scope, and the token of `update` is applied.
     #[inline(never)]
     pub(crate) fn admit_race_update(
         &self,
         target: &Target<'_>,
         (path, update): (Path<'_>, &lattice::Update<'_>),
-        is_counted: bool,
+        can_order: bool,
         unapplied: &mut UnappliedGains,
     ) -> Result<(), Exception> {
         let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
         let unordered_races = keyspace.triggers.iter().filter(|trigger| {
-            (!is_counted || decisions.race_backfills.contains_key(&trigger.index))
+            (!can_order || decisions.race_backfills.contains_key(&trigger.index))
                 && decisions.can_enter_race(trigger, target.key.name)
         });
         let mut gains = Vec::new();
@@ -182,38 +208,17 @@ impl Store {
         Ok(())
     }
 
-    /// Whether `update`, which must be valid for the type, would make the key `target` finish an open race.
-    pub(crate) fn would_finish_race(&self, target: &Target<'_>, path: Path<'_>, update: &lattice::Update<'_>) -> bool {
+    /// Returns the home region of the keyspace of `update` if an origin in `region` validates it, and it could finish its
+    /// key in an open race, possibly together with updates that this store lacks.
+    pub fn find_race_scope(&self, update: &Update<'_>, region: RegionId) -> Option<Option<RegionId>> {
+        let target = self.keyspaces.locate_key(update.key, false)?;
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
-        let cell = keyspace.read_summary(target);
-        let updated = keyspace.preview_update(&cell, path, update);
-        keyspace.triggers.iter().any(|trigger| {
+        let may_finish = |trigger| {
             self.observers.decisions.can_enter_race(trigger, target.key.name)
-                && !is_firing_when_final(keyspace.get_type(), trigger, &cell)
-                && is_firing_when_final(keyspace.get_type(), trigger, &updated)
-        })
-    }
-
-    /// If `update` adds a member to a map of `target` that an open race counts, returns how many the stored map lacks.
-    pub(crate) fn count_missing_members(
-        &self,
-        target: &Target<'_>,
-        path: Path<'_>,
-        update: &lattice::Update<'_>,
-    ) -> Option<i64> {
-        let keyspace = &self.keyspaces[target.keyspace_index as usize];
-        let races = keyspace.triggers.iter().filter(|trigger| {
-            matches!(keyspace.get_type().resolve_path(trigger.iter_path()), Ok(lattice::LatticeType::Map(_)))
-                && self.observers.decisions.can_enter_race(trigger, target.key.name)
-        });
-        let counts = races.filter_map(|trigger| {
-            let cell = keyspace.read_summary(target);
-            let (member_count, bound) = keyspace.find_additive_quantity(trigger, &cell)?;
-            let (new_count, _) =
-                keyspace.find_additive_quantity(trigger, &keyspace.preview_update(&cell, path, update))?;
-            (member_count < new_count && member_count < bound).then(|| bound - member_count)
-        });
-        counts.min()
+                && keyspace.may_finish_key(trigger, update)
+        };
+        let is_validated_here = keyspace.home_region.is_none_or(|home_region| home_region == region);
+        (is_validated_here && keyspace.triggers.iter().any(may_finish)).then_some(keyspace.home_region)
     }
 
     /// Whether a key that finishes now could still win a race of `keyspace`.
@@ -221,20 +226,21 @@ impl Store {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 
-    /// Like `has_open_race`, for the keyspace with `schema_index`.
-    pub fn has_open_race_in_keyspace(&self, schema_index: u32) -> bool {
-        self.has_open_race(&self.keyspaces[Keyspaces::convert_schema_index(schema_index)])
+    /// Whether any race has a position that is not decided.
+    pub fn has_undecided_races(&self) -> bool {
+        let mut triggers = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.triggers);
+        triggers.any(|trigger| self.observers.decisions.is_race_undecided(trigger))
     }
 
-    /// Whether any keyspace has a race that a key could still win.
-    pub fn has_open_races(&self) -> bool {
-        self.keyspaces.iter_resident().any(|keyspace| self.has_open_race(keyspace))
-    }
-
-    /// Whether a keyspace with `home_region` has a race that a key could still win.
-    pub fn has_open_race_in_region(&self, home_region: RegionId) -> bool {
-        let mut keyspaces = self.keyspaces.iter_resident();
-        keyspaces.any(|keyspace| keyspace.home_region == Some(home_region) && self.has_open_race(keyspace))
+    /// Whether `key` meets the condition of a race in which it has neither won nor lost yet.
+    pub fn is_awaiting_position(&self, key: &[u8]) -> bool {
+        let Some(target) = self.keyspaces.locate_key(key, false) else { return false };
+        let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
+        keyspace.triggers.iter().any(|trigger| {
+            decisions.has_undecided_positions(trigger)
+                && decisions.find_position(trigger, target.key.name).is_none()
+                && is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(&target))
+        })
     }
 
     /// Returns `false` only if `is_awaiting_claim` holds for no key.

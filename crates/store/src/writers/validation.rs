@@ -259,23 +259,6 @@ impl<'a> DotValidator<'a> {
         if is_unknown { Err(Exception::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
     }
 
-    /// Returns a value that two dots share only if their increments take one route. It is `None` for those that go to the
-    /// successor of a home region's genesis stream.
-    pub fn find_route(&self, dot: Dot, is_forwarded: bool) -> Option<WriterOwner> {
-        let find_writer = |region: RegionId| self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id);
-        let find_alias_route = |writer: &Writer| writer.alias_stream.map(WriterOwner::Stream);
-        match find_writer(self.context.region).and_then(|writer| Some((writer, writer.stream.get()?))) {
-            Some((writer, _)) if is_forwarded => find_alias_route(writer),
-            Some((_, stream)) => {
-                Some(WriterOwner::Stream(self.context.streams.find_open_stream(stream).unwrap_or(stream)))
-            }
-            None => match RegionSet::ALL.iter().filter(|&region| region != self.context.region).find_map(find_writer) {
-                Some(writer) => find_alias_route(writer),
-                None => Some(WriterOwner::Unknown { issuer: dot.writer_id.get_issuer() }),
-            },
-        }
-    }
-
     /// Succeeds if the origin's stream is `stream` or has succeeded it. `cache` receives the stream that has.
     fn check_ownership(&self, dot: Dot, stream: StreamId, cache: &Cell<Option<StreamId>>) -> Result<(), Exception> {
         let owner = self.context.streams.find_open_stream(stream).ok_or_else(|| reject_forgotten_dot(dot))?;

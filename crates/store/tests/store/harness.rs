@@ -140,6 +140,7 @@ impl Replica {
             is_admitted_regionally: true,
             is_counted_globally: true,
             is_counted_regionally: true,
+            is_token_applied: &|_, _| true,
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,

@@ -90,40 +90,53 @@ fn marks_are_added_once_for_each_key() {
     assert!(many_fills_bytes < 10 * one_fill_bytes, "101 fills take {many_fills_bytes} bytes");
 }
 
+const RACE_SCHEMA: &str = "[keyspaces.kills]\ntype = 'counter'\nsealable = true
+    triggers.race = { at_least = 2, first = 9, groups = ['payer'] }";
+
 #[test]
-fn only_a_finisher_waits_for_increments_on_another_route() {
+fn finishers_on_different_routes_do_not_wait_for_each_other() {
     let mut replica = Replica::new(0);
-    let schema = "[keyspaces.kills]\ntype = 'counter'\ntriggers.race = { at_least = 2, first = 9, groups = ['payer'] }";
-    replica.extend_schema(schema, Some(true));
+    replica.extend_schema(RACE_SCHEMA, Some(true));
     replica.finish_maintenance();
     let issuer = ReplicaId(0);
     let remote = Operation::Increment { amount: 2, dot: Dot { writer_id: WriterId::new(issuer, 2), sequence: 1 } };
-    let updates = [
-        create_update("kills:ada", remote),
-        create_update("kills:bob", create_increment(0, 1, 1)),
-        create_update("kills:bob", create_increment(0, 2, 1)),
-        create_update("kills:cy", create_increment(0, 3, 1)),
-    ];
-    let expected = [(0, Exception::Undecided(WriterOwner::Unknown { issuer })), (2, Exception::Blocked)];
-    assert_eq!(replica.prepare_batch(&updates, 2).1, expected);
-    assert_eq!(replica.prepare_batch(&updates[1..], 2).1, []);
+    let updates = [create_update("kills:ada", remote), create_update("kills:bob", create_increment(0, 1, 2))];
+    assert_eq!(replica.prepare_batch(&updates, 2).1, [(0, Exception::Undecided(WriterOwner::Unknown { issuer }))]);
 }
 
 #[test]
-fn blocked_finishers_of_a_large_request_leave_few_gaps() {
+fn unapplied_token_fails_only_the_update_that_would_finish_a_key_and_blocks_its_seal() {
     let mut replica = Replica::new(0);
-    let schema = "[keyspaces.kills]\ntype = 'counter'\ntriggers.race = { at_least = 2, first = 9, groups = ['payer'] }";
-    replica.extend_schema(schema, Some(true));
+    replica.extend_schema(RACE_SCHEMA, Some(true));
     replica.finish_maintenance();
-    let dot = Dot { writer_id: WriterId::new(ReplicaId(0), 2), sequence: 1 };
-    let mut updates = vec![create_update("kills:ada", Operation::Increment { amount: 2, dot })];
-    updates.extend((1..60_000).map(|sequence| {
-        let keyspace = ["shots", "kills"][sequence as usize % 2];
-        create_update(format!("{keyspace}:{sequence}"), create_increment(0, sequence, 2))
-    }));
-    let (batch, exceptions) = replica.prepare_batch(&updates, 2);
-    replica.apply_batches([&batch]);
-    assert!(exceptions[1..].iter().all(|exception| exception.1 == Exception::Blocked));
-    let blocked = Vec::from_iter(exceptions[1..].iter().map(|exception| updates[exception.0 as usize].clone()));
-    assert_eq!(replica.prepare_batch(&blocked, 3).1.first(), None);
+    replica.context.is_token_applied = &|index, _| index >= 2;
+    let updates = [
+        create_update("kills:ada", create_increment(0, 1, 1)),
+        create_update("kills:ada", create_increment(0, 2, 1)),
+        create_update("kills:bob", create_increment(0, 3, 2)),
+        create_update("kills:ada", Operation::Seal),
+    ];
+    let (_, exceptions) = replica.prepare_batch(&updates, 2);
+    assert!(
+        matches!(&exceptions[..], [(1, Exception::Rejected(error)), (3, Exception::Blocked)] if error.code == ErrorCode::Refused),
+        "{exceptions:?}"
+    );
+}
+
+#[test]
+fn seal_of_a_cold_tally_waits_for_the_event_that_its_stub_has_accepted() {
+    let mut replica = Replica::new(0);
+    replica.extend_schema("keyspaces.laps = { type = 'tally', sealable = true }", None);
+    replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 1000);
+    let events = (0..100).map(|event| create_update("laps:a", create_tally(event.to_string().leak())));
+    replica.commit_updates(&Vec::from_iter(events), 2);
+    replica.finish_eviction();
+
+    let mut packer = UpdatePacker::default();
+    for operation in [create_tally("last"), Operation::Seal] {
+        packer.push(&Update { key: b"laps:a", path: Path::ROOT, operation }).unwrap();
+    }
+    let (context, mut exceptions) = (OriginContext { ..replica.context }, Vec::new());
+    Store::prepare_updates(&mut replica, &packer.finish(), &context, &mut PayloadBuilder::default(), &mut exceptions);
+    assert_eq!(exceptions, [(1, Exception::Blocked)]);
 }

@@ -279,6 +279,17 @@ impl Cluster {
         self.submit_input(node, Micros::from(wait_ms) * MILLISECOND, |id| Input::Request { id, request })
     }
 
+    #[cfg(test)]
+    pub fn submit_updates(
+        &mut self,
+        node: NodeIndex,
+        updates: latchdb_command::PackedUpdates,
+        tokens: latchdb_command::UpdateTokens,
+    ) -> RequestId {
+        let context = latchdb_replica::UpdateContext { tokens, ..Default::default() };
+        self.submit_input(node, 0, |id| Input::UpdatesWithContext { id, updates, context })
+    }
+
     pub fn submit_admin_request(&mut self, node: NodeIndex, request: AdminRequest) -> RequestId {
         self.trace_event(node, || format!("request {}: {request:?}", self.next_request_id + 1));
         self.submit_input(node, 0, |id| Input::Admin { id, request })

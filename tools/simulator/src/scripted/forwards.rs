@@ -27,7 +27,7 @@ fn forward_update(script: &mut Script, key: &str) -> (RequestId, NodeIndex, Byte
         script.run_for(MILLISECOND / 10);
         for node in HOME_REGION {
             let mut messages = script.cluster.get_node(node).recent_messages.iter().map(|(_, message)| message);
-            if let Some(message) = messages.find(|message| describe_message(message).contains("Forward {")) {
+            if let Some(message) = messages.find(|message| describe_message(message).contains("ForwardedRequest {")) {
                 return (id, node, message.clone());
             }
         }

@@ -20,6 +20,7 @@ mod member_changes;
 mod operations;
 mod outages;
 mod probes;
+mod race_order;
 mod region_removal;
 mod remote_log;
 mod removal;

@@ -15,6 +15,8 @@ from .session import SessionToken, read_token
 
 _FORMAT_VERSION = b"\x01"
 _UPDATES, _QUERIES, _ADMIN, _FAILED = range(4)
+# A kind of request, whose reply has the kind `_UPDATES`.
+_UPDATES_WITH_TOKENS = 3
 _NO_TOKEN, _NEW_SESSION, _UNCHANGED_TOKEN, _DELTA_TOKEN, _FULL_TOKEN = range(5)
 _PENDING, _YES, _ERROR, _PROGRESS, _FILLED, _FINAL, _FINAL_PAGE, _RANK, _CONFLICTS, _FEED = range(10)
 _SCORES, _REACHED = range(12, 14)
@@ -25,12 +27,16 @@ _MAX_VALUE_DEPTH = 32
 # Well below a replica's limits, which leaves room for dots and for the item that crosses the byte limit.
 _MAX_CHUNK_ITEMS = 8192
 _MAX_CHUNK_BYTES = 1 << 20
+# No run of updates with one token may start once the earlier runs and their streams number this many.
+_MAX_TOKEN_WEIGHT = 32768
 
 
 @dataclass(frozen=True)
 class UpdateRequest:
     items: bytes
     item_count: int
+    tokens: Sequence[SessionToken | None] = ()
+    """The token of the session of each item."""
 
 
 @dataclass(frozen=True)
@@ -85,10 +91,29 @@ def pack_updates(items: Iterable[tuple[bytes, Dot | None]]) -> bytes:
     return bytes(output)
 
 
+def _list_token_runs(tokens: Sequence[SessionToken | None]) -> list[tuple[int, SessionToken | None]]:
+    """Returns the first index and the token of each run. Beyond the size limit, the last run has the join of the rest."""
+    runs: list[tuple[int, SessionToken | None]] = []
+    previous, weight = None, 0
+    for index, token in enumerate(tokens):
+        if token is previous:
+            continue
+        previous = token
+        if weight < _MAX_TOKEN_WEIGHT:
+            runs.append((index, token))
+            weight += 1 if token is None else 1 + len(token.frontier)
+        elif token is not None:
+            first_index, last_token = runs[-1]
+            runs[-1] = (first_index, token if last_token is None else last_token.join_token(token))
+    return runs
+
+
 class BatchCodec:
     """Tokens are encoded relative to the previous one, so a codec must see one connection's payloads in wire order."""
 
     def __init__(self) -> None:
+        self.accepts_update_tokens = False
+        """Whether the replica has announced `_UPDATES_WITH_TOKENS`, which release 0.3.0 lacks."""
         self._sent_token: SessionToken | None = None
         self._received_token: SessionToken | None = None
         self._next_request_id = 0
@@ -101,6 +126,11 @@ class BatchCodec:
     def encode_request(self, request: Request) -> tuple[int, bytes]:
         """Returns a new request ID and the payload."""
         match request:
+            case UpdateRequest() if self.accepts_update_tokens:
+                runs = [
+                    pack_varint(index) + self._pack_token(token) for index, token in _list_token_runs(request.tokens)
+                ]
+                kind, body = _UPDATES_WITH_TOKENS, b"".join([pack_varint(len(runs)), *runs, request.items])
             case UpdateRequest():
                 kind, body = _UPDATES, request.items
             case QueryRequest():
@@ -109,7 +139,7 @@ class BatchCodec:
                 kind, body = _ADMIN, json.dumps(request.fields).encode()
         request_id = self._next_request_id
         self._next_request_id += 1
-        self._open_requests[request_id] = (kind, request.item_count)
+        self._open_requests[request_id] = (_UPDATES if kind == _UPDATES_WITH_TOKENS else kind, request.item_count)
         return request_id, _FORMAT_VERSION + pack_varint(request_id) + bytes([kind]) + body
 
     def decode_reply(self, payload: bytes) -> tuple[int, Reply]:

@@ -15,6 +15,7 @@ class ReplicaIdentity:
     cluster_id: int
     region: str
     name: str
+    accepts_update_tokens: bool = False
 
 
 class ConnectionState:
@@ -54,6 +55,7 @@ class ConnectionState:
                 raise frame
             if self.identity is None:
                 self.identity = _parse_hello(frame)
+                self._codec.accepts_update_tokens = self.identity.accepts_update_tokens
             elif isinstance(frame, bytes):
                 replies.append(self._codec.decode_reply(frame))
             elif frame != "PONG":
@@ -82,6 +84,11 @@ def _parse_hello(frame: RespReply) -> ReplicaIdentity:
     pairs = zip(elements[::2], elements[1::2], strict=False)
     fields = {name: value for name, value in pairs if isinstance(name, bytes) and isinstance(value, bytes)}
     try:
-        return ReplicaIdentity(int(fields[b"cluster_id"], 16), fields[b"region"].decode(), fields[b"replica"].decode())
+        return ReplicaIdentity(
+            int(fields[b"cluster_id"], 16),
+            fields[b"region"].decode(),
+            fields[b"replica"].decode(),
+            fields.get(b"update_tokens") == b"yes",
+        )
     except (KeyError, ValueError):
         raise ProtocolError("the reply to HELLO has no replica identity: this is not a latchdb replica") from None

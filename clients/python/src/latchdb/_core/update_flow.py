@@ -286,7 +286,8 @@ class _UpdateOperation:
         grown_sessions = []
         if items:
             sent_items = _add_repetitions(self._items, items)
-            request = UpdateRequest(pack_updates((item.packed, item.dot) for item in sent_items), len(sent_items))
+            packed = pack_updates((item.packed, item.dot) for item in sent_items)
+            request = UpdateRequest(packed, len(sent_items), [item.session.token for item in sent_items])
             reply = await route.exchange_request(request)
             for item, result in zip(sent_items, reply.results, strict=True):
                 if not item.is_finished:

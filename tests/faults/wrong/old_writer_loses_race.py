@@ -1,10 +1,10 @@
-"""A pipeline keeps the order of a race's finishers whose writers have one issuer and different owners.
+"""A token keeps the order of a race's finishers whose writers have one issuer and different owners.
 
 Steps: each replica in turn issues a writer, is restarted, and issues another one. The old writer then belongs to the
-stream that succeeded its own. One pipeline finishes `ada` with the old writer and then `bob` with the new one, in a
-counter race with `first = 1`. A second pipeline, in another race, uses the writers in the opposite order.
+stream that succeeded its own. One session finishes `ada` with the old writer and then `bob` with the new one, in a
+counter race with `first = 1`. A second session, in another race, uses the writers in the opposite order.
 With CONTROL=1, no replica is restarted.
-Promises: Q21 (a pipeline acts as single commands in order), Q18.
+Promises: Q18, Q34.
 Expected: `ada` wins every race.
 """
 
@@ -12,6 +12,7 @@ import os
 import time
 
 from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
+from race_order import send_after
 from resp import Error
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -40,7 +41,7 @@ def run_race(cluster: Cluster, name: str, race: str, writers: list[object], sequ
     connection = cluster.open_session(name)
     keys = (f"{race}:ada", f"{race}:bob")
     increments = [("INCRBY", key, 1, "DOT", writer, sequence) for key, writer in zip(keys, writers, strict=True)]
-    require_equal(connection.execute_pipeline(increments), ["OK", "OK"], f"the increments of {race}")
+    send_after(connection, send_after(connection, "new", increments[0]), increments[1])
     _, events = connection.execute_command("FEED", race, "payer", "WAIT", 20_000)
     require_equal(len(events), 1, f"event count of {race}")
     return events[0][0]

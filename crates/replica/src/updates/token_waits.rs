@@ -1,0 +1,210 @@
+//! Applies the session token of an update before that update can finish a key in a race.
+//!
+//! The token of an acknowledged finisher covers its claim. A batch has a greater timestamp than all that its origin has
+//! applied, and so has every claim that follows from that batch. Validation therefore refuses a finisher whose token is not
+//! applied, and the wait here only avoids that refusal. `journal/race-order.md` has the alternatives.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use latchdb_command::{Frontier, RegionId, SessionToken, StreamId, UpdateTokens};
+use latchdb_replication::{MILLISECOND, Micros, Replicator, SECOND};
+use latchdb_stream::get_urgent_alias;
+
+use crate::open_requests::Part;
+use crate::state::ReplicatedState;
+
+/// How long after its arrival a request stops waiting for its tokens. That leaves time for its batch and its claims.
+pub(crate) const TOKEN_TIMEOUT: Micros = 2 * SECOND;
+/// A batch that a request has waited this long for is no longer on its way by broadcast.
+const FETCH_DELAY: Micros = 300 * MILLISECOND;
+/// Clients choose the streams of their tokens.
+const MAX_OVERDUE_STREAM_COUNT: usize = 1024;
+
+type Position = (StreamId, u64);
+
+/// The positions that the timestamp of this replica's next batch exceeds.
+#[derive(Clone, Copy)]
+pub(crate) struct ObservedPositions<'a> {
+    pub replicator: &'a Replicator,
+    /// The state deltas that made these visible have advanced the clock past them.
+    pub unapplied_positions: &'a Frontier,
+}
+
+impl<'a> ObservedPositions<'a> {
+    fn find_region(self, stream: StreamId) -> Option<RegionId> {
+        let membership = self.replicator.get_membership();
+        membership.is_known(stream.get_origin()).then(|| membership.get_stream_region(stream))
+    }
+
+    /// A position that can never be applied has no claim: one beyond a `Close`, or of a stream that ended with its region.
+    fn is_missing(self, (stream, sequence): Position) -> bool {
+        let (table, membership) = (self.replicator.get_table(), self.replicator.get_membership());
+        table.get_sequence(stream) < sequence
+            && [stream, get_urgent_alias(stream)].iter().all(|&id| self.unapplied_positions.get_sequence(id) < sequence)
+            && match table.resolve_stream(stream) {
+                Some(state) => state.close.is_none(),
+                None => self.find_region(stream).is_none_or(|region| !membership.get_region_members(region).is_empty()),
+            }
+    }
+
+    /// Only the streams of `home_region`, if there is one, carry the claims of its keyspaces.
+    fn iter_missing_positions(
+        self,
+        token: &SessionToken,
+        home_region: Option<RegionId>,
+    ) -> impl Iterator<Item = Position> {
+        token.frontier.get_positions().iter().copied().filter(move |&position| {
+            self.is_missing(position)
+                && home_region.zip(self.find_region(position.0)).is_none_or(|(home, region)| home == region)
+        })
+    }
+
+    /// Returns the value of `OriginContext::is_token_applied` for updates with `tokens`.
+    pub fn build_token_test(self, tokens: &'a UpdateTokens) -> impl Fn(u32, Option<RegionId>) -> bool {
+        let last_result = Cell::new(None);
+        move |offset, home_region| {
+            let Some(token) = tokens.find_token(offset) else { return true };
+            let arguments = (Arc::as_ptr(token), home_region);
+            let is_applied = match last_result.get() {
+                Some((last_arguments, is_applied)) if last_arguments == arguments => is_applied,
+                _ => self.iter_missing_positions(token, home_region).next().is_none(),
+            };
+            last_result.set(Some((arguments, is_applied)));
+            is_applied
+        }
+    }
+}
+
+/// A request waits as a whole, which keeps the order of its keys and leaves one gap in each writer's window.
+struct WaitingPart {
+    part: Part,
+    started_at: Micros,
+    missing_positions: Frontier,
+    catalog_version: u32,
+}
+
+#[derive(Default)]
+pub(super) struct TokenWaits {
+    parts: Vec<WaitingPart>,
+    byte_count: usize,
+    /// The version of the state plus that of the catalog at the last check of all parts.
+    checked_version: u64,
+    /// By stream, the lowest missing sequence for which a wait has timed out.
+    overdue_sequences: BTreeMap<StreamId, u64>,
+}
+
+impl TokenWaits {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Whether a wait for this position would probably time out. Every update of its session would then be slow.
+    fn is_unavailable(&self, state: &ReplicatedState, (stream, sequence): Position) -> bool {
+        let is_unreachable = |region| {
+            let members = state.get_membership().get_region_members(region).iter();
+            members.filter_map(|&member| state.get_replicator().is_reachable(member)).max() == Some(false)
+        };
+        self.overdue_sequences.get(&stream).is_some_and(|&overdue| overdue <= sequence)
+            || state.get_observed_positions().find_region(stream).is_some_and(is_unreachable)
+    }
+
+    /// Returns the missing positions and the catalog version of the tokens for which `part` should wait.
+    fn find_requirement(&self, state: &ReplicatedState, part: &Part) -> Option<(Frontier, u32)> {
+        let (observed, own_version) = (state.get_observed_positions(), state.get_catalog().get_version());
+        let has_newer_catalog = part.tokens.iter_tokens().any(|token| token.catalog_version > own_version);
+        let is_behind = |token: &Arc<_>| observed.iter_missing_positions(token, None).next().is_some();
+        let may_wait =
+            has_newer_catalog || state.get_store().has_undecided_races() && part.tokens.iter_tokens().any(is_behind);
+        if !may_wait {
+            return None;
+        }
+        let (mut positions, mut catalog_version, mut last_arguments) = (Frontier::default(), own_version, None);
+        for (update, offset) in part.updates.iter().zip(0..) {
+            let Some(token) = part.tokens.find_token(offset) else { continue };
+            // A newer catalog may have added a race to any keyspace.
+            let scope = match token.catalog_version > own_version {
+                true => Some(None),
+                false => state.get_store().find_race_scope(&update, state.get_region()),
+            };
+            if let Some(home_region) = scope
+                && let arguments = (Arc::as_ptr(token), home_region)
+                && last_arguments.replace(arguments) != Some(arguments)
+                && let missing = Vec::from_iter(observed.iter_missing_positions(token, home_region))
+                && !missing.iter().any(|&position| self.is_unavailable(state, position))
+            {
+                positions.join(&missing.into());
+                catalog_version = catalog_version.max(token.catalog_version);
+            }
+        }
+        (!positions.is_empty() || catalog_version > own_version).then_some((positions, catalog_version))
+    }
+
+    /// Returns `part` unless it has to wait.
+    pub fn admit_part(&mut self, state: &ReplicatedState, mut part: Part) -> Option<Part> {
+        let (now, replicator) = (state.get_time(), state.get_replicator());
+        if !part.tokens.is_empty()
+            && now < part.token_deadline
+            && let Some((missing_positions, catalog_version)) = self.find_requirement(state, &part)
+            && replicator.find_forwarding_target().is_none()
+            && replicator.find_refusal().is_none()
+        {
+            part.is_backdated = true;
+            self.byte_count += part.updates.as_bytes().len();
+            self.parts.push(WaitingPart { part, started_at: now, missing_positions, catalog_version });
+            return None;
+        }
+        Some(part)
+    }
+
+    fn release_parts(&mut self, released: Vec<WaitingPart>) -> Vec<Part> {
+        self.byte_count -= released.iter().map(|waiting| waiting.part.updates.as_bytes().len()).sum::<usize>();
+        released.into_iter().map(|waiting| waiting.part).collect()
+    }
+
+    /// Removes the parts whose tokens are applied.
+    pub fn take_ready_parts(&mut self, state: &ReplicatedState) -> Vec<Part> {
+        let catalog_version = state.get_catalog().get_version();
+        let version = state.get_version() + u64::from(catalog_version);
+        if self.parts.is_empty() || std::mem::replace(&mut self.checked_version, version) == version {
+            return Vec::new();
+        }
+        let observed = state.get_observed_positions();
+        let ready = Vec::from_iter(self.parts.extract_if(.., |waiting| {
+            waiting.missing_positions.retain(|stream, sequence| observed.is_missing((stream, sequence)));
+            waiting.missing_positions.is_empty() && waiting.catalog_version <= catalog_version
+        }));
+        self.release_parts(ready)
+    }
+
+    /// Removes the parts that stop waiting without their tokens, and fetches what the others lack.
+    pub fn take_expired_parts(&mut self, state: &mut ReplicatedState) -> Vec<Part> {
+        let (now, observed) = (state.get_time(), state.get_observed_positions());
+        self.overdue_sequences.retain(|&stream, &mut sequence| observed.is_missing((stream, sequence)));
+        let has_timed_out =
+            |waiting: &&WaitingPart| now >= waiting.part.token_deadline.max(waiting.started_at + TOKEN_TIMEOUT / 2);
+        for &(stream, sequence) in
+            self.parts.iter().filter(has_timed_out).flat_map(|waiting| waiting.missing_positions.get_positions())
+        {
+            if self.overdue_sequences.len() >= MAX_OVERDUE_STREAM_COUNT {
+                self.overdue_sequences.clear();
+            }
+            let overdue = self.overdue_sequences.entry(stream).or_insert(sequence);
+            *overdue = sequence.min(*overdue);
+        }
+        let expired;
+        (expired, self.parts) = std::mem::take(&mut self.parts).into_iter().partition(|waiting| {
+            let positions = waiting.missing_positions.get_positions();
+            now >= waiting.part.token_deadline
+                || !positions.is_empty() && positions.iter().all(|&position| self.is_unavailable(state, position))
+        });
+        let delayed = self.parts.iter().filter(|waiting| now >= waiting.started_at + FETCH_DELAY);
+        for &(id, sequence) in delayed.flat_map(|waiting| waiting.missing_positions.get_positions()) {
+            if let Some(stream) = state.get_table().resolve_stream(id).map(|stream| stream.descriptor.stream) {
+                state.request_entries(stream, sequence);
+            }
+        }
+        self.release_parts(expired)
+    }
+}

@@ -1,0 +1,49 @@
+# Which finishers of a race have an order
+
+Release 0.3.0 promised that the finishers of one pipeline rank in the order of their commands, and said that clocks matter only in a
+partition. Both were false. Over a dozen fixes had each ordered one more pair of routes, and three scripts still failed. And without any fault,
+[a finisher that was sent after another's `OK`](bugs/later_finisher_with_token_ranks_first.md), with its token, could rank first.
+
+The rule now is: keys rank by their first claim, the same everywhere. A finisher that is sent with the token of an acknowledged one ranks
+after it. Finishers that are in flight together are concurrent.
+
+| Option | Outcome |
+|---|---|
+| Keep the order of a pipeline | Withdrawn. A [lagging origin](bugs/lagging_origin_reorders_race_finishers.md) cannot tell which updates finish a key. And [n finishers of two writers](bugs/race_finishers_of_two_writers_are_refused.md) need 2n commits in sequence: 2,000 took 7 s with 252 failures, and now take 0.04 to 0.12 s with none. |
+| A better estimate of the network delay | Not built. It makes inversions rarer, and no estimate is exact on asymmetric routes. |
+| A timestamp in the token, which the origin adopts | Not built. Nothing would wait, but tokens are not authenticated, and one wrong one would move every clock for good. |
+| The origin applies the token before it logs a finisher | Chosen. An acknowledgement already awaits the key's claim, and a batch already has a greater timestamp than all that its origin has applied. |
+
+## Updates that finish nothing
+
+An origin that is behind a token cannot tell whether an event of a tally finishes its key, since the earlier events may be what it lacks.
+
+| Option | Outcome |
+|---|---|
+| Only an update that finishes a key at the origin waits | Not built. A session that wins once in each of two regions would depend on clocks without any fault. |
+| Every update to an open race waits for up to 2 s | Not built. A session that has written across a partition would wait 2 s for each update until the heal. |
+| Every update that could finish a key waits, but only for a token that is likely to arrive | Chosen. A `MAX` below the threshold never waits. Nor does any update if the token's region is unreachable, or if a wait for that position has timed out. |
+
+Safety does not depend on this wait: validation refuses a finisher whose token is not applied.
+
+A request waits as a whole. Its reply would anyway, and single waiting increments would each leave a gap in their writer's window, which
+[made writers expire](bugs/blocked_race_finishers_expire.md) before.
+
+## One token for each update
+
+Libraries and shared connections put the updates of many sessions into one request. With the join of their tokens, one session that has written
+across a partition would make the replica refuse the finishers of all. One request for each token would end the sharing of commits. A request
+therefore has runs of updates with one token each, which is `UpdateTokens`.
+
+## What the first argument missed
+
+"Every claim of the later key follows from its batch" is false for a state delta, which installs keys before it adopts their streams. The
+`first_k` model shows that in 21,129 states, as the mutant `DeltaWithoutTimestamp`. Logging no claim during a repair would have refused finishers for
+seconds after every partition. Instead, each message of a state delta has its source's highest timestamp, and the receiver's next batch exceeds it. With that, the
+model holds in 7.4 million states of two replicas, and in 50,000 random executions of three.
+
+That timestamp is not stored. A replica that restarts from a checkpoint with a part of a state delta relies on the clock that it takes from
+its peers until the repair ends.
+
+During a replay, an acknowledgement's token omits other regions, one of which may have logged the key's claim. The acknowledgement of a key
+whose position is undecided now has the whole token. This was found by reading, and the model does not have it.

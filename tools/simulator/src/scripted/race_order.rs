@@ -1,0 +1,157 @@
+//! The order of finishers that are sent with the token of an acknowledged one, while clocks disagree.
+
+use std::sync::Arc;
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{
+    Answer, ErrorCode, Operation, Path, Query, ResponseBody, SessionToken, StreamId, Update, UpdatePacker, UpdateTokens,
+};
+use latchdb_replica::{RequestId, Settings};
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, list_links};
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+const SCHEMA: &str = r#"
+    [keyspaces]
+    laps = { type = "tally", sealable = true, triggers.laps = { at_least = 2, first = 99, groups = ["payer"] } }
+    home = { type = "tally", home_region = "r1", triggers.home = { at_least = 2, first = 99, groups = ["payer"] } }
+    speed = { type = "max", triggers.speed = { at_least = 2, first = 99, groups = ["payer"] } }
+"#;
+const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
+const SECOND_REGION: [NodeIndex; 3] = [3, 4, 5];
+const LAP: Operation<'static> = Operation::Tally { event_id: b"lap", amount: 1 };
+const FINISH: Operation<'static> = Operation::Tally { event_id: b"finish", amount: 2 };
+/// It exceeds the time of a commit, and is too short to look like a failure.
+const CLOCK_JUMP: Micros = 50 * MILLISECOND;
+
+type SessionUpdate<'a> = (&'a str, Operation<'a>, Option<&'a Arc<SessionToken>>);
+
+fn run_races(region_sizes: &[usize], test: impl Fn(&mut Script)) {
+    run_scripts(region_sizes, &Settings::default(), |script| {
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema: SCHEMA.to_owned(), backfill: None }).unwrap();
+        script.run_for(2 * SECOND);
+        test(script);
+    });
+}
+
+fn submit_updates(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<'_>]) -> RequestId {
+    let (mut packer, mut tokens) = (UpdatePacker::default(), UpdateTokens::default());
+    for &(key, operation, token) in updates {
+        tokens.push_token(packer.get_count(), token);
+        packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+    }
+    script.cluster.submit_updates(node, packer.finish(), tokens)
+}
+
+/// Returns as soon as the reply has arrived, with the time that this took.
+fn time_reply(script: &mut Script, id: RequestId) -> Micros {
+    let started_at = script.cluster.get_time();
+    while !script.has_reply(id) {
+        script.run_for(50);
+    }
+    script.cluster.get_time() - started_at
+}
+
+fn finish_key(script: &mut Script, node: NodeIndex, key: &str, token: Option<&Arc<SessionToken>>) -> Arc<SessionToken> {
+    let id = submit_updates(script, node, &[(key, FINISH, token)]);
+    time_reply(script, id);
+    script.wait_for_acknowledgement(id)
+}
+
+/// Returns the indexes of the refused `updates`, and the time of the reply.
+fn list_refusals(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<'_>]) -> (Vec<u32>, Micros) {
+    let id = submit_updates(script, node, updates);
+    let duration = time_reply(script, id);
+    let ResponseBody::Updates { failures } = script.wait_for_response(id).body else { panic!("the request failed") };
+    assert!(failures.iter().all(|failure| failure.1.code == ErrorCode::Refused), "{failures:?}");
+    (failures.into_iter().map(|failure| failure.0).collect(), duration)
+}
+
+fn assert_winners(script: &mut Script, trigger: &str, expected: &[String]) {
+    let query = Query::Feed { trigger, group: "payer", shard_index: 0, shard_count: 1, cursor: b"", count: 99 };
+    for node in 0..script.cluster.get_node_count() {
+        let mut winners = Vec::new();
+        script.wait_until(|script| {
+            let Ok(Answer::Feed { mut events, .. }) = script.run_query(node, &query) else { return false };
+            events.sort_by_key(|event| event.position);
+            winners = events.into_iter().map(|event| String::from_utf8(event.key).unwrap()).collect();
+            winners.len() >= expected.len()
+        });
+        assert_eq!(winners, expected, "node {node}");
+    }
+}
+
+/// The second region has learners, which forward every update.
+#[test]
+fn finishers_rank_in_the_order_of_their_tokens() {
+    run_races(&[3, 9], |script| {
+        for keyspace in ["laps", "home"] {
+            let (mut token, mut keys) = (None, Vec::new());
+            for node in (3..12).flat_map(|node| [node % 3, node]) {
+                if FIRST_REGION.contains(&node) {
+                    FIRST_REGION.into_iter().for_each(|node| script.cluster.jump_clock(node, CLOCK_JUMP));
+                }
+                let key = format!("{keyspace}:{}", keys.len());
+                token = Some(finish_key(script, node, &key, token.as_ref()));
+                keys.push(key);
+            }
+            assert_winners(script, keyspace, &keys);
+        }
+    });
+}
+
+#[test]
+fn update_waits_for_a_token_that_makes_it_a_finisher() {
+    run_races(&[3, 3], |script| {
+        let end = script.cluster.get_time() + 300 * MILLISECOND;
+        script.cluster.network.stall_links(&list_links(&FIRST_REGION, &SECOND_REGION), end);
+        assert_eq!(list_refusals(script, 1, &[("laps:bob", LAP, None)]).0, [0; 0]);
+        let token = finish_key(script, 1, "laps:ada", None);
+        let (_, duration) = list_refusals(script, 3, &[("speed:bob", Operation::Max(1), Some(&token))]);
+        assert!(duration < 100 * MILLISECOND, "a MAX below the threshold took {duration} us");
+        assert_eq!(
+            list_refusals(script, 3, &[("laps:bob", Operation::Tally { event_id: b"last", amount: 1 }, Some(&token))])
+                .0,
+            [0; 0]
+        );
+        assert!(script.cluster.get_time() > end, "the update was acknowledged before its token could arrive");
+        assert_winners(script, "laps", &["laps:ada", "laps:bob"].map(String::from));
+    });
+}
+
+#[test]
+fn token_of_a_cut_off_region_fails_only_its_finishers_and_their_seals() {
+    run_races(&[3, 3], |script| {
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let token = finish_key(script, 0, "laps:ada", None);
+        script.run_for(3 * SECOND);
+        let updates = [
+            ("laps:bob", FINISH, Some(&token)),
+            ("laps:cy", LAP, Some(&token)),
+            ("laps:dan", FINISH, None),
+            ("home:bob", FINISH, Some(&token)),
+            ("laps:bob", Operation::Seal, None),
+        ];
+        let (refusals, duration) = list_refusals(script, 3, &updates);
+        assert_eq!(refusals, [0, 4]);
+        assert!(duration < 200 * MILLISECOND, "the reply took {duration} us");
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        script.wait_until(|script| list_refusals(script, 3, &updates[..1]).0.is_empty());
+        assert_winners(script, "laps", &["laps:ada", "laps:dan", "laps:bob"].map(String::from));
+    });
+}
+
+#[test]
+fn token_of_an_unknown_replica_delays_only_its_first_request() {
+    run_races(&[3, 3], |script| {
+        let frontier = vec![(StreamId(u64::MAX), 1)].into();
+        let token = Arc::new(SessionToken { frontier, catalog_version: u32::MAX, ..SessionToken::default() });
+        let updates = [("laps:ada", LAP, Some(&token)), ("laps:bob", FINISH, Some(&token))];
+        for max_duration in [2_300 * MILLISECOND, 200 * MILLISECOND] {
+            let (refusals, duration) = list_refusals(script, 0, &updates);
+            assert_eq!(refusals, [1]);
+            assert!(duration < max_duration, "the reply took {duration} us");
+        }
+    });
+}
