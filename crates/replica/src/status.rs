@@ -93,7 +93,9 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
         _ if keyspace.is_retired => None,
         _ if keyspace.is_receiving_keys() || keyspace.moved_to.is_some() => Some("moving"),
         _ if keyspace.is_retiring => Some("retiring"),
-        _ if keyspace.is_sealing() || state.get_store().get_proposed_seal() == Some(&keyspace.name) => Some("sealing"),
+        _ if keyspace.is_sealing() || state.get_store().get_requested_seals().contains(&keyspace.name) => {
+            Some("sealing")
+        }
         Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } => {
             unreachable_regions.contains(&name).then_some("home_region_unreachable")
         }

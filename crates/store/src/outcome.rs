@@ -135,17 +135,17 @@ impl Store {
         definitions.filter(|definition| definition.is_sealing()).collect()
     }
 
-    pub fn get_proposed_seal(&self) -> Option<&str> {
-        self.keyspaces.proposed_seal.as_deref()
+    pub fn get_requested_seals(&self) -> &[String] {
+        &self.keyspaces.requested_seals
     }
 
-    /// Makes the keyspace `name` refuse changes, because its `BeginSeal` is proposed. No answer depends on that.
-    pub fn set_proposed_seal(&mut self, name: Option<String>) {
-        if name != self.keyspaces.proposed_seal {
+    /// Makes the open keyspaces `names` refuse changes until their `BeginSeal`. No answer depends on that.
+    pub fn set_requested_seals(&mut self, names: Vec<String>) {
+        if names != self.keyspaces.requested_seals {
             self.keyspaces.modify_resident_from(0, |keyspace| {
-                keyspace.is_seal_proposed = name.as_ref() == Some(&keyspace.definition.name);
+                keyspace.is_seal_requested = names.contains(&keyspace.definition.name);
             });
-            self.keyspaces.proposed_seal = name;
+            self.keyspaces.requested_seals = names;
         }
     }
 

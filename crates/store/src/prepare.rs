@@ -125,7 +125,7 @@ fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(
     if keyspace.definition.is_retiring {
         return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
     }
-    if keyspace.is_seal_proposed {
+    if keyspace.is_seal_requested && !matches!(update.operation, Operation::Rule(_)) {
         return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace whose seal has been requested"));
     }
     Ok(())
@@ -405,7 +405,7 @@ impl<'a> Preparation<'a> {
         } else if is_changing_key
             && (keyspace.definition.is_sealable
                 || keyspace.definition.is_retiring
-                || keyspace.is_seal_proposed
+                || keyspace.is_seal_requested
                 || keyspace.definition.seal_state != SealState::Open
                 || self.context.memory_pressure != MemoryPressure::Normal)
         {

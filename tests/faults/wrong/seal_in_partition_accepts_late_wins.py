@@ -1,6 +1,6 @@
 """A `schema seal` that a partition delays stops the updates at every replica that it reaches, but not the replay of a loss.
 
-Steps: cut eu off from us, seal `wins` in eu, and send a win to each replica there. In the first check, heal. In the second,
+Steps: cut eu off from us, seal `badges` and `wins` in eu, and send a win to each replica there. In the first check, heal. In the second,
 lose us, and replay its win before `accept-loss`. With CONTROL=1, the partition follows the seal, and there is no second check.
 Promise: Q19.
 Expected: the seal completes without the late wins, and with the replayed one.
@@ -15,8 +15,9 @@ def seal_in_partition(cluster: Cluster) -> None:
     cluster.write_updates("eu-1", ("TALLY", "wins:ada", "in-season"))
     if not IS_CONTROL:
         cluster.run_action("partition", "eu", "us")
-    is_sealed, _ = cluster.try_latchdb("schema", "seal", "wins", "--yes", "--timeout-seconds", 2, at="eu-1")
-    require_equal(is_sealed, IS_CONTROL, "success of schema seal")
+    for keyspace in ("badges", "wins"):
+        is_sealed, _ = cluster.try_latchdb("schema", "seal", keyspace, "--yes", "--timeout-seconds", 2, at="eu-1")
+        require_equal(is_sealed, IS_CONTROL, "success of schema seal")
     cluster.run_action("partition", "eu", "us")
     for name in EU_NAMES:
         cluster.execute_command(name, "TALLY", "wins:ada", f"late-at-{name}")

@@ -53,7 +53,7 @@ impl Completion<'_> {
             return None;
         }
         if group_indexes.is_empty() {
-            self.plan_seals().or_else(|| self.plan_retirements())
+            self.plan_requested_seal().or_else(|| self.plan_seals()).or_else(|| self.plan_retirements())
         } else {
             self.plan_activation(group_indexes)
         }

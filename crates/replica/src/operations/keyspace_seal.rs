@@ -1,6 +1,6 @@
 //! Seals every key of a keyspace, written or not.
 //!
-//! A request only proposes `BeginSeal`, under which no origin accepts a change to the keyspace. The member that runs
+//! A request is recorded, and proposes `BeginSeal`, under which no origin accepts a change to the keyspace. The member that runs
 //! `Completion` then waits on a barrier, and proposes `FinishSeal` with its own frontier. Each replica applies that
 //! change once it has reached the frontier, so a session token covers it. See `journal/keyspace-seal.md`.
 
@@ -9,8 +9,10 @@ use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::{Schema, SchemaChange, SealState};
 
 use super::completion::Completion;
-use super::{CatalogOperation, Step, convert_schema_error};
-use crate::catalog::{CatalogChange, format_catalog_key};
+use super::loss_acceptance::plan_fills;
+use super::seal_requests::find_unfilled_request_key;
+use super::{CatalogOperation, Step};
+use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
 use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 
@@ -24,21 +26,6 @@ pub(super) fn has_open_stream_of_removed_origin(state: &ReplicatedState) -> bool
     let membership = state.get_membership();
     let mut streams = membership.list_regions().flat_map(|region| state.get_table().list_open_streams(region));
     streams.any(|open| !open.descriptor.is_genesis() && !membership.is_member(open.descriptor.stream.get_origin()))
-}
-
-/// Returns the keyspace of a `BeginSeal` that is the only proposal for the next catalog version. A partition can keep it
-/// undecided for hours after the end of a season, so that keyspace refuses updates already.
-///
-/// After a loss, only `accept-loss` lets the proposal be decided, so the keyspace must first accept the replay. Before
-/// `LOSS_WIRE_VERSION`, the replay precedes any sign of the loss.
-pub(super) fn find_proposed_seal(state: &ReplicatedState) -> Option<String> {
-    let proposals = state.get_store().list_catalog_values(&format_catalog_key(state.get_catalog().get_version() + 1));
-    let [proposal] = &proposals[..] else { return None };
-    let Ok(CatalogChange::Schema(changes)) = postcard::from_bytes(proposal) else { return None };
-    let [SchemaChange::BeginSeal { keyspace }] = &changes[..] else { return None };
-    let may_need_replay =
-        is_finality_held(state) || state.is_loss_suspected() || state.get_wire_version() < LOSS_WIRE_VERSION;
-    (!may_need_replay).then(|| keyspace.clone())
 }
 
 impl CatalogOperation {
@@ -59,15 +46,21 @@ impl CatalogOperation {
             }
             _ => {}
         }
-        let seal_state = schema.find_seal_state(&keyspace).map_err(convert_schema_error)?;
+        // The request that an earlier step has submitted can still take effect.
+        let code = if self.awaited_changes.is_empty() { ErrorCode::Malformed } else { ErrorCode::Unknown };
+        let seal_state =
+            schema.find_seal_state(&keyspace).map_err(|error| CommandError::new(code, error.to_string()))?;
         if is_finality_held(state) {
-            let code = if seal_state == SealState::Open { ErrorCode::Malformed } else { ErrorCode::Unknown };
+            let code = if seal_state == SealState::Open { code } else { ErrorCode::Unknown };
             let message =
                 format!("keyspace {keyspace:?} cannot become final until `replica accept-loss`: run that first");
             return Err(CommandError::new(code, message));
         }
         self.awaited_changes = vec![SchemaChange::FinishSeal { keyspace: keyspace.clone() }];
         Ok(match seal_state {
+            SealState::Open if let Some(key) = find_unfilled_request_key(state, &keyspace) => {
+                plan_fills([key], keyspace.as_bytes())?
+            }
             SealState::Open => {
                 Step::Propose(CatalogChange::Schema(vec![SchemaChange::BeginSeal { keyspace }]), Vec::new())
             }
@@ -77,8 +70,8 @@ impl CatalogOperation {
 
     /// Makes a timeout name the missing replicas while a partition keeps `BeginSeal` undecided.
     pub(super) fn explain_proposed_seal(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
-        let subject = match (&self.request, state.get_store().get_proposed_seal()) {
-            (AdminRequest::SealKeyspace { keyspace }, Some(proposed)) if keyspace == proposed => {
+        let subject = match &self.request {
+            AdminRequest::SealKeyspace { keyspace } if state.get_store().get_requested_seals().contains(keyspace) => {
                 "the keyspace refuses updates here, but replicas behind a partition accept them until you stop their \
                  clients. Its seal"
             }
@@ -91,6 +84,15 @@ impl CatalogOperation {
 }
 
 impl Completion<'_> {
+    /// Begins a requested seal whose own proposal was never logged, or has lost to another change.
+    pub(super) fn plan_requested_seal(&mut self) -> Option<CatalogChange> {
+        let store = self.state.get_store();
+        let is_open = |name: &&String| store.get_schema().find_seal_state(name) == Ok(SealState::Open);
+        let keyspace = store.get_requested_seals().iter().find(is_open)?.clone();
+        (self.state.get_time() >= self.task.backoff_until && !self.state.has_catalog_proposal())
+            .then(|| CatalogChange::Schema(vec![SchemaChange::BeginSeal { keyspace }]))
+    }
+
     pub(super) fn plan_seals(&mut self) -> Option<CatalogChange> {
         let keyspaces = self.state.get_store().list_sealing_keyspaces();
         if keyspaces.is_empty() {

@@ -19,7 +19,7 @@ pub(super) fn plan_fills(keys: impl IntoIterator<Item = impl AsRef<[u8]>>, value
     Ok(Step::Submit(packer.finish()))
 }
 
-fn is_key_final(state: &ReplicatedState, key: &[u8]) -> bool {
+pub(super) fn is_key_final(state: &ReplicatedState, key: &[u8]) -> bool {
     let (watermark, _) = state.get_finality_watermarks();
     state.get_store().find_catalog_close_timestamp(key).is_some_and(|timestamp| timestamp <= watermark)
 }

@@ -10,6 +10,7 @@ mod keyspace_seal;
 mod loss_acceptance;
 mod members;
 mod report_requests;
+mod seal_requests;
 mod task;
 mod timeout_causes;
 mod undecided_requests;
@@ -24,10 +25,11 @@ use rand_chacha::ChaCha8Rng;
 
 use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
+use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
-use self::keyspace_seal::{find_proposed_seal, is_finality_held};
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
+use self::seal_requests::SealRequestReader;
 use self::task::Task;
 use self::timeout_causes::add_timeout_causes;
 use self::undecided_requests::adjust_error;
@@ -84,6 +86,7 @@ pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
     key_mover: KeyMover,
+    seal_requests: SealRequestReader,
     pub relay: RequestRelay,
     /// See `VersionActivation::plan_step`.
     removed_before_voters: Vec<ReplicaId>,
@@ -97,6 +100,7 @@ impl Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
+            seal_requests: SealRequestReader::default(),
             relay: RequestRelay::default(),
             removed_before_voters: Vec::new(),
             memory_limit_bytes,
@@ -188,7 +192,7 @@ impl Operations {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, updates: &mut UpdatePipeline) {
-        state.set_proposed_seal(find_proposed_seal(state));
+        self.seal_requests.run_timers(state);
         for (task_id, result) in updates.open.take_operation_results() {
             self.iter_tasks().for_each(|task| task.handle_update_result(state.get_time(), task_id, &result));
         }

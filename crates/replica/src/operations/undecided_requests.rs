@@ -5,6 +5,7 @@ use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::SchemaChange;
 
+use super::seal_requests::is_seal_requested;
 use crate::catalog::{CatalogChange, format_catalog_key};
 use crate::state::ReplicatedState;
 
@@ -12,7 +13,9 @@ use crate::state::ReplicatedState;
 pub(super) fn adjust_error(state: &ReplicatedState, request: &AdminRequest, error: CommandError) -> CommandError {
     let values = state.get_store().list_catalog_values(&format_catalog_key(state.get_catalog().get_version() + 1));
     let mut proposals = values.iter().filter_map(|value| postcard::from_bytes(value).ok());
-    if error.code == ErrorCode::Unknown || !proposals.any(|change| is_proposal_of_request(state, &change, request)) {
+    let is_undecided = proposals.any(|change| is_proposal_of_request(state, &change, request))
+        || matches!(request, AdminRequest::SealKeyspace { keyspace } if is_seal_requested(state, keyspace));
+    if error.code == ErrorCode::Unknown || !is_undecided {
         return error;
     }
     CommandError::new(ErrorCode::Unknown, format!("an earlier attempt is not final yet, and {}", error.message))

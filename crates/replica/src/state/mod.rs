@@ -208,9 +208,9 @@ impl ReplicatedState {
         members.filter(|&member| self.replicator.is_reachable(member) == Some(true)).collect()
     }
 
-    /// See `Store::set_proposed_seal`.
-    pub fn set_proposed_seal(&mut self, name: Option<String>) {
-        self.store.set_proposed_seal(name);
+    /// See `Store::set_requested_seals`.
+    pub fn set_requested_seals(&mut self, names: Vec<String>) {
+        self.store.set_requested_seals(names);
     }
 
     /// Whether the counter columns match the table's frontier.

@@ -62,8 +62,8 @@ pub struct Keyspaces {
     hasher: NameHasher,
     /// Whether no replica can have a newer schema.
     pub is_schema_current: bool,
-    /// The name of the keyspace with `is_seal_proposed`.
-    pub proposed_seal: Option<String>,
+    /// The names of the keyspaces with `is_seal_requested`.
+    pub requested_seals: Vec<String>,
 }
 
 impl Keyspaces {
@@ -75,7 +75,7 @@ impl Keyspaces {
             resident_indexes: Vec::new(),
             hasher: NameHasher::new(hash_seed),
             is_schema_current: true,
-            proposed_seal: None,
+            requested_seals: Vec::new(),
         };
         keyspaces.add_keyspace(Definition {
             // The catalog is not part of the schema.

@@ -63,8 +63,8 @@ pub struct Keyspace {
     pub is_moving: bool,
     /// Whether this is such a destination.
     pub lacks_keys: bool,
-    /// See `Store::set_proposed_seal`.
-    pub is_seal_proposed: bool,
+    /// See `Store::set_requested_seals`.
+    pub is_seal_requested: bool,
     /// Scans that started in this epoch or earlier still read the keys of a retired keyspace.
     pub retirement_epoch: Option<Epoch>,
     pub layout: Layout,
@@ -119,7 +119,7 @@ impl Keyspace {
             watermark: 0,
             is_moving: false,
             lacks_keys: false,
-            is_seal_proposed: false,
+            is_seal_requested: false,
             retirement_epoch: None,
             layout,
             table: KeyTable::default(),

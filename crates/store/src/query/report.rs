@@ -97,7 +97,7 @@ impl Store {
         let state = match cell.get_close_timestamp() {
             None if keyspace.is_final(&cell) && !missing_slots.is_empty() => KeyState::Incomplete { missing_slots },
             _ if keyspace.is_final(&cell) => KeyState::Final,
-            None if keyspace.definition.seal_state == SealState::Sealing || keyspace.is_seal_proposed => {
+            None if keyspace.definition.seal_state == SealState::Sealing || keyspace.is_seal_requested => {
                 KeyState::Sealing { missing_slots }
             }
             _ if !keyspace.definition.is_sealable => KeyState::NotSealable,
