@@ -1,4 +1,4 @@
-# A failed failure group loses ties
+# A failed voter loses ties
 
 ## Problem
 
@@ -25,10 +25,15 @@ row: the rule can change before the crash, while four voters run.
 Of two complementary halves, exactly one lacks the tie loser, so majorities still intersect. A new loser takes an ordinary voter change, with
 its handover. `new_tie_loser_makes_no_second_majority` checks that in the storage model, with a disk loss. Three mutations remove its parts.
 
-A group counts as failed only if every reachable voter reports its voters as unreachable. A cut between two groups therefore changes nothing
+A voter counts as failed only if every reachable voter reports it as unreachable. A cut between two groups therefore changes nothing
 (0 catalog versions in 20 s), and the coordinator keeps no record of who had the role.
+
+The first version chose a loser only from a group that had failed whole. A tester (a model) then showed the same hang with two failed voters of
+different groups (`hang/crash_with_two_voters_down_fills_log`). Choosing any voter that has failed for 1 s fixes that, but then a routine
+restart in a region of four or five costs two catalog changes, which delay those of an operator. A single failed voter of a larger group
+therefore becomes the loser only after 10 s.
 
 ## Cost
 
-The failure of any group of a region with possible ties now takes two catalog changes, unless that group has the loser already. Before, only
-that of the first voter did. A restart before the change has finished, or while another region is cut off, can still lose the tie.
+Each such failure in a region with possible ties takes two catalog changes, unless a failed voter is the loser already. Before, only that of
+the first voter's group did. A restart before the change has finished, or while no catalog change can become final, can still lose the tie.

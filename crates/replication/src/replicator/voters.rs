@@ -9,6 +9,8 @@ use crate::readiness::ServiceLevel;
 
 /// A new tie loser takes two catalog changes, so it waits until the failure has lasted this long.
 const TIE_BREAKER_DELAY: Micros = SECOND;
+/// The same for one voter of a larger failure group, whose routine restart is not worth those changes.
+const SINGLE_FAILURE_DELAY: Micros = 10 * SECOND;
 
 /// The next change to the `Voters` of a region.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,7 +55,7 @@ impl Replicator {
         self.tie_breaker_lost_since = is_needed.then(|| since.unwrap_or(self.view.now));
     }
 
-    /// Returns a voter of a failed failure group, if the reachable peers of a voter that restarts would be a majority only
+    /// Returns a failed voter, if the reachable peers of a voter that restarts would be a majority only
     /// with that tie loser. The restarted voter must catch up with a majority of its peers.
     fn plan_tie_loser(&self) -> Option<ReplicaId> {
         let (view, membership) = (&self.view, &self.view.membership);
@@ -69,9 +71,7 @@ impl Replicator {
             let is_confirmed = |peer| peer == view.replica || self.members.is_reported_unreachable(peer, voter);
             !view.is_live(voter) && list_live_voters().all(is_confirmed)
         };
-        let loser = list_voters().filter(|&voter| !view.is_live(voter)).find(|&voter| {
-            list_voters().filter(|&other| membership.is_same_failure_group(voter, other)).all(has_failed)
-        })?;
+        let loser = list_voters().find(|&voter| has_failed(voter))?;
         let (mut planned, mut planned_voters) = (membership.clone(), voters.clone());
         planned_voters.begin_tie_loser_change(loser);
         planned_voters.finish_change();
@@ -81,6 +81,13 @@ impl Replicator {
             !membership.is_majority(view.region, is_peer) && planned.is_majority(view.region, is_peer)
         };
         list_live_voters().any(loses_tie).then_some(loser)
+    }
+
+    fn choose_tie_loser_delay(&self, voters: &Voters, loser: ReplicaId) -> Micros {
+        let mut others = voters.current.iter().copied().filter(|&voter| voter != loser);
+        let is_single_failure = others.clone().all(|voter| self.view.is_live(voter))
+            && others.any(|voter| self.view.membership.is_same_failure_group(voter, loser));
+        if is_single_failure { SINGLE_FAILURE_DELAY } else { TIE_BREAKER_DELAY }
     }
 
     /// Whether the votes of removed members keep this region from losing a failure group.
@@ -112,8 +119,10 @@ impl Replicator {
         let mut planned_voters = voters.clone();
         let change = if next.len() == voters.current.len() && next.iter().all(|member| voters.current.contains(member))
         {
-            self.tie_breaker_lost_since.filter(|&since| self.view.now >= since + TIE_BREAKER_DELAY)?;
-            let loser = self.plan_tie_loser()?;
+            let since = self.tie_breaker_lost_since?;
+            let loser = self
+                .plan_tie_loser()
+                .filter(|&loser| self.view.now >= since + self.choose_tie_loser_delay(voters, loser))?;
             planned_voters.begin_tie_loser_change(loser);
             VoterChange::BeginTieLoser(loser)
         } else {

@@ -373,11 +373,13 @@ fn logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the
 }
 
 #[test]
-fn logs_are_truncated_after_the_crash_of_any_voter_while_any_failure_group_is_down() {
-    for failed_nodes in [[0, 3], [1, 4], [2, 5]] {
+fn logs_are_truncated_after_the_crash_of_any_voter_while_two_are_down() {
+    for failed_nodes in [[0, 3], [1, 4], [3, 4]] {
         run_scripts(&[6], &build_settings(), |script| {
-            stop_nodes(script, &failed_nodes);
-            script.run_for(4 * SECOND);
+            for node in failed_nodes {
+                stop_nodes(script, &[node]);
+                script.run_for(4 * SECOND);
+            }
             for node in (0..6).filter(|node| !failed_nodes.contains(node)) {
                 stop_nodes(script, &[node]);
                 start_nodes(script, &[node]);
@@ -388,6 +390,18 @@ fn logs_are_truncated_after_the_crash_of_any_voter_while_any_failure_group_is_do
             script.wait_for_keys();
         });
     }
+}
+
+#[test]
+fn logs_of_a_region_of_four_are_truncated_after_a_crash_during_a_long_outage() {
+    run_scripts(&[4], &build_settings(), |script| {
+        stop_nodes(script, &[0]);
+        script.run_for(14 * SECOND);
+        stop_nodes(script, &[1]);
+        start_nodes(script, &[1]);
+        script.run_for(4 * SECOND);
+        assert!(!write_and_checkpoint(script, 1));
+    });
 }
 
 #[test]
@@ -416,7 +430,7 @@ fn cut_between_two_failure_groups_makes_no_tie_loser() {
 
 #[test]
 fn tie_loser_changes_only_if_a_restart_would_cause_a_tie() {
-    for (region_size, failed_nodes) in [(3, &[0][..]), (6, &[0]), (6, &[1]), (9, &[0, 3, 6])] {
+    for (region_size, failed_nodes) in [(3, &[0][..]), (4, &[0]), (6, &[0]), (6, &[1]), (9, &[0, 3, 6])] {
         run_scripts(&[region_size], &build_settings(), |script| {
             let version = script.get_status(2).catalog_version;
             stop_nodes(script, failed_nodes);
