@@ -25,6 +25,10 @@ impl ByteBudget {
         is_acquired
     }
 
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     pub fn get_refusal_count(&self) -> u64 {
         self.refusal_count.load(Ordering::Relaxed)
     }
@@ -64,6 +68,10 @@ impl Reservation {
     pub fn force_resize(&mut self, byte_count: usize) {
         self.budget.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.budget.release_bytes(std::mem::replace(&mut self.byte_count, byte_count));
+    }
+
+    pub fn get_budget(&self) -> &ByteBudget {
+        &self.budget
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -1,7 +1,7 @@
 //! The command layer that RESP and HTTP share: authorization, token checks and submission to the engine.
 
 use std::borrow::Cow;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
@@ -20,10 +20,8 @@ use crate::metrics::Metrics;
 use crate::security::{Identity, Rights, Security};
 use crate::status_requests::StatusRequests;
 
-/// Bounds the large input and output buffers of all client connections together.
-const CLIENT_BUFFER_BUDGET_BYTES: usize = 1 << 30;
 const MAX_CONCURRENT_LARGE_REPLIES: usize = 4;
-/// The results of an HTTP request up to this size need no share of `Gateway::client_buffers`.
+/// The results of a request up to this size need no share of `Gateway::client_buffers`.
 const SMALL_RESULT_BYTES: usize = 64 << 10;
 
 pub(crate) struct Gateway {
@@ -77,10 +75,10 @@ impl Gateway {
         Gateway {
             identity,
             started_at: Instant::now(),
+            client_buffers: engine.client_buffers.clone(),
             engine,
             security,
             metrics,
-            client_buffers: Arc::new(ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES)),
             large_reply_permits: Semaphore::new(MAX_CONCURRENT_LARGE_REPLIES),
             draining: CancellationToken::new(),
             status_requests: StatusRequests::default(),
@@ -214,9 +212,7 @@ impl Gateway {
         request: Request,
         update_context: latchdb_replica::UpdateContext,
     ) -> Result<(Response, Reservation), CommandError> {
-        let reservation = Arc::new(Mutex::new(Reservation::new(&self.client_buffers)));
-        let delivery =
-            Delivery { update_context, result_reservation: Some(reservation.clone()), ..Delivery::default() };
+        let delivery = Delivery { update_context, ..Delivery::default() };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
         let ticket = self.submit_request(identity, request, &sender, delivery)?;
@@ -227,8 +223,10 @@ impl Gateway {
             () = self.draining.cancelled(), if is_waiting => return Err(build_shutdown_error()),
         };
         guard.id = None;
-        let Some((_, Completion::Response(response))) = completion else { unreachable!("a request gets a response") };
-        let reservation = std::mem::replace(&mut *reservation.lock().unwrap(), Reservation::new(&self.client_buffers));
+        let Some((_, Completion::Response(response), reservation)) = completion else {
+            unreachable!("a request gets a response")
+        };
+        let reservation = reservation.unwrap_or_else(|| Reservation::new(&self.client_buffers));
         Ok((self.complete_request(ticket, response), reservation))
     }
 
@@ -265,7 +263,7 @@ impl Gateway {
     ) -> Result<AdminResponse, CommandError> {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         self.submit_admin(identity, request, byte_count, &sender)?;
-        let Some((_, Completion::Admin(result))) = receiver.recv().await else {
+        let Some((_, Completion::Admin(result), _)) = receiver.recv().await else {
             unreachable!("a request gets a response")
         };
         result
@@ -296,22 +294,25 @@ pub(crate) fn build_shutdown_error() -> CommandError {
     CommandError::new(ErrorCode::Refused, "the replica is shutting down")
 }
 
-pub(crate) fn build_buffer_budget_error() -> CommandError {
-    let message = format!("client buffers exceed {CLIENT_BUFFER_BUDGET_BYTES} bytes at this replica");
+pub(crate) fn build_buffer_budget_error(reservation: &Reservation) -> CommandError {
+    let message = format!("client buffers exceed {} bytes at this replica", reservation.get_budget().get_limit_bytes());
     CommandError::new(ErrorCode::Overloaded, message)
 }
 
-/// Resizes `reservation` to hold the results in `body` and their JSON, or replaces them with an error.
-pub(crate) fn reserve_results(reservation: &mut Reservation, body: &mut ResponseBody) {
-    let ResponseBody::Queries(results) = body else { return };
+/// Returns a share of `budget` for large results in `body` and their encoding. Without room, it replaces them with an error.
+pub(crate) fn reserve_results(budget: &Arc<ByteBudget>, body: &mut ResponseBody) -> Option<Reservation> {
+    let ResponseBody::Queries(results) = body else { return None };
     let get_heap_size = |result: &Result<Answer, CommandError>| match result {
         Ok(answer) => answer.get_heap_size(),
         Err(error) => error.message.len(),
     };
     let byte_count = size_of_val(results.as_slice()) + results.iter().map(get_heap_size).sum::<usize>();
-    if !reservation.try_resize(2 * byte_count.saturating_sub(SMALL_RESULT_BYTES)) {
-        *body = ResponseBody::Failed(build_buffer_budget_error());
+    let excess_bytes = byte_count.checked_sub(SMALL_RESULT_BYTES)?;
+    let mut reservation = Reservation::new(budget);
+    if !reservation.try_resize(2 * excess_bytes) {
+        *body = ResponseBody::Failed(build_buffer_budget_error(&reservation));
     }
+    Some(reservation)
 }
 
 impl Ticket {

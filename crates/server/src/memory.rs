@@ -1,50 +1,86 @@
-//! Fits the default memory settings to the machine.
+//! Fits the default memory budgets to the machine, or to the control group.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::Path;
 
-use latchdb_replica::{ReplicationSettings, Settings};
+use latchdb_replica::Settings;
 
-/// Returns the physical memory, or the lowest limit of this process's control groups. Only Linux reports them.
-pub(crate) fn find_usable_bytes() -> Option<u64> {
-    read_usable_bytes(Path::new("/"))
-}
+use crate::Limits;
 
 fn read_usable_bytes(root: &Path) -> Option<u64> {
     let memory_info = fs::read_to_string(root.join("proc/meminfo")).ok()?;
     let total = memory_info.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
     let mut usable_bytes = total.trim().parse::<u64>().ok()? << 10;
     for line in fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default().lines() {
-        let (mount, file_name, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("sys/fs/cgroup", "memory.max", group),
-            [_, "memory", group] => ("sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+        let (mount, file_names, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            // Above `memory.high`, the kernel throttles a process until its peers take it for failed.
+            [_, "", group] => ("sys/fs/cgroup", &["memory.max", "memory.high"][..], group),
+            [_, controllers, group] if controllers.split(',').any(|name| name == "memory") => {
+                ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..], group)
+            }
             _ => continue,
         };
         // An ancestor's limit applies too. A container has its own group at the root of the mount.
         for ancestor in Path::new(group.trim_start_matches('/')).ancestors() {
-            let limit = fs::read_to_string(root.join(mount).join(ancestor).join(file_name)).unwrap_or_default();
-            usable_bytes = usable_bytes.min(limit.trim().parse().unwrap_or(u64::MAX));
+            for file_name in file_names {
+                let limit = fs::read_to_string(root.join(mount).join(ancestor).join(file_name)).unwrap_or_default();
+                usable_bytes = usable_bytes.min(limit.trim().parse().unwrap_or(u64::MAX));
+            }
         }
     }
     Some(usable_bytes)
 }
 
-/// Gives the store half of `usable_bytes`. The other half is for the untruncated log, which is also in memory, and for
-/// the inbox, the batch caches, a staged state delta and the connections. A value that is not the default is kept.
-pub(crate) fn fit_settings(mut settings: Settings, usable_bytes: Option<u64>) -> Settings {
-    let Some(usable_bytes) = usable_bytes else { return settings };
-    settings.memory_limit_bytes.get_or_insert(usable_bytes / 2);
-    let (replication, defaults) = (&mut settings.replication, ReplicationSettings::default());
-    for (value, default, divisor) in [
-        (&mut replication.log_limit_bytes, defaults.log_limit_bytes, 4),
-        (&mut replication.inbox_bytes, defaults.inbox_bytes, 16),
-        (&mut replication.cache_bytes_per_region, defaults.cache_bytes_per_region, 64),
-    ] {
-        if *value == default {
-            *value = default.min((usable_bytes / divisor) as usize);
-        }
+/// The memory that this process may use. Each default budget is at most a fixed fraction of it. The default has no limit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UsableMemory {
+    byte_count: Option<u64>,
+}
+
+impl UsableMemory {
+    /// Reads the physical memory and the limits of this process's control groups. Only Linux reports them.
+    pub fn read_limits() -> UsableMemory {
+        UsableMemory { byte_count: read_usable_bytes(Path::new("/")) }
     }
-    settings
+
+    /// Returns `default`, or the usable bytes divided by `divisor` if that is less.
+    pub fn fit_limit(self, default: usize, divisor: u64) -> usize {
+        self.byte_count.map_or(default, |byte_count| default.min((byte_count / divisor) as usize))
+    }
+
+    /// Gives the store half of the memory. The other half is for the untruncated log, which is also in memory, and for
+    /// the inbox, the batch caches, a staged state delta and the clients. A value that is not the default is kept.
+    pub fn fit_settings(self, mut settings: Settings) -> Settings {
+        settings.memory_limit_bytes = settings.memory_limit_bytes.or(self.byte_count.map(|byte_count| byte_count / 2));
+        let (replication, defaults) = (&mut settings.replication, Settings::default());
+        for (value, default, divisor) in [
+            (&mut settings.update_queue_bytes, defaults.update_queue_bytes, 64),
+            (&mut replication.log_limit_bytes, defaults.replication.log_limit_bytes, 4),
+            (&mut replication.inbox_bytes, defaults.replication.inbox_bytes, 16),
+            (&mut replication.cache_bytes_per_region, defaults.replication.cache_bytes_per_region, 64),
+        ] {
+            if *value == default {
+                *value = self.fit_limit(default, divisor);
+            }
+        }
+        settings
+    }
+
+    /// Only the number of connections bounds their small buffers. A value that is not the default is kept.
+    pub fn fit_connection_limits(self, mut limits: Limits) -> Limits {
+        let defaults = Limits::default();
+        for (value, default, bytes_per_connection) in [
+            (&mut limits.max_resp_connections, defaults.max_resp_connections, 512 << 10),
+            (&mut limits.max_http_connections, defaults.max_http_connections, 1 << 20),
+        ] {
+            if *value == default {
+                *value =
+                    NonZeroUsize::new(self.fit_limit(default.get(), bytes_per_connection)).unwrap_or(NonZeroUsize::MIN);
+            }
+        }
+        limits
+    }
 }
 
 #[cfg(test)]
@@ -66,18 +102,25 @@ mod tests {
         assert_eq!(read_usable_bytes(root.path()), Some(8 << 30));
         write_file("sys/fs/cgroup/system.slice/memory.max", "2147483648\n");
         assert_eq!(read_usable_bytes(root.path()), Some(2 << 30));
+        write_file("sys/fs/cgroup/system.slice/memory.high", "1610612736\n");
+        assert_eq!(read_usable_bytes(root.path()), Some(3 << 29));
         write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "1073741824\n");
         assert_eq!(read_usable_bytes(root.path()), Some(1 << 30));
     }
 
     #[test]
     fn scales_defaults_and_keeps_configured_values() {
-        let fitted = fit_settings(Settings::default(), Some(1 << 30));
+        let memory = UsableMemory { byte_count: Some(1 << 30) };
+        let fitted = memory.fit_settings(Settings::default());
         assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(512 << 20), 256 << 20));
 
         let mut configured = Settings { memory_limit_bytes: Some(900 << 20), ..Settings::default() };
         configured.replication.log_limit_bytes = 1 << 30;
-        let fitted = fit_settings(configured, Some(1 << 30));
+        let fitted = memory.fit_settings(configured);
         assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(900 << 20), 1 << 30));
+
+        let configured = Limits { max_http_connections: NonZeroUsize::new(5000).unwrap(), ..Limits::default() };
+        let fitted = memory.fit_connection_limits(configured);
+        assert_eq!((fitted.max_resp_connections.get(), fitted.max_http_connections.get()), (2048, 5000));
     }
 }

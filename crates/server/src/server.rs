@@ -17,13 +17,14 @@ use crate::cluster_files::GenesisFile;
 use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
+use crate::memory::UsableMemory;
 use crate::metrics::Metrics;
 use crate::peer::{PeerSender, Transport, count_peer_descriptors, enlarge_receive_buffer, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
 use crate::signals::Signals;
 use crate::socket::BoundSocket;
-use crate::{Config, Permit, ServerError, files, memory, system};
+use crate::{Config, Limits, Permit, ServerError, files, system};
 
 /// How long clients get to receive their last replies, and then peers their last messages.
 const CLIENT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -111,13 +112,13 @@ impl Server {
         let peer_socket = BoundSocket::bind("peer", config.listen.peer)?;
         enlarge_receive_buffer(&peer_socket.get_options());
 
-        let started_at = Instant::now();
+        let (started_at, memory) = (Instant::now(), UsableMemory::read_limits());
         let options = StartOptions {
             genesis: genesis.clone(),
             name: config.name.clone(),
             join_catalog,
             is_founder: permit.as_ref().is_some_and(Permit::is_original),
-            settings: memory::fit_settings(config.settings.clone(), memory::find_usable_bytes()),
+            settings: memory.fit_settings(config.settings.clone()),
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
         };
@@ -128,7 +129,7 @@ impl Server {
         let data_directory = parts.2.get_directory();
 
         let local_id = parts.0.get_id();
-        let (engine, metrics) = (Arc::new(EngineHandle::new()), Arc::new(Metrics::new()));
+        let (engine, metrics) = (Arc::new(EngineHandle::new(memory)), Arc::new(Metrics::new()));
         let transport = Transport::new(
             &genesis,
             config.settings.wire_versions,
@@ -163,7 +164,8 @@ impl Server {
         };
         let gateway = Arc::new(Gateway::new(identity, engine, security, metrics));
 
-        let [resp_limit, http_limit] = limit_connections(config, open_file_limit, transport.count_members());
+        let limits = memory.fit_connection_limits(config.limits.clone());
+        let [resp_limit, http_limit] = limit_connections(&limits, open_file_limit, transport.count_members());
         let (resp, http) = (RespProtocol::new(gateway.clone()), HttpProtocol::new(gateway.clone(), config.listen.http));
         peer_runtime.spawn(serve_peers(peer_listener, transport.clone()));
         let client_listeners = [
@@ -232,10 +234,9 @@ async fn wait_for_file_loss(data_directory: Arc<DataDirectory>) -> std::io::Erro
 
 /// Returns the RESP and HTTP limits, scaled down so that clients cannot use the descriptors that logs and peers need.
 /// Cold files may keep half of the descriptors that remain.
-fn limit_connections(config: &Config, open_file_limit: u64, member_count: usize) -> [usize; 2] {
+fn limit_connections(limits: &Limits, open_file_limit: u64, member_count: usize) -> [usize; 2] {
     let reserved_count = RESERVED_DESCRIPTOR_COUNT + count_peer_descriptors(member_count);
-    let limits =
-        [config.limits.max_resp_connections, config.limits.max_http_connections].map(|limit| limit.get() as f64);
+    let limits = [limits.max_resp_connections, limits.max_http_connections].map(|limit| limit.get() as f64);
     let scale = (open_file_limit.saturating_sub(reserved_count as u64) as f64 / (limits[0] + limits[1])).min(1.0);
     let [resp_limit, http_limit] = limits.map(|limit| (limit * scale).max(1.0) as usize);
     if scale < 1.0 {

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use latchdb_command::admin::{AdminResponse, Status};
-use latchdb_replica::RequestId;
 use tokio::sync::{Mutex, mpsc};
 
-use crate::engine::{Completion, EngineHandle};
+use crate::engine::{Completion, EngineHandle, Reply};
 
 #[derive(Default)]
 pub(crate) struct StatusRequests(Mutex<State>);
@@ -16,7 +15,7 @@ pub(crate) struct StatusRequests(Mutex<State>);
 #[derive(Default)]
 struct State {
     /// It outlives a caller that is cancelled, so the engine has at most one request.
-    unanswered: Option<(Instant, mpsc::UnboundedReceiver<(RequestId, Completion)>)>,
+    unanswered: Option<(Instant, mpsc::UnboundedReceiver<Reply>)>,
     latest: Option<(Instant, Arc<Status>)>,
 }
 
@@ -34,7 +33,7 @@ impl StatusRequests {
                 engine.request_status(sender);
                 (requested_at, receiver)
             });
-            let Some((_, Completion::Admin(Ok(AdminResponse::Status(status))))) = receiver.recv().await else {
+            let Some((_, Completion::Admin(Ok(AdminResponse::Status(status))), _)) = receiver.recv().await else {
                 unreachable!("GetStatus returns a status")
             };
             *state = State { latest: Some((*requested_at, status.into())), unanswered: None };

@@ -46,5 +46,5 @@ pub(crate) const CLUSTER_ID: ClusterId = ClusterId(1);
 pub(crate) fn create_gateway() -> Gateway {
     let security = Arc::new(Security::load(&TestDeployment::create(false).load_config(0)).unwrap());
     let identity = ReplicaIdentity { cluster_id: CLUSTER_ID, ..ReplicaIdentity::default() };
-    Gateway::new(identity, Arc::new(EngineHandle::new()), security, Arc::new(Metrics::new()))
+    Gateway::new(identity, Arc::new(EngineHandle::new(Default::default())), security, Arc::new(Metrics::new()))
 }

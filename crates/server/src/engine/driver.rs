@@ -278,13 +278,13 @@ impl Driver {
         let mut completions = std::mem::take(&mut self.completions);
         for (id, mut completion) in completions.drain(..) {
             if let Some(route) = self.remove_route(id) {
-                if let (Some(reservation), Completion::Response(response)) = (route.result_reservation, &mut completion)
-                {
-                    reserve_results(&mut reservation.lock().unwrap(), &mut response.body);
-                }
+                let reservation = match &mut completion {
+                    Completion::Response(response) => reserve_results(&self.handle.client_buffers, &mut response.body),
+                    Completion::Admin(_) => None,
+                };
                 self.metrics.request_seconds[route.kind as usize].observe((now - route.submitted_at).as_secs_f64());
                 // The send fails if the client has disconnected.
-                let _ = route.sender.send((id, completion));
+                let _ = route.sender.send((id, completion, reservation));
             }
         }
         self.completions = completions;

@@ -17,9 +17,14 @@ use super::driver::Driver;
 use super::mailbox::Mailbox;
 use super::trigger_index::TriggerIndex;
 use crate::budget::{ByteBudget, Reservation};
+use crate::memory::UsableMemory;
 
-/// The bytes of unanswered requests of each `RequestKind`. Waiting queries cannot starve updates or operators.
-const REQUEST_BUDGET_BYTES: [usize; RequestKind::COUNT] = [256 << 20, 256 << 20, 512 << 20, 64 << 20];
+/// The bytes of unanswered requests of each `RequestKind`, and their divisor for `UsableMemory::fit_limit`. Waiting queries
+/// cannot starve updates or operators.
+const REQUEST_BUDGETS: [(usize, u64); RequestKind::COUNT] =
+    [(256 << 20, 32), (256 << 20, 32), (512 << 20, 16), (64 << 20, 128)];
+const MAX_CLIENT_BUFFER_BYTES: usize = 1 << 30;
+const CLIENT_BUFFER_DIVISOR: u64 = 8;
 
 /// An estimate of the memory that an unanswered request uses besides its items.
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 256;
@@ -72,8 +77,11 @@ pub(crate) enum Completion {
     Admin(Result<AdminResponse, CommandError>),
 }
 
+/// A large response has a share of `EngineHandle::client_buffers`, which its receiver keeps until it has encoded it.
+pub(crate) type Reply = (RequestId, Completion, Option<Reservation>);
+
 /// Its queue holds at most one item per unanswered request of its owner.
-pub(crate) type ReplySender = mpsc::UnboundedSender<(RequestId, Completion)>;
+pub(crate) type ReplySender = mpsc::UnboundedSender<Reply>;
 
 /// Where the answer to a request goes.
 pub(crate) struct Route {
@@ -83,11 +91,7 @@ pub(crate) struct Route {
     pub submitted_at: Instant,
     /// Whether it is a waiting query whose client continues the wait at another replica after an early response.
     pub can_move_wait: bool,
-    /// Receives the size of the results of queries when they are delivered. Without room, the request fails instead.
-    pub result_reservation: Option<SharedReservation>,
 }
-
-pub(crate) type SharedReservation = Arc<Mutex<Reservation>>;
 
 /// How the response to a request is delivered.
 #[derive(Default)]
@@ -97,7 +101,6 @@ pub(crate) struct Delivery {
     pub update_context: UpdateContext,
     /// The sorted indexes of the updates that get `EARLIER_UPDATE_FAILED`, and are not submitted.
     pub refused_indexes: Vec<u32>,
-    pub result_reservation: Option<SharedReservation>,
 }
 
 pub(crate) enum Event {
@@ -125,6 +128,8 @@ pub(crate) struct EngineHandle {
     /// The origin of the replica's clock.
     epoch: Instant,
     pub(super) budgets: [ByteBudget; RequestKind::COUNT],
+    /// Bounds the large responses, and the large input and output buffers, of all client connections together.
+    pub client_buffers: Arc<ByteBudget>,
     next_request_id: AtomicU64,
     pub triggers: RwLock<Arc<TriggerIndex>>,
     /// A recent result of `Replicator::get_commit_deadline`.
@@ -137,13 +142,14 @@ pub(crate) struct EngineHandle {
 
 impl EngineHandle {
     /// The replica's clock runs from this call. Call it after loading, so that loading expires no timeout.
-    pub fn new() -> EngineHandle {
+    pub fn new(memory: UsableMemory) -> EngineHandle {
         EngineHandle {
             mailbox: Mailbox::new(),
             driver: OnceLock::new(),
             router: OnceLock::new(),
             epoch: Instant::now(),
-            budgets: REQUEST_BUDGET_BYTES.map(ByteBudget::new),
+            budgets: REQUEST_BUDGETS.map(|(max_bytes, divisor)| ByteBudget::new(memory.fit_limit(max_bytes, divisor))),
+            client_buffers: Arc::new(ByteBudget::new(memory.fit_limit(MAX_CLIENT_BUFFER_BYTES, CLIENT_BUFFER_DIVISOR))),
             next_request_id: AtomicU64::new(1),
             triggers: RwLock::default(),
             commit_deadline: AtomicU64::new(0),
@@ -217,7 +223,6 @@ impl EngineHandle {
             charged_bytes: 0,
             submitted_at: Instant::now(),
             can_move_wait: false,
-            result_reservation: None,
         };
         self.push_event(Event::Request { id, input, route });
     }
@@ -241,18 +246,17 @@ impl EngineHandle {
         kind: RequestKind,
         charged_bytes: usize,
         sender: &ReplySender,
-        Delivery { can_fail_over, result_reservation, .. }: Delivery,
+        Delivery { can_fail_over, .. }: Delivery,
         build_input: impl FnOnce(RequestId) -> Input,
     ) -> Result<RequestId, CommandError> {
         if !self.budgets[kind as usize].try_acquire(charged_bytes) {
-            let (name, limit) = (kind.get_name(), REQUEST_BUDGET_BYTES[kind as usize]);
+            let (name, limit) = (kind.get_name(), self.budgets[kind as usize].get_limit_bytes());
             let message = format!("unanswered requests of kind {name} exceed {limit} bytes at this replica");
             return Err(CommandError::new(ErrorCode::Overloaded, message));
         }
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, can_move_wait) = (sender.clone(), can_fail_over && kind == RequestKind::WaitingQueries);
-        let route =
-            Route { sender, kind, charged_bytes, submitted_at: Instant::now(), can_move_wait, result_reservation };
+        let route = Route { sender, kind, charged_bytes, submitted_at: Instant::now(), can_move_wait };
         let input = build_input(id);
         let is_within_budget = matches!(
             &input,

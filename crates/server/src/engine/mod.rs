@@ -11,6 +11,8 @@ mod trigger_index;
 
 pub(crate) use caller_budget::refill_caller_budget;
 pub(crate) use driver::start_engine;
-pub(crate) use handle::{Completion, Delivery, EngineHandle, Event, REQUEST_OVERHEAD_BYTES, ReplySender, RequestKind};
+pub(crate) use handle::{
+    Completion, Delivery, EngineHandle, Event, REQUEST_OVERHEAD_BYTES, Reply, ReplySender, RequestKind,
+};
 pub(crate) use report_queue::is_report;
 pub(crate) use trigger_index::TriggerIndex;

@@ -138,7 +138,7 @@ async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Ve
             return Err(ApiError::new_malformed(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
         if !reservation.try_resize(PARSED_SIZE_FACTOR * body.len().saturating_sub(SMALL_BODY_BYTES)) {
-            return Err(build_buffer_budget_error().into());
+            return Err(build_buffer_budget_error(reservation).into());
         }
     }
     Ok(body)
@@ -165,7 +165,7 @@ pub(super) fn reserve_reply(reservation: &mut Reservation, byte_count: usize) ->
     reservation
         .try_resize(byte_count.saturating_sub(SMALL_BODY_BYTES))
         .then_some(())
-        .ok_or_else(build_buffer_budget_error)
+        .ok_or_else(|| build_buffer_budget_error(reservation))
 }
 
 /// Serializes the reply to a request without effects, or refuses it if the client buffers have no room.

@@ -27,7 +27,8 @@ struct Endpoint {
 
 impl Endpoint {
     fn new(genesis: &Genesis, config: &Config, id: ReplicaId) -> Endpoint {
-        let (engine, security) = (Arc::new(EngineHandle::new()), Arc::new(Security::load(config).unwrap()));
+        let (engine, security) =
+            (Arc::new(EngineHandle::new(Default::default())), Arc::new(Security::load(config).unwrap()));
         let transport =
             Arc::new(Transport::new(genesis, WIRE_VERSIONS, id, engine, security, Arc::new(Metrics::new())));
         Endpoint { sender: PeerSender::new(transport.clone(), Handle::current()), transport }

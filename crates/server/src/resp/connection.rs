@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use latchdb_command::{CommandError, ErrorCode};
-use latchdb_replica::RequestId;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -17,7 +16,7 @@ use tokio_util::io::poll_read_buf;
 use super::handler::{Handler, Parsers, Stop};
 use crate::budget::Reservation;
 use crate::client_listener::close_stream;
-use crate::engine::Completion;
+use crate::engine::Reply;
 use crate::gateway::{Gateway, build_buffer_budget_error, build_shutdown_error};
 use crate::socket::Stream;
 
@@ -34,7 +33,7 @@ struct Connection<'a> {
     stream: Stream,
     handler: Handler<'a>,
     parsers: Parsers,
-    completions: UnboundedReceiver<(RequestId, Completion)>,
+    completions: UnboundedReceiver<Reply>,
     input: BytesMut,
     read_bytes: usize,
     stop: Stop,
@@ -113,7 +112,7 @@ impl Connection<'_> {
                         result?;
                         self.is_half_closed = true;
                     }
-                    Some((id, completion)) = self.completions.recv() => self.handler.handle_completion(id, completion),
+                    Some(reply) = self.completions.recv() => self.handle_reply(reply)?,
                     () = &mut draining => self.stop = Stop::Closing,
                 }
                 continue;
@@ -157,6 +156,12 @@ impl Connection<'_> {
         }
     }
 
+    fn handle_reply(&mut self, (id, completion, reservation): Reply) -> io::Result<()> {
+        self.handler.handle_completion(id, completion);
+        // The output takes over the share of a large response at once, since many more may be queued.
+        reservation.map(drop).map_or(Ok(()), |()| self.update_reservation())
+    }
+
     fn update_reservation(&mut self) -> io::Result<()> {
         let output = &mut self.handler.context.output;
         if output.is_empty() && output.capacity() > MAX_RETAINED_BYTES {
@@ -171,7 +176,7 @@ impl Connection<'_> {
             return Ok(());
         }
         // No reply is sent, because the client could take it for the outcome of an update that is still in progress.
-        let error = build_buffer_budget_error();
+        let error = build_buffer_budget_error(&self.reservation);
         tracing::warn!(used_bytes, error = %error.message, "closed a client connection");
         Err(io::Error::other(error))
     }
@@ -211,8 +216,8 @@ impl Connection<'_> {
             self.stop != Stop::NeedsInput || self.handler.context.output.capacity() > MAX_RETAINED_BYTES;
         let mut has_work = has_made_room && depends_on_output || self.is_finished() || self.is_socket_unused();
 
-        while let Poll::Ready(Some((id, completion))) = self.completions.poll_recv(task) {
-            self.handler.handle_completion(id, completion);
+        while let Poll::Ready(Some(reply)) = self.completions.poll_recv(task) {
+            self.handle_reply(reply)?;
             has_work = true;
         }
         has_work |= self.poll_input(task)?.is_ready();
