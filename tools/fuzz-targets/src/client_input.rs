@@ -6,7 +6,9 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ClusterId, PackedQueries, PackedUpdates, QueryPacker, SessionToken, StreamId, UpdatePacker};
+use latchdb_command::{
+    ClusterId, PackedQueries, PackedUpdates, QueryPacker, SessionToken, StreamId, UpdatePacker, UpdateTokens,
+};
 use latchdb_protocol::{
     BatchRequest, BatchRequestDecoder, BatchRequestEncoder, CommandParser, ReplyWriter, RequestParser, RespVersion,
     SessionStart, parse_reply, write_request,
@@ -93,11 +95,16 @@ pub(crate) fn build_batch_seeds() -> Vec<Vec<u8>> {
     let build_queries =
         |session| BatchRequest::Queries { queries: pack_commands(&QUERIES[..4]).1, wait_ms: 5, session };
     let build_session_queries = |count| build_queries(Some(SessionStart::After(Arc::new(build_token(count)))));
+    let build_session_updates = |count| {
+        let tokens = UpdateTokens::from_token(Some(Arc::new(build_token(count))));
+        BatchRequest::Updates(pack_commands(&UPDATES[..2]).0, Some(tokens))
+    };
     let connections = [
         vec![BatchRequest::Updates(pack_commands(&UPDATES).0, None)],
         vec![build_queries(None), build_queries(Some(SessionStart::New))],
         [2, 2, 4, 1].map(build_session_queries).into(),
         vec![BatchRequest::Admin(AdminRequest::Explain { key: "rounds:1".into() })],
+        [2, 2, 4].map(build_session_updates).into(),
     ];
     let encode_connection = |requests: Vec<BatchRequest>| {
         let mut encoder = BatchRequestEncoder::default();

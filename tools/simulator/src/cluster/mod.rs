@@ -14,8 +14,8 @@ use std::hash::Hasher;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, Request, Response};
-use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings, encode_initial_catalog};
+use latchdb_command::{CommandError, PackedUpdates, Request, Response, UpdateTokens};
+use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings, UpdateContext, encode_initial_catalog};
 use xxhash_rust::xxh3::Xxh3;
 
 pub use cold_damage::reports_cold_damage;
@@ -279,14 +279,8 @@ impl Cluster {
         self.submit_input(node, Micros::from(wait_ms) * MILLISECOND, |id| Input::Request { id, request })
     }
 
-    #[cfg(test)]
-    pub fn submit_updates(
-        &mut self,
-        node: NodeIndex,
-        updates: latchdb_command::PackedUpdates,
-        tokens: latchdb_command::UpdateTokens,
-    ) -> RequestId {
-        let context = latchdb_replica::UpdateContext { tokens, ..Default::default() };
+    pub fn submit_updates(&mut self, node: NodeIndex, updates: PackedUpdates, tokens: UpdateTokens) -> RequestId {
+        let context = UpdateContext { tokens, ..Default::default() };
         self.submit_input(node, 0, |id| Input::UpdatesWithContext { id, updates, context })
     }
 

@@ -8,7 +8,8 @@ use latchdb_command::{
 };
 use latchdb_replica::{RequestId, Settings};
 
-use super::script::{Script, run_scripts};
+use super::repair::{build_delta_settings, write_backlog};
+use super::script::{Script, TIMEOUT, run_scripts};
 use crate::cluster::{NodeIndex, list_links};
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -153,5 +154,29 @@ fn token_of_an_unknown_replica_delays_only_its_first_request() {
             assert_eq!(refusals, [1]);
             assert!(duration < max_duration, "the reply took {duration} us");
         }
+    });
+}
+
+#[test]
+fn state_delta_advances_the_clock_before_it_installs_a_key() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| {
+        let get_timestamp = |script: &Script, node| {
+            script.cluster.get_replica(node).unwrap().get_replicator().get_max_observed_timestamp()
+        };
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        script.run_for(3 * SECOND);
+        let min_key_timestamp = script.cluster.get_replica(0).unwrap().get_replicator().read_clock();
+        write_backlog(script, &[0]);
+        assert!(get_timestamp(script, 3) < min_key_timestamp, "the second region is not idle");
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        let deadline = script.cluster.get_time() + TIMEOUT;
+        let receiver = loop {
+            assert!(script.cluster.get_time() < deadline, "no key has arrived within {TIMEOUT} us");
+            match SECOND_REGION.into_iter().find(|&node| script.get_status(node).key_count > 100) {
+                Some(node) => break node,
+                None => script.run_for(50),
+            }
+        };
+        assert!(get_timestamp(script, receiver) >= min_key_timestamp, "a claim could precede the updates of its key");
     });
 }

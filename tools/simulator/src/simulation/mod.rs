@@ -25,7 +25,7 @@ use crate::scenario::{HOME_REGION, Round, Scenario};
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, violation};
 use crate::workload::keyspaces::PROBE_KEYSPACE;
-use crate::workload::{Clients, Resender};
+use crate::workload::{Clients, Resender, check_race_order};
 
 /// The interval between two checks of the whole cluster.
 const POLL_INTERVAL: Micros = 200 * MILLISECOND;
@@ -229,6 +229,7 @@ impl Simulation {
         for counts in &report.counts {
             self.cluster.coverage.add_count(counts.check.get_name(), counts.observation_count);
         }
+        self.cluster.coverage.add_count("race_order", check_race_order(&self.clients.history)?);
         report.violations.first().map_or(Ok(()), |first| Err(violation!(first.check.get_name(), "{first}")))
     }
 

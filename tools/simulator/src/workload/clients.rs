@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use latchdb_checker::history::{self, Dot, Event, Operation, Outcome, SessionOrder};
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{Answer, CommandError, ErrorCode, Request, Response, ResponseBody, SessionToken};
+use latchdb_command::{Answer, CommandError, ErrorCode, Request, Response, ResponseBody, SessionToken, UpdateTokens};
 use latchdb_replica::RequestId;
 use latchdb_stream::StreamTable;
 
@@ -408,7 +408,8 @@ impl Clients {
         attempt_number: u32,
     ) {
         let sent_items = self.names.rename_updates(&mut self.random, &items);
-        let id = cluster.submit_request(node, Request::Updates(pack_updates(&sent_items)));
+        let tokens = UpdateTokens::from_token(self.clients[client].token.clone());
+        let id = cluster.submit_updates(node, pack_updates(&sent_items), tokens);
         for item in &sent_items {
             cluster.trace_event(node, || format!("request {id}: {} {:?} {:?}", item.key, item.path, item.operation));
         }

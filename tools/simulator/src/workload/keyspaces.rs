@@ -137,6 +137,13 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
     ),
     (
         &Keyspace {
+            triggers: &[("speed_race", "at_least = 1, first = 40")],
+            ..define_keyspace("speeds", "max", &[(&[], Leaf::Max)])
+        },
+        3,
+    ),
+    (
+        &Keyspace {
             has_home_region: true,
             ..define_keyspace("home_rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
         },

@@ -5,10 +5,12 @@ mod dots;
 mod generator;
 pub mod keyspaces;
 mod names;
+mod race_order;
 mod referee;
 mod resender;
 mod survival;
 mod translate;
 
 pub use clients::{ClientOptions, ClientTimer, Clients};
+pub use race_order::check_race_order;
 pub use resender::Resender;
