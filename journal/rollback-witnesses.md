@@ -34,6 +34,11 @@ that tag, and is the usual kind of copy. After two such snapshots were restored,
   failed until its own logged watermarks counted.
 - **The present log is as good as that at the start.** The audit refilled it before the reports of another region arrived, in one of four seeds.
 - **A request that comes too early can be dropped.** A forced ballot repeats it only after 1 s, and a removal test stalled. It is now kept.
+- **The verdict can wait for every report**, since a later one may show the `Close` that explains a batch. With a member down, the fetched
+  batches reached the disk within those 1.5 s, and a tester's crash at 1.2 s erased the evidence (`double/early_crash_hides_witnessed_rollback`).
+  Only an excess of up to four batches now waits, and only for one mirror.
+- **A forgotten stream stays forgotten.** A state delta brought one back, whose length at the start then seemed to be 0. One in about 3,000
+  schedules raised a false alarm (seed 41000672).
 
 ## Cost
 
@@ -53,8 +58,10 @@ In run 1, A and B lose power at t. In run 2, they seal a round as a, b after t, 
 the same states in both runs, and no other member answers. They therefore act alike. Run 1 loses no disk, so the region must resume without
 an operator, and must seal a keyspace whose home it is while other regions are cut off. It accepts x, y and seals them, and so it does in run 2.
 
+The same holds if B returns with an empty or an older disk instead. Run 1 then loses that one disk, which the region must survive too.
+
 Waiting for the unreachable members would make every power loss during an outage wait too. The length of the wait is a choice, and no finite
 one closes the gap. A member that returns later is still asked, and raises `disks_rolled_back` if it has a batch beyond the `Close`.
-A session token from after t shows the loss as `LAGGING`, but a client's token is no proof, so it raises no alarm.
+A session token from after t can name a lost batch, but a client's token is no proof, so it raises no alarm.
 
 `double/two_snapshots_seal_round_again` is run 2, and is expected to fail.

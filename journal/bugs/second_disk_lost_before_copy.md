@@ -12,7 +12,6 @@ and only for the process that the stream names, since a later one may have had a
 **Cost.** A small write after each restart of a peer. Two disks that are replaced in turn raise a false alarm if their stream stays open
 throughout, and the second replica was restarted in between.
 
-**Limit.** The copy covers committed batches. If the wiped origin had acknowledged a batch whose commit its mirror never learned, and the stream
-cannot close before that mirror's disk is lost too, no alarm follows. `check-restart` does not pass in that state.
+The record first covered [only the batches that the peer knew to be committed](copy_omits_acknowledged_batch.md).
 
 **Tests.** `double/second_disk_lost_before_copy`, `copy_counts_only_for_the_named_process_and_after_the_stream_was_opened`.

@@ -21,6 +21,6 @@ restarts often misses changes, and paired logs that had never run together. The 
 
 **Cost.** The alarm also comes if the pair wrote nothing, which no survivor can know. It needs wire version 5.
 
-**Limit.** Two learners that write while all other failure groups are down are missed.
+A witness that was down or isolated [noted no pair at first](lost_learners_raise_no_alarm.md).
 
 **Tests.** `double/two_lost_disks_raise_no_alarm`, `double/waiting_seal_precedes_loss_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.

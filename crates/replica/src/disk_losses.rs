@@ -9,7 +9,10 @@
 //!
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
-use std::collections::BTreeMap;
+mod file_version;
+mod peer_processes;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::{ReplicaId, StreamId};
@@ -20,23 +23,23 @@ use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::file_version::VersionTracker;
+use self::peer_processes::PeerProcesses;
+pub(crate) use self::peer_processes::build_copy_report;
 use crate::confirmed_removals::{ConfirmedRemovals, find_unfilled_removal_key};
 use crate::encoding::encode_value;
 use crate::outbox::Outbox;
 use crate::state::{LOSS_WIRE_VERSION, PairStatus, ReplicatedState};
 use crate::stored_value::StoredValue;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::wire::PeerMessage;
 
 pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
 const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 /// Stands for the log of a removed replica that still accepts updates, which no confirmation of a removal covers.
 const REMOVED_WRITER_LOG_BITS: u64 = u64::MAX;
-/// Bounds the known processes of a peer that keeps restarting before it answers a query.
-const MAX_PROCESS_COUNT: usize = 16;
 
 /// A replica, and one of the logs that it has had.
-type PeerLog = (ReplicaId, LogId);
+pub(crate) type PeerLog = (ReplicaId, LogId);
 
 /// `survivor` has not reported two copies since the log of `lost` was lost or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,23 +64,21 @@ pub(crate) struct PeerLogs {
 
 pub(crate) struct DiskLossTracker {
     file: StoredValue<PeerLogs>,
+    file_version: VersionTracker,
     /// The last known log of each other member of this region.
     log_ids: BTreeMap<ReplicaId, Option<LogId>>,
     /// Each loss ends with a report of its survivor from after this time.
     losses: BTreeMap<UnverifiedLoss, Micros>,
-    /// The logs of two failure groups that were unreachable at once, and when last. A pair ends once the replica of one
-    /// of these logs reports two copies after that time.
+    /// The logs of two failure groups that were unreachable at once, and when last. At the start of this process, all
+    /// are. A pair ends once the replica of one of these logs reports two copies after that time.
     exposed_pairs: BTreeMap<[PeerLog; 2], Micros>,
     /// The logs that were lost together, as far as this replica knows, and whose substitute is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
     next_close_request_at: Micros,
     pub confirmed_removals: ConfirmedRemovals,
-    /// The known processes of each peer, oldest first. Each stays until a successor has said whether its disk has that
-    /// process, since a rollback keeps the log ID.
-    incarnations: Vec<(ReplicaId, u64)>,
+    pub processes: PeerProcesses,
     /// The peers that have reported a rollback since the last `observe_members`.
     rolled_back_peers: Vec<ReplicaId>,
-    next_query_at: Micros,
 }
 
 /// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
@@ -88,6 +89,10 @@ fn build_substitute(mut logs: [PeerLog; 2]) -> Descriptor {
     Descriptor { stream, generation: 1, holders: [origin, mirror, Holder { incarnation: 0, ..mirror }] }
 }
 
+fn is_current_log(log_ids: &BTreeMap<ReplicaId, Option<LogId>>, &(peer, log_id): &PeerLog) -> bool {
+    log_ids.get(&peer) == Some(&Some(log_id))
+}
+
 fn get_own_log_id(state: &ReplicatedState) -> LogId {
     LogId::from_incarnation(state.get_replicator().get_incarnation())
 }
@@ -95,6 +100,7 @@ fn get_own_log_id(state: &ReplicatedState) -> LogId {
 impl DiskLossTracker {
     /// Reads `PEER_LOGS_FILE` with blocking I/O.
     pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<DiskLossTracker> {
+        let file_version = VersionTracker::load(directory.clone())?;
         let (file, mut contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
         let copies = contents.copies.filter(|&(log_id, _)| log_id == get_own_log_id(state));
         let history = state.get_log_history_mut();
@@ -109,62 +115,82 @@ impl DiskLossTracker {
         }
         let mut confirmed_removals = ConfirmedRemovals::default();
         confirmed_removals.replicas.extend(contents.confirmed_removals);
-        Ok(DiskLossTracker {
+        let mut tracker = DiskLossTracker {
             confirmed_removals,
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
-            incarnations: contents.incarnations,
+            processes: PeerProcesses::new(contents.incarnations),
             rolled_back_peers: Vec::new(),
-            next_query_at: 0,
+            file_version,
             file,
-        })
+        };
+        tracker.expose_unreachable_pairs(state);
+        Ok(tracker)
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
-        self.file.take_job()
+        self.file.take_job().or_else(|| self.file_version.take_job())
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        if self.file_version.adopt_published_version(state) {
+            self.discard_known_logs();
+        }
         self.observe_members(state);
         self.record_copies(state);
-        self.query_restarted_peers(state, outbox);
+        self.processes.query_restarted_peers(state, outbox, self.log_ids.keys().copied());
         self.update_pairs(state);
         self.close_substitutes(state, outbox);
+        let mut logs = BTreeSet::from_iter(self.list_current_logs());
+        logs.extend(self.exposed_pairs.keys().chain(&self.lost_pairs).flatten());
+        self.processes.retain_answers(&logs, self.lost_pairs.first());
+        self.store_files(state);
         if state.get_wire_version() >= LOSS_WIRE_VERSION {
+            let mut last_processes = BTreeMap::new();
+            let mut find_process =
+                |log| *last_processes.entry(log).or_insert_with(|| self.processes.find_last_process(log));
             state.set_pair_status(PairStatus {
                 substitute: self.lost_pairs.first().map(|&logs| build_substitute(logs).stream),
-                exposed_pairs: self
-                    .exposed_pairs
-                    .keys()
-                    .map(|logs| logs.map(|log| self.find_last_process(log)))
-                    .collect(),
+                exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(&mut find_process)).collect(),
+                unfilled_version_key: self.file_version.find_unfilled_key(state),
             });
         }
+    }
+
+    /// Leaves this replica with what it would know after the loss of its disk.
+    fn discard_known_logs(&mut self) {
+        self.log_ids.clear();
+        self.exposed_pairs.clear();
+        self.lost_pairs.clear();
+        self.processes = PeerProcesses::default();
+    }
+
+    fn list_current_logs(&self) -> impl Iterator<Item = PeerLog> {
+        self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?)))
+    }
+
+    fn store_files(&mut self, state: &ReplicatedState) {
+        // The next process exposes every pair of current logs anyway.
+        let has_lost_log = |logs: &[PeerLog; 2]| logs.iter().any(|log| !is_current_log(&self.log_ids, log));
         let history = state.get_replicator().get_log_history();
         let contents = PeerLogs {
-            incarnations: self.incarnations.clone(),
-            log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
+            incarnations: self.processes.incarnations.clone(),
+            log_ids: self.list_current_logs().collect(),
             losses: self.list_losses(),
-            exposed_pairs: self.exposed_pairs.keys().copied().collect(),
+            exposed_pairs: self.exposed_pairs.keys().copied().filter(has_lost_log).collect(),
             lost_pairs: self.lost_pairs.clone(),
             copies: (!history.copies.is_empty()).then(|| (get_own_log_id(state), history.copies.clone())),
             confirmed_removals: self.confirmed_removals.replicas.iter().copied().collect(),
             rolled_back_incarnations: history.rolled_back_incarnations.clone(),
         };
+        if self.file.is_synced(&contents) {
+            let has_pair = !(self.exposed_pairs.is_empty() && self.lost_pairs.is_empty());
+            self.file_version.store_version(state, !has_pair && state.get_replicator().is_serving());
+        }
         self.file.store_value(state.get_time(), contents);
-    }
-
-    fn list_incarnations(&self, peer: ReplicaId) -> impl Iterator<Item = u64> {
-        self.incarnations.iter().filter(move |process| process.0 == peer).map(|&(_, incarnation)| incarnation)
-    }
-
-    /// Returns the last known process of a log, or one without a `ProcessTag` if none is known.
-    fn find_last_process(&self, (replica, log_id): PeerLog) -> Holder {
-        let last = self.list_incarnations(replica).filter(|&known| LogId::from_incarnation(known) == log_id).last();
-        Holder { replica, incarnation: last.unwrap_or(log_id.create_incarnation(0)) }
     }
 
     /// Notes that the removed `peer` accepts updates. It can commit them only with a removed replica of another group.
@@ -197,70 +223,35 @@ impl DiskLossTracker {
         }
     }
 
-    fn query_restarted_peers(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
-        let is_due = state.get_time() >= self.next_query_at;
-        for &peer in self.log_ids.keys() {
-            let Some(incarnation) = state.get_replicator().find_incarnation(peer) else { continue };
-            if !self.incarnations.contains(&(peer, incarnation)) {
-                let known = Vec::from_iter(self.list_incarnations(peer));
-                // The oldest process and the newest ones stay. Before that wire version, no query exists.
-                let dropped = match state.get_wire_version() < LOSS_WIRE_VERSION {
-                    true => &known[..],
-                    false if known.len() >= MAX_PROCESS_COUNT => &known[1..2],
-                    false => &[],
-                };
-                self.incarnations.retain(|(replica, other)| *replica != peer || !dropped.contains(other));
-                self.incarnations.push((peer, incarnation));
-            }
-            // A peer that learns of its rollback at once can keep the copies that it makes afterwards.
-            let earlier = Vec::from_iter(self.list_incarnations(peer).filter(|&known| is_due && known != incarnation));
-            for incarnation in earlier {
-                self.next_query_at = state.get_time() + REQUEST_INTERVAL;
-                outbox.send_message(state, peer, PeerMessage::QueryProcess { incarnation });
-            }
-        }
-    }
-
-    /// Returns whether this replica's disk lacks records of its process `incarnation`.
-    pub fn check_rollback(&self, state: &mut ReplicatedState, incarnation: u64) -> bool {
-        state.check_rollback(incarnation)
-    }
-
     /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it
     /// counts as lost.
     pub fn handle_process_report(&mut self, peer: ReplicaId, incarnation: u64, is_rolled_back: bool) {
-        let Some(index) = self.incarnations.iter().position(|&process| process == (peer, incarnation)) else { return };
-        self.incarnations.remove(index);
-        if is_rolled_back {
+        if let Some([log, renamed]) = self.processes.handle_process_report(peer, incarnation, is_rolled_back) {
             self.rolled_back_peers.push(peer);
-            let log = (peer, LogId::from_incarnation(incarnation));
-            let renamed = (peer, LogId::from_rolled_back_process(incarnation));
             let rename = |logs: [PeerLog; 2]| logs.map(|other| if other == log { renamed } else { other });
             self.exposed_pairs = self.exposed_pairs.iter().map(|(&logs, &time)| (rename(logs), time)).collect();
         }
     }
 
-    /// A stream stays unknown only if the others close the earlier streams of its holders, and so find both unreachable.
-    fn update_pairs(&mut self, state: &ReplicatedState) {
-        let (membership, replicator) = (state.get_membership(), state.get_replicator());
-        let is_reachable = |peer| replicator.find_incarnation(peer).is_some();
-        let known_logs = self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?)));
-        let unreachable = Vec::from_iter(known_logs.filter(|&(peer, _)| !is_reachable(peer)));
-        if replicator.is_serving() && membership.spans_failure_groups(state.get_id(), is_reachable) {
-            for (index, &first) in unreachable.iter().enumerate() {
-                let seconds =
-                    unreachable[index..].iter().filter(|second| !membership.is_same_failure_group(first.0, second.0));
-                self.exposed_pairs.extend(seconds.map(|&second| ([first, second], state.get_time())));
-            }
+    /// Any two peers that this replica does not reach may commit to a stream that it never learns of.
+    fn expose_unreachable_pairs(&mut self, state: &ReplicatedState) {
+        let is_unreachable = |&(peer, _): &PeerLog| state.get_replicator().find_incarnation(peer).is_none();
+        let unreachable = Vec::from_iter(self.list_current_logs().filter(is_unreachable));
+        for (index, &first) in unreachable.iter().enumerate() {
+            let is_mirror = |second: &&PeerLog| !state.get_membership().is_same_failure_group(first.0, second.0);
+            let seconds = unreachable[index..].iter().filter(is_mirror);
+            self.exposed_pairs.extend(seconds.map(|&second| ([first, second], state.get_time())));
         }
-        let is_current = |&(peer, log_id): &PeerLog| self.log_ids.get(&peer) == Some(&Some(log_id));
-        let is_known_process = |peer| {
-            let known = self.incarnations.iter().filter(|process| process.0 == peer);
-            known.map(|&(_, incarnation)| incarnation).eq(replicator.find_incarnation(peer))
-        };
+    }
+
+    fn update_pairs(&mut self, state: &ReplicatedState) {
+        self.expose_unreachable_pairs(state);
+        let is_current = |log: &PeerLog| is_current_log(&self.log_ids, log);
         self.exposed_pairs.retain(|logs, time| {
             !logs.iter().any(|log| {
-                is_current(log) && is_known_process(log.0) && replicator.has_reported_two_copies_since(log.0, *time)
+                is_current(log)
+                    && state.get_replicator().has_reported_two_copies_since(log.0, *time)
+                    && self.processes.has_answered(state, log.0)
             })
         });
         let lost = self.exposed_pairs.extract_if(.., |logs, _| !logs.iter().any(is_current));
@@ -297,8 +288,11 @@ impl DiskLossTracker {
                 && !logs.iter().all(is_reported)
                 && !table.is_closed(build_substitute(*logs).stream)
         });
-        if let Some(&logs) = self.lost_pairs.first()
-            && state.get_time() >= self.next_close_request_at
+        let Some(&logs) = self.lost_pairs.first() else { return };
+        let Some(is_copied) = self.processes.poll_copies(state, outbox, logs) else { return };
+        if is_copied {
+            self.lost_pairs.remove(0);
+        } else if state.get_time() >= self.next_close_request_at
             && !state.has_unclosed_loss()
             && logs.iter().all(|&(peer, _)| {
                 state.get_membership().is_member(peer) || self.confirmed_removals.poll_replies(state, outbox, peer)
@@ -318,6 +312,7 @@ impl DiskLossTracker {
         let members = membership.get_region_members(state.get_region());
         let peers = members.iter().copied().filter(|&member| member != state.get_id());
         let mut record_loss = |lost, time| {
+            self.file_version.record_loss();
             let survivors = peers.clone().filter(|&peer| !membership.is_same_failure_group(peer, lost));
             self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
         };

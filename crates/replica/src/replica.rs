@@ -21,7 +21,7 @@ use crate::backup::BackupSource;
 use crate::checkpoint::Checkpointer;
 use crate::cold_monitor::ColdMonitor;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
-use crate::disk_losses::DiskLossTracker;
+use crate::disk_losses::{DiskLossTracker, build_copy_report};
 use crate::divergence::DivergenceMonitor;
 use crate::frame_router::FrameRouter;
 use crate::genesis::StartError;
@@ -507,11 +507,17 @@ impl Replica {
             }
             PeerMessage::ReportUnclosedLosses(streams) => state.handle_loss_report(streams),
             PeerMessage::QueryProcess { incarnation } => {
-                let is_rolled_back = self.removals.loss_tracker.check_rollback(state, incarnation);
+                let is_rolled_back = state.check_rollback(incarnation);
                 outbox.send_message(state, source, PeerMessage::ReportProcess { incarnation, is_rolled_back })
             }
             PeerMessage::ReportProcess { incarnation, is_rolled_back } => {
                 self.removals.loss_tracker.handle_process_report(source, incarnation, is_rolled_back)
+            }
+            PeerMessage::QueryCopy { log, processes } => {
+                outbox.send_message(state, source, build_copy_report(state, log, &processes))
+            }
+            PeerMessage::ReportCopy { log, is_copied } => {
+                self.removals.loss_tracker.processes.handle_copy_report(source, log, is_copied)
             }
             PeerMessage::QueryRemoval(removed) => {
                 self.removals.loss_tracker.confirmed_removals.send_reply(state, outbox, source, removed)

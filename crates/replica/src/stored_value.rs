@@ -42,6 +42,12 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned + Send + 'sta
         self.job.take()
     }
 
+    /// Whether the file has `value`.
+    pub fn is_synced(&self, value: &T) -> bool {
+        let last_write = self.last_write.lock().unwrap();
+        !last_write.is_running && !last_write.has_failed && last_write.value == *value
+    }
+
     /// Starts a job if the file may differ from `value`, and none is running. Call it at every timer run.
     pub fn store_value(&mut self, now: Micros, value: T) {
         let mut last_write = self.last_write.lock().unwrap();

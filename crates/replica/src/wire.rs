@@ -10,7 +10,7 @@ use latchdb_stream::{Batch, Descriptor, Holder};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
-use crate::disk_losses::UnverifiedLoss;
+use crate::disk_losses::{PeerLog, UnverifiedLoss};
 use crate::encoding::encode_with_prefix;
 use crate::open_requests::RequestKind;
 
@@ -180,6 +180,15 @@ pub(crate) enum PeerMessage {
         /// No update in the sender's store has a greater timestamp. The receiver may log claims for the keys of a chunk before
         /// it adopts their streams, so it advances its clock first.
         max_timestamp: Timestamp,
+    },
+    /// Asks whether the receiver has copied `log` from one of `processes`. Since wire version 6.
+    QueryCopy {
+        log: PeerLog,
+        processes: Vec<Holder>,
+    },
+    ReportCopy {
+        log: PeerLog,
+        is_copied: bool,
     },
 }
 

@@ -3,6 +3,7 @@
 mod batch_sections;
 mod counter_dots;
 mod explorer;
+mod exposed_pairs;
 mod first_k;
 mod keyspace_seal;
 mod loss_hold;
@@ -30,6 +31,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("repetitions", repetitions::list_scenarios()),
         ("superseded_close", superseded_close::list_scenarios()),
         ("loss_hold", loss_hold::list_scenarios()),
+        ("exposed_pairs", exposed_pairs::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios

@@ -5,7 +5,7 @@
 //!
 //! The votes that follow an addition or a removal change the same way, but each region proposes its own.
 
-use latchdb_command::{CommandError, ReplicaId};
+use latchdb_command::{CommandError, Operation, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_schema::SchemaChange;
 
 use super::barrier::send_stream_report;
@@ -34,6 +34,15 @@ pub(super) fn is_completing_member(state: &ReplicatedState) -> bool {
 impl Completion<'_> {
     pub fn run_step(&mut self) -> Result<(), CommandError> {
         if !self.task.poll_ready(self.state, self.outbox, self.updates)? {
+            return Ok(());
+        }
+        if let Some(key) = &self.state.get_pair_status().unfilled_version_key
+            && self.state.get_replicator().find_refusal().is_none()
+            && self.state.get_replicator().accepts_sealable_updates()
+        {
+            let mut packer = UpdatePacker::default();
+            packer.push(&Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: b"" } })?;
+            self.task.submit_updates(self.state, self.outbox, self.updates, packer.finish());
             return Ok(());
         }
         let voter_change = plan_voter_change(self.state)

@@ -31,6 +31,8 @@ pub(crate) struct PairStatus {
     pub substitute: Option<StreamId>,
     /// The last known processes of the pairs that were unreachable, and have not reported two copies since.
     pub exposed_pairs: Vec<[Holder; 2]>,
+    /// The catalog key that outdates the earlier copies of `peer_logs`, until it is filled.
+    pub unfilled_version_key: Option<Vec<u8>>,
 }
 
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {

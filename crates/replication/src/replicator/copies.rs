@@ -68,11 +68,12 @@ impl Replicator {
         self.view.list_local_peers().filter(|&peer| !self.has_reported_two_copies_since(peer, time)).count() == 0
     }
 
-    /// Describes the current log of `peer`, if what that has applied is known to have two copies.
+    /// Describes the current log of `peer`, if every batch in it that may be acknowledged is known to have two copies.
     pub fn find_copied_log(&self, peer: ReplicaId) -> Option<CopiedLog> {
         let status = self.view.get_live_status(peer)?;
         let is_copied = self.get_redundancy() == Redundancy::TwoCopies
-            && (status.has_two_copies || self.catch_up.has_matched(peer));
+            && (status.has_two_copies || self.catch_up.has_matched(peer))
+            && !self.may_have_uncopied_batches(peer);
         let streams = self.view.table.list_active_streams().filter(|state| state.region == self.view.region);
         let generation = streams.map(|state| state.descriptor.generation).max().filter(|&highest| highest > 0)?;
         is_copied

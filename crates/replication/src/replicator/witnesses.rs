@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{
-    CloseProgress, Descriptor, Entry, Holder, Request, Scope, WitnessReport, WitnessedPrefix, is_close_undecided,
-    is_passed_by_watermark, is_rollback_witnessed,
+    CloseProgress, Descriptor, Entry, Holder, Request, Scope, StreamIdSet, WitnessReport, WitnessedPrefix,
+    is_close_undecided, is_passed_by_watermark, is_rollback_witnessed,
 };
 
 use super::Replicator;
@@ -66,6 +66,8 @@ pub(super) struct WitnessSurvey {
     pub is_enabled: bool,
     /// The last batch of each stream that the disk had at the start of this process.
     initial_lengths: Frontier,
+    /// The streams that it had forgotten by then. A state delta can bring them back.
+    initially_forgotten: Vec<StreamIdSet>,
     /// The incarnations that this process has had.
     own_incarnations: BTreeSet<u64>,
     streams: BTreeMap<StreamId, SurveyedStream>,
@@ -98,6 +100,8 @@ impl Replicator {
         let applied =
             self.view.table.get_streams().iter().map(|state| (state.descriptor.stream, state.get_batch_count()));
         self.survey.initial_lengths = applied.chain(logged).collect();
+        let forgotten = self.view.table.get_streams().iter().filter_map(|state| state.get_forgotten_ids());
+        self.survey.initially_forgotten = forgotten.cloned().collect();
     }
 
     fn is_current_process(&self, holder: Holder) -> bool {
@@ -188,6 +192,19 @@ impl Replicator {
         }
     }
 
+    /// Whether `peer` may have logged more of an open stream than this replica has. An earlier process of this replica may
+    /// have committed those batches with it, although no running one knows that.
+    pub(super) fn may_have_uncopied_batches(&self, peer: ReplicaId) -> bool {
+        self.survey.streams.values().any(|SurveyedStream { descriptor, reports, .. }| {
+            if descriptor.find_holder(peer).is_none() || self.view.table.is_closed(descriptor.stream) {
+                return false;
+            }
+            let own_report = self.build_witness_report(descriptor);
+            let copied_length = own_report.stored_length.max(Some(self.view.table.get_sequence(descriptor.stream)));
+            reports.get(&peer).is_none_or(|(_, report)| report.stored_length > copied_length)
+        })
+    }
+
     fn list_other_holders(&self, descriptor: &Descriptor) -> impl Iterator<Item = ReplicaId> {
         let holders = descriptor.list_replicas().into_iter();
         holders.filter(|&holder| holder != self.view.replica && self.view.membership.is_member(holder))
@@ -201,11 +218,8 @@ impl Replicator {
         })
     }
 
+    /// It waits for no missing report, since the catch-up soon erases the evidence from the disk.
     fn record_witnessed_rollbacks(&mut self) {
-        // A missing report may show the `Close` that explains a batch.
-        if self.survey.streams.is_empty() || !self.has_heard_witnesses() {
-            return;
-        }
         for surveyed in self.survey.streams.values_mut().filter(|surveyed| !surveyed.is_passed_by_watermark) {
             let stream = surveyed.descriptor.stream;
             if stream.get_origin() == self.view.replica
@@ -215,27 +229,37 @@ impl Replicator {
                 surveyed.discard_reports(self.view.now);
             }
         }
-        let find_lost_process = |surveyed: &SurveyedStream| {
-            let SurveyedStream { descriptor, reports, .. } = surveyed;
-            let peer_reports = reports.iter().map(|(&witness, &(_, report))| (witness, report));
-            let mut own_report = self.build_witness_report(descriptor);
-            // An audit may have refilled this log by now.
-            if descriptor.stream.get_origin() == self.view.replica && own_report.stored_length.is_some() {
-                own_report.stored_length = Some(self.survey.initial_lengths.get_sequence(descriptor.stream));
-            }
-            let reports = peer_reports.chain([(self.view.replica, own_report)]).collect();
-            self.find_earlier_process(descriptor).filter(|_| {
-                !descriptor.has_lost_log(self.view.get_identity())
-                    && (is_rollback_witnessed(self.view.replica, descriptor, &reports)
-                        || (surveyed.is_passed_by_watermark
-                            && is_close_undecided(&self.view.membership, descriptor, &reports)))
-            })
-        };
-        for process in Vec::from_iter(self.survey.streams.values().filter_map(find_lost_process)) {
+        for process in
+            Vec::from_iter(self.survey.streams.values().filter_map(|surveyed| self.find_lost_process(surveyed)))
+        {
             if self.disk.history.record_rollback(process.incarnation) {
                 tracing::warn!("the data directory is an old copy: a peer has committed batches that it lacks");
             }
         }
+    }
+
+    fn find_lost_process(&self, surveyed: &SurveyedStream) -> Option<Holder> {
+        let (view, descriptor) = (&self.view, &surveyed.descriptor);
+        let process =
+            self.find_earlier_process(descriptor).filter(|_| !descriptor.has_lost_log(view.get_identity()))?;
+        let mut own_report = self.build_witness_report(descriptor);
+        // The tail of a `Close` can arrive before the `Close`. Each mirror has accepted one whose tail the origin lacks.
+        own_report.prefix.batch_count = 0;
+        let has_holder_report =
+            self.list_other_holders(descriptor).any(|holder| surveyed.reports.contains_key(&holder));
+        let are_reports_complete = || self.has_heard_witnesses() && self.join_live_reports(surveyed).is_some();
+        if !(has_holder_report || are_reports_complete()) {
+            own_report.prefix.close_progress = CloseProgress::Accepted;
+        }
+        // An audit may have refilled this log by now.
+        if descriptor.stream.get_origin() == view.replica && own_report.stored_length.is_some() {
+            own_report.stored_length = Some(self.survey.initial_lengths.get_sequence(descriptor.stream));
+        }
+        let peer_reports = surveyed.reports.iter().map(|(&witness, &(_, report))| (witness, report));
+        let reports = peer_reports.chain([(view.replica, own_report)]).collect();
+        (is_rollback_witnessed(view.replica, descriptor, &reports)
+            || (surveyed.is_passed_by_watermark && is_close_undecided(&view.membership, descriptor, &reports)))
+        .then_some(process)
     }
 
     pub(super) fn run_witness_survey(&mut self) {
@@ -346,7 +370,9 @@ impl Replicator {
             }
         }
         let stored_length = self.survey.initial_lengths.get_sequence(stream).max(self.held.get_logged_length(stream));
-        let has_every_batch = self.is_current_process(descriptor.holders[0]) || table.is_forgotten(stream);
+        let has_every_batch = self.is_current_process(descriptor.holders[0])
+            || table.is_forgotten(stream)
+            || self.survey.initially_forgotten.iter().any(|ids| ids.contains(stream));
         WitnessReport {
             prefix: WitnessedPrefix { batch_count, close_progress },
             stored_length: (!has_every_batch).then_some(stored_length),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ErrorCode, RegionId, ReplicaId, ResponseBody, StreamId};
+use latchdb_command::{Answer, ErrorCode, Operation, Path, Query, RegionId, ReplicaId, ResponseBody, StreamId};
 use latchdb_replica::Settings;
 use latchdb_stream::{Entry, Scope, StreamTable};
 
@@ -23,14 +23,21 @@ fn replace_disks(script: &mut Script, nodes: &[NodeIndex]) {
 pub fn check_hold_and_accept_loss(script: &mut Script) {
     script.wait_until(|script| count_loss_alarms(script) == script.cluster.get_node_count());
     script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
-    let update = script.submit_round(0);
-    script.wait_for_acknowledgement(update);
+    assert_eq!(script.run_update(0, "rounds:held", Operation::Fill { index: 0, value: b"result" }), None);
+    script.key_count += 1;
     script.run_for(10 * SECOND);
-    assert!(script.list_statuses().all(|status| status.closed_key_count == 1));
+    let count_pending_answers = |script: &mut Script| {
+        let query = Query::Final { key: b"rounds:held", path: Path::ROOT, cursor: None, count: None };
+        let nodes = Vec::from_iter(script.cluster.list_running_nodes());
+        nodes.into_iter().filter(|&node| script.run_query(node, &query).unwrap() == Answer::Pending).count()
+    };
+    assert_eq!(count_pending_answers(script), script.cluster.get_node_count());
+    assert!(script.list_statuses().all(|status| status.closed_key_count == script.get_status(0).closed_key_count));
 
     script.run_admin_request(1, AdminRequest::AcceptLoss).unwrap();
     script.wait_until(|script| script.list_statuses().all(|status| status.closed_key_count == 0));
     script.wait_until(|script| count_loss_alarms(script) == 0);
+    assert_eq!(count_pending_answers(script), 0);
 }
 
 #[test]

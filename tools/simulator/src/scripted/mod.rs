@@ -26,6 +26,7 @@ mod remote_log;
 mod removal;
 mod renewal;
 mod repair;
+mod repaired_losses;
 mod roles;
 mod script;
 mod sections;

@@ -171,3 +171,41 @@ fn watermark_in_the_log_of_the_third_holder_reveals_batches_that_no_disk_has() {
         check_hold_and_accept_loss(script);
     });
 }
+
+/// The sequence of seed 41000672.
+#[test]
+fn forgotten_stream_that_a_state_delta_brings_back_proves_no_rollback() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, log_segment_bytes: 1, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[4], &settings, |script| {
+        script.cluster.settings.replication.retained_stream_count = 1;
+        script.restart_node(0);
+        script.run_for(3 * SECOND);
+        (0..10).for_each(|_| write_scores(script, 0, 1));
+        let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+        let (incarnation, stream) = (replicator.get_incarnation(), replicator.get_own_stream().unwrap());
+        let is_forgotten = |script: &mut Script| {
+            script.cluster.get_replica(0).unwrap().get_replicator().get_table().is_forgotten(stream)
+        };
+        script.cluster.settings.replication.retained_stream_count = settings.replication.retained_stream_count;
+        for node in [1, 2] {
+            script.restart_node(node);
+            script.run_for(5 * SECOND);
+        }
+        script.wait_until(is_forgotten);
+        write_scores(script, 0, 1);
+        script.run_for(2 * SECOND);
+        stop_nodes(script, &[0]);
+        script.run_for(2 * SECOND);
+        write_scores(script, 1, 1);
+        script.run_for(5 * SECOND);
+        // Node 3 reports the stream only after the state delta.
+        stop_nodes(script, &[3]);
+        start_nodes(script, &[0]);
+        script.run_for(3 * SECOND);
+        assert!(!is_forgotten(script));
+        start_nodes(script, &[3]);
+        script.run_for(2 * SECOND);
+        assert!(!script.cluster.get_replica(0).unwrap().get_replicator().is_rolled_back(incarnation));
+    });
+}
