@@ -390,17 +390,21 @@ class Checker:
                 self.require(not is_closed or is_contained, "Q21-update-passed-seal", exchange)
                 join_cells(state.cells, [(cell, value)])
 
-    def check_seal_after_error(self, exchange: Event) -> None:
+    def check_errors_around_seal(self, exchange: Event) -> None:
         """Checks the first SEAL of a key that no other request changes."""
-        verbs, codes = [command[0] for command in exchange["commands"]], list(map(get_error_code, exchange["replies"]))
-        if "SEAL" in verbs and RETRYABLE_CODES.intersection(codes[: verbs.index("SEAL")]) and not self.has_old_release:
-            self.require(
-                codes[verbs.index("SEAL")], "Q35-seal-after-transient-error", exchange["interface"], codes, exchange
-            )
+        verbs = [command[0] for command in exchange["commands"] if command[0] in UPDATE_COMMANDS]
+        if "SEAL" not in verbs or self.has_old_release:
+            return
+        codes, index = list(map(get_error_code, exchange["replies"][: len(verbs)])), verbs.index("SEAL")
+        if RETRYABLE_CODES.intersection(codes[:index]):
+            self.require(codes[index], "Q35-seal-after-transient-error", verbs, codes, exchange)
+        # Over RESP, an update that arrives after an immediate error of the SEAL looks like a retry.
+        if codes[index] in RETRYABLE_CODES and (exchange["interface"] != "resp" or "UNKNOWN" in codes[: index + 1]):
+            self.require(all(codes[index:]), "Q21-update-passed-failed-seal", verbs, codes, exchange)
 
     def check_pipeline_order(self, exchange: Event) -> None:
         if exchange["commands"][0][0] in UPDATE_COMMANDS and ":private" in exchange["commands"][0][1]:
-            self.check_seal_after_error(exchange)
+            self.check_errors_around_seal(exchange)
             return self.check_private_key(exchange)
         sealed_keys = set()
         for index, (command, reply) in enumerate(zip(exchange["commands"], exchange["replies"], strict=True)):

@@ -393,6 +393,9 @@ class Workload:
                 await asyncio.sleep(self.think_time_s)
                 continue
             self.keys[normalize_key(command[1])] = None
+            if generator.random() < 0.15 and not has_library_dot(command):  # Makes the session's own attempt a retry.
+                first_replica = self.select_replica(replica.region if keyspace.is_counter else None)
+                await self.create_session().execute_command(first_replica, command)
             if generator.random() < 0.5:
                 reply = await session.execute_command(replica, command)
             else:
