@@ -15,7 +15,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, run_checks, wait_until
 from known_support import list_alarms
@@ -26,6 +26,7 @@ OLD_BINARY = os.environ["LATCHDB_0_3_0"]
 NAMES = (*EU_NAMES, *US_NAMES, "ap-1", "ap-2", "ap-3")
 SESSION_COUNT = 3
 REQUEST_TIMEOUT_SECONDS = 30
+RECONNECT_TIMEOUT_SECONDS = 5
 RETRIED_CODES = ("UNREACHABLE", "UNKNOWN", "REFUSED", "LAGGING", "OVERLOADED")
 RACES = {"race": "laps", "home_race": "sprints"}
 SCHEMA = """
@@ -51,18 +52,32 @@ def check_equal(actual, expected, subject):
         raise BrokenPromiseError(f"{subject}: expected {expected!r:.200}, got {actual!s:.300}")
 
 
+class HomeOutages:
+    """The times at which region eu may be unreachable. Only then is `WRONGREGION` a correct refusal."""
+
+    def __init__(self):
+        self.last_end_time = 0
+
+    @contextmanager
+    def record_outage(self):
+        self.last_end_time = float("inf")
+        yield
+        self.last_end_time = time.monotonic() + RECONNECT_TIMEOUT_SECONDS
+
+
 class Session:
-    def __init__(self, cluster, index):
-        self.cluster, self.index, self.iteration_count = cluster, index, 0
+    def __init__(self, cluster, outages, index):
+        self.cluster, self.outages, self.index, self.iteration_count = cluster, outages, index, 0
         self.tokens = ["new"]
 
     def check_reply(self, expected, *command):
         """Sends `command` to random replicas until one decides it. Only `FINAL` may reply nil meanwhile."""
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
         while True:
-            name = random.choice(NAMES)
+            name, send_time = random.choice(NAMES), time.monotonic()
             reply = self.cluster.execute_command(name, *command, "AFTER", self.tokens[-1])
-            is_pending = reply is None and command[0] == "FINAL"
+            is_in_outage = send_time < self.outages.last_end_time
+            is_pending = (reply is None and command[0] == "FINAL") or (reply == Error("WRONGREGION") and is_in_outage)
             is_retried = is_pending or (isinstance(reply, Error) and reply.code in RETRIED_CODES)
             if not is_retried or time.monotonic() > deadline:
                 break
@@ -108,16 +123,17 @@ def read_races(cluster, stop):
     return first_positions
 
 
-def upgrade_cluster(cluster):
+def upgrade_cluster(cluster, outages):
     for name in NAMES[::2]:
         replace_executable(cluster, name, BINARY)
     for name, binary in (("eu-2", OLD_BINARY), ("us-2", BINARY)):
         stop_for_restart(cluster, name)
         cluster.delete_data(name)
         start_executable(cluster, binary, name)
-    cluster.run_action("partition", "ap", "eu,us")
-    time.sleep(3)
-    cluster.run_action("heal")
+    with outages.record_outage():
+        cluster.run_action("partition", "ap", "eu,us")
+        time.sleep(3)
+        cluster.run_action("heal")
     for name in NAMES[1::2]:
         replace_executable(cluster, name, BINARY)
     time.sleep(3)  # Every replica writes a checkpoint.
@@ -126,8 +142,9 @@ def upgrade_cluster(cluster):
         has_succeeded, output = cluster.try_latchdb("export", "--backup-file", "upgraded.backup")
     check_equal(has_succeeded, True, f"the export of the backup by release 0.3.0 ({output[-200:]})")
 
-    cluster.kill_replicas(*EU_NAMES)
-    start_executable(cluster, OLD_BINARY, *EU_NAMES)
+    with outages.record_outage():
+        cluster.kill_replicas(*EU_NAMES)
+        start_executable(cluster, OLD_BINARY, *EU_NAMES)
     for name in US_NAMES:
         replace_executable(cluster, name, OLD_BINARY)
     for name in (*EU_NAMES, *US_NAMES):
@@ -165,13 +182,14 @@ def check_upgrade(cluster: Cluster) -> Verdict:
     with use_executable(OLD_BINARY):
         options = ("--round-trip-ms", 30, "--set", "settings.checkpoint_interval_ms=2000")
         cluster.start_regions("eu,us,ap", *options, schema=SCHEMA)
-    stop, sessions = threading.Event(), [Session(cluster, index) for index in range(SESSION_COUNT)]
+    stop, outages = threading.Event(), HomeOutages()
+    sessions = [Session(cluster, outages, index) for index in range(SESSION_COUNT)]
     try:
         with ThreadPoolExecutor(SESSION_COUNT + 2) as executor:
             increments, positions = (executor.submit(task, cluster, stop) for task in (count_increments, read_races))
             futures = [increments, positions, *(executor.submit(session.apply_load, stop) for session in sessions)]
             try:
-                upgrade_cluster(cluster)
+                upgrade_cluster(cluster, outages)
             finally:
                 stop.set()
         check_equal([future.exception() for future in futures if future.exception()], [], "the failures of clients")
