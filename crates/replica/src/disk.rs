@@ -7,7 +7,7 @@ use std::sync::Arc;
 use latchdb_command::{Frontier, StreamId};
 use latchdb_replication::SyncTicket;
 use latchdb_storage::{CheckpointWriter, DataDirectory, FileSystem, LOG_ID_FILE, Log, LogRecord};
-use latchdb_stream::{LogId, Record};
+use latchdb_stream::{Batch, LogId, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
@@ -35,6 +35,14 @@ pub(crate) enum LogPayload {
 }
 
 impl LogPayload {
+    /// Returns `Ok(None)` if a batch in `encoded` is not what its origin has created.
+    pub fn decode(encoded: &[u8]) -> postcard::Result<Option<LogPayload>> {
+        let (payload, remainder) = postcard::take_from_bytes(encoded)?;
+        let LogPayload::Replication { record, .. } = &payload else { return Ok(Some(payload)) };
+        // A corrupt variant tag can make a batch look like a shorter one without a checksum.
+        Ok((remainder.is_empty() && record.list_batches().iter().all(Batch::is_intact)).then_some(payload))
+    }
+
     /// Returns the part of `encoded` that starts with its list of catalog changes, if it has one.
     pub fn find_encoded_changes(encoded: &[u8]) -> Option<&[u8]> {
         #[derive(Deserialize)]

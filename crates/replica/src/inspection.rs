@@ -14,7 +14,7 @@ use crate::wire_version::WireVersions;
 pub fn read_log_records(file_system: Arc<dyn FileSystem>) -> std::io::Result<Vec<Record>> {
     let mut records = Vec::new();
     Log::open(file_system, LogOptions::default(), |record| {
-        if let Ok(LogPayload::Replication { record, .. }) = postcard::from_bytes(&record.payload) {
+        if let Ok(Some(LogPayload::Replication { record, .. })) = LogPayload::decode(&record.payload) {
             records.push(record);
         }
     })?;

@@ -220,20 +220,25 @@ pub(crate) fn load_state(
     let mut malformed_count = 0;
     let log_options = LogOptions { segment_bytes: options.settings.log_segment_bytes };
     let mut version_error = None;
-    let (log, mut corruptions) = Log::open(directory.clone(), log_options, |record| {
+    let (log, mut corruptions) = Log::open_and_verify(directory.clone(), log_options, |record| {
         if let Some(changes) = LogPayload::find_encoded_changes(&record.payload)
             && let Err(error) = check_encoded_changes(changes, supported)
         {
             version_error = Some(error);
         }
-        match postcard::from_bytes(&record.payload) {
-            Ok(LogPayload::Replication { catalog_version, record }) => records.push((catalog_version, record)),
-            Ok(LogPayload::Catalog(changes)) => catalog.extend(select_new_changes(catalog.len() as u32, 0, changes)),
-            Ok(LogPayload::CatalogSuffix { previous_version, changes }) => {
+        match LogPayload::decode(&record.payload) {
+            Ok(Some(LogPayload::Replication { catalog_version, record })) => records.push((catalog_version, record)),
+            Ok(Some(LogPayload::Catalog(changes))) => {
+                catalog.extend(select_new_changes(catalog.len() as u32, 0, changes))
+            }
+            Ok(Some(LogPayload::CatalogSuffix { previous_version, changes })) => {
                 catalog.extend(select_new_changes(catalog.len() as u32, previous_version, changes))
             }
+            Ok(None) => return false,
+            // A later release may have written it, so it stays in its segment.
             Err(_) => malformed_count += 1,
         }
+        true
     })?;
     version_error.map_or(Ok(()), Err)?;
 

@@ -23,6 +23,7 @@ fn build_first_batch(descriptor: Descriptor, admitted: Vec<Descriptor>) -> Entry
         timestamp: descriptor.generation,
         watermark_lags: [1; 2],
         has_sealable_update: false,
+        checksum: None,
         control: Some(Control { descriptor: Some(descriptor), admitted, retired: Vec::new() }.into()),
         payload: Default::default(),
     })

@@ -121,8 +121,11 @@ impl BatchCache {
         chain.map(|cached| &cached.batch).skip_while(move |batch| batch.sequence > last_sequence)
     }
 
+    /// A corrupt copy counts as absent, since peers would reject it in every reply.
     pub fn get_batch(&self, stream: StreamId, sequence: u64) -> Option<&Batch> {
-        self.list_batches_backward(stream, sequence).next().filter(|batch| batch.sequence == sequence)
+        self.list_batches_backward(stream, sequence)
+            .next()
+            .filter(|batch| batch.sequence == sequence && batch.is_intact())
     }
 }
 
@@ -142,6 +145,7 @@ mod tests {
             timestamp: 0,
             watermark_lags: [0; 2],
             has_sealable_update: false,
+            checksum: None,
             control: None,
             payload,
         }

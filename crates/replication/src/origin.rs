@@ -75,6 +75,8 @@ pub(crate) struct Origin {
     /// Consecutive IDs take one range once they are forgotten. It is 0 until the first is drawn.
     next_stream_number: u64,
     pub clock: HybridClock,
+    /// Whether the active wire version has `Batch::checksum`.
+    pub has_checksums: bool,
     /// The highest watermarks that a batch of this region has announced. A replica whose own are lower announces these
     /// instead, so that seals do not wait for it.
     peer_watermarks: [Timestamp; 2],
@@ -98,6 +100,7 @@ impl Origin {
             active_generation: 0,
             next_stream_number: 0,
             clock,
+            has_checksums: false,
             peer_watermarks: [0; 2],
             is_behind: false,
             awaited_timestamp: 0,
@@ -320,6 +323,7 @@ impl Origin {
         let content = BatchContent {
             payload,
             has_sealable_update,
+            has_checksum: self.has_checksums,
             min_timestamp: self.clock.get_next_timestamp(view.now),
             min_watermarks: self.peer_watermarks.map(|watermark| watermark.saturating_sub(margin)),
         };

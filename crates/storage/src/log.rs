@@ -73,6 +73,18 @@ impl Log {
         options: LogOptions,
         mut visit: impl FnMut(LogRecord),
     ) -> io::Result<(Log, Vec<String>)> {
+        Log::open_and_verify(file_system, options, |record| {
+            visit(record.clone());
+            true
+        })
+    }
+
+    /// Like `open`, but a record is also corrupt if `verify_record` returns `false` for it.
+    pub fn open_and_verify(
+        file_system: Arc<dyn FileSystem>,
+        options: LogOptions,
+        mut verify_record: impl FnMut(&LogRecord) -> bool,
+    ) -> io::Result<(Log, Vec<String>)> {
         let mut numbers: Vec<u64> = file_system.list_files()?.iter().filter_map(|x| parse_segment_name(x)).collect();
         numbers.sort_unstable();
         let mut summaries = BTreeMap::new();
@@ -82,19 +94,27 @@ impl Log {
             let Some(file) = open_durable_file(&*file_system, &name)? else { continue };
             let (contents, unreadable_ranges) = read_segment(&*file)?;
             let mut summary = SegmentSummary { size: contents.len() as u64, ..SegmentSummary::default() };
+            let (mut records, previous_count) = (Vec::new(), corruptions.len());
             let corrupt_ranges = scan_segment(&name, &contents, |record| {
-                summary.add_record(&record);
-                visit(record);
+                if verify_record(&record) {
+                    summary.add_record(&record);
+                    records.push(record);
+                } else {
+                    corruptions.push(format!(
+                        "a record of stream {} in {name} was corrupt when it was written",
+                        record.stream
+                    ));
+                }
             })?;
-            // After an error, as on a full disk, either version of the segment has the records.
-            if !(corrupt_ranges.is_empty() && unreadable_ranges.is_empty())
-                && let Ok(size) = rewrite_segment(&*file_system, number, &contents)
-            {
-                summary.size = size;
-            }
             corruptions.extend(corrupt_ranges.iter().map(|range| format!("bytes {range:?} of {name} are corrupt")));
             corruptions
                 .extend(unreadable_ranges.iter().map(|range| format!("bytes {range:?} of {name} cannot be read")));
+            // After an error, as on a full disk, either version of the segment has the records.
+            if corruptions.len() > previous_count
+                && let Ok(size) = rewrite_segment(&*file_system, number, &records)
+            {
+                summary.size = size;
+            }
             summaries.insert(number, summary);
         }
         file_system.sync_directory()?;
@@ -221,10 +241,9 @@ fn read_segment(file: &dyn File) -> io::Result<(Vec<u8>, Vec<Range<usize>>)> {
 }
 
 /// Atomically replaces segment `number` with the intact records in its `contents`, and returns its new size.
-fn rewrite_segment(file_system: &dyn FileSystem, number: u64, contents: &[u8]) -> io::Result<u64> {
-    let (name, mut records) = (format_segment_name(number), Vec::new());
-    scan_segment(&name, contents, |record| records.push(record))?;
-    let rewritten = encode_segment(file_system.generate_salt(), &records);
+fn rewrite_segment(file_system: &dyn FileSystem, number: u64, records: &[LogRecord]) -> io::Result<u64> {
+    let name = format_segment_name(number);
+    let rewritten = encode_segment(file_system.generate_salt(), records);
     link_into_quarantine(file_system, &name)?;
     replace_file(file_system, &format_spare_name(number), &name, &rewritten).map(|()| rewritten.len() as u64)
 }

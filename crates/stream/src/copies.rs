@@ -279,6 +279,7 @@ mod tests {
             timestamp: generation,
             watermark_lags: [0; 2],
             has_sealable_update: false,
+            checksum: None,
             control: Some(control.into()),
             payload: Default::default(),
         };

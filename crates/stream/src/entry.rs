@@ -1,5 +1,7 @@
 //! The entries of a stream: batches, then one `Close`.
 
+mod checksum;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -61,7 +63,7 @@ impl Descriptor {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Batch {
     pub stream: StreamId,
     /// Starts at 1.
@@ -73,6 +75,8 @@ pub struct Batch {
     pub has_sealable_update: bool,
     pub control: Option<Arc<Control>>,
     pub payload: Bytes,
+    /// The origin's result of `compute_checksum`. Batches from before wire version 6 have none.
+    pub checksum: Option<[u8; 4]>,
 }
 
 impl Batch {

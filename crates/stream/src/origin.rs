@@ -20,6 +20,8 @@ pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 4;
 pub struct BatchContent {
     pub payload: Bytes,
     pub has_sealable_update: bool,
+    /// Whether `Batch::CHECKSUM_WIRE_VERSION` is active.
+    pub has_checksum: bool,
     pub min_timestamp: Timestamp,
     /// By scope. Announcing a watermark above the origin's own keeps seals from waiting for it, and ends its admission
     /// until it has reached that watermark.
@@ -116,7 +118,7 @@ impl OwnStream {
             let minimum = content.min_watermarks[scope.get_index()].max(self.watermarks[scope.get_index()]);
             table.get_watermark(scope, self.region).max(minimum).min(self.timestamp)
         });
-        let batch = Batch {
+        let mut batch = Batch {
             stream: self.descriptor.stream,
             sequence: self.get_last_sequence() + 1,
             timestamp: self.timestamp,
@@ -124,7 +126,9 @@ impl OwnStream {
             has_sealable_update: content.has_sealable_update,
             control: self.has_pending_control().then(|| Arc::new(std::mem::take(&mut self.control))),
             payload: content.payload,
+            checksum: None,
         };
+        batch.checksum = content.has_checksum.then(|| batch.compute_checksum());
         self.uncommitted.push_back_mut(batch)
     }
 

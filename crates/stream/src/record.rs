@@ -49,6 +49,14 @@ impl Record {
     /// Groups the `Removed` records. Real streams have a nonzero number, and genesis streams a low origin.
     pub(crate) const REMOVED_STREAM: StreamId = StreamId(u64::MAX - 1);
 
+    pub fn list_batches(&self) -> &[Batch] {
+        match self {
+            Record::Batch { batch, .. } => std::slice::from_ref(batch),
+            Record::Accept { value, .. } => &value.tail,
+            _ => &[],
+        }
+    }
+
     /// Returns the stream of the record, and the position that truncation must reach before it is obsolete.
     pub fn get_position(&self) -> (StreamId, u64) {
         match self {

@@ -1,7 +1,8 @@
 //! Structural checks of decoded messages and log records.
 //!
 //! Peers are authenticated and frames are checksummed, so these checks guard against bugs and version skew, not against
-//! a replica that lies. They establish what the rest of the crate indexes by without checking again.
+//! a replica that lies. They establish what the rest of the crate indexes by without checking again. A batch must also match the
+//! checksum of its origin, so a copy that was corrupted in some replica's memory is never stored, passed on or applied.
 
 use latchdb_command::{Frontier, StreamId};
 
@@ -36,6 +37,7 @@ impl Membership {
     pub fn is_valid_batch(&self, batch: &Batch) -> bool {
         let descriptor = batch.control.as_ref().and_then(|control| control.descriptor);
         self.is_valid_stream(batch.stream)
+            && batch.is_intact()
             && are_in_range([batch.sequence.wrapping_sub(1), batch.timestamp])
             && descriptor.map(|descriptor| descriptor.stream) == (batch.sequence == 1).then_some(batch.stream)
             && batch.control.iter().all(|control| {

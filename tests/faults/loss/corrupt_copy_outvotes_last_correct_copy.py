@@ -15,7 +15,7 @@ import time
 
 from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 from known_support import IS_CONTROL, get_data_directory, query_replicas
-from log_corruption import RIGHT_VALUE, replace_logged_value
+from log_corruption import RIGHT_VALUE, replace_value_and_batch_checksum
 
 QUERY = ("FINAL", "rounds:1")
 
@@ -41,7 +41,7 @@ def list_files_with_right_value(cluster: Cluster) -> list[str]:
 def spread_wrong_value(cluster: Cluster) -> None:
     cluster.kill_replicas("eu-1")
     if not IS_CONTROL:
-        record_count = sum(map(replace_logged_value, get_data_directory(cluster, "eu-1").glob("log-*")))
+        record_count = sum(map(replace_value_and_batch_checksum, get_data_directory(cluster, "eu-1").glob("log-*")))
         require_equal(record_count > 0, True, "a changed record")
     cluster.start_replicas("eu-1")
     cluster.require_replies(["eu-1"], ("FILLED", "rounds:1"), [0])

@@ -3,8 +3,8 @@
 Steps: seal a round. Kill eu-1, and change the slot's value in its log record, with a matching checksum. Start it while
 eu-2 gets ten updates a second, and query it after 10 s.
 With CONTROL=1, the record is not changed.
-Cause: replicas compare digests only at equal frontiers, after 2 s without updates. No batch has a checksum from its
-origin, so a replica that fetches the record from eu-1 also becomes a second vote for it.
+Cause: replicas compare digests only at equal frontiers, after 2 s without updates. Only the checksum from the
+batch's origin reveals the change before that.
 Promises: G5, G9. Expected: eu-1 gives the right final value, or no answer.
 """
 

@@ -13,7 +13,7 @@ from functools import partial
 
 from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 from known_support import get_data_directory, query_replicas
-from log_corruption import RIGHT_VALUE, WRONG_VALUE, replace_logged_value
+from log_corruption import RIGHT_VALUE, WRONG_VALUE, replace_value_and_batch_checksum
 from resp import Error
 
 QUERY = ("FINAL", "rounds:1")
@@ -34,7 +34,7 @@ def start_with_wrong_value(cluster: Cluster, has_third_copy: bool) -> None:
     if has_third_copy:
         cluster.processes["eu-3"].send_signal(signal.SIGSTOP)
     cluster.kill_replicas("eu-1")
-    record_count = sum(map(replace_logged_value, get_data_directory(cluster, "eu-1").glob("log-*")))
+    record_count = sum(map(replace_value_and_batch_checksum, get_data_directory(cluster, "eu-1").glob("log-*")))
     require_equal(record_count > 0, True, "a changed record")
     cluster.start_replicas("eu-1")
 

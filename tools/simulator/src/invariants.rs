@@ -10,7 +10,7 @@ use latchdb_stream::{Batch, BatchOutcome, Close, Record, Scope, StreamBounds, St
 
 use crate::cluster::{Node, NodeIndex};
 use crate::coverage::Coverage;
-use crate::durability::{check_copies, get_stream_region, has_removed, list_batches};
+use crate::durability::{check_copies, get_stream_region, has_removed};
 use crate::time::Micros;
 use crate::violation::{Violation, ensure, violation};
 
@@ -170,7 +170,7 @@ impl Invariants {
                     history.check_lossy_close(node, close)?;
                 }
             }
-            for batch in list_batches(record) {
+            for batch in record.list_batches() {
                 let history = get_history(&mut self.streams, nodes, batch.stream);
                 let first = &*history.batches.entry(batch.sequence).or_insert_with(|| batch.clone());
                 ensure!(first == batch, "forked_stream", "n{node} logs {batch:?}, but another log has {first:?}");

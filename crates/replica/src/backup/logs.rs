@@ -100,7 +100,8 @@ impl LogCollector {
     }
 
     pub fn handle_batches(&mut self, batches: &[Batch]) {
-        for batch in batches.iter().filter(|batch| batch.sequence <= self.logged.get_sequence(batch.stream)) {
+        let reported = batches.iter().filter(|batch| batch.sequence <= self.logged.get_sequence(batch.stream));
+        for batch in reported.filter(|batch| batch.is_intact()) {
             if self.batches.insert((batch.stream, batch.sequence), batch.clone()).is_none() {
                 self.next_request_at = 0;
             }

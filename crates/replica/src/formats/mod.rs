@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use bytes::Bytes;
-use latchdb_stream::LogId;
+use latchdb_stream::{Batch, LogId, Record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,35 @@ fn messages_keep_their_encoding() {
 fn message_header_keeps_its_encoding() {
     let header = MessageHeader { wire_version: 4, catalog_version: 300, history_ids: &[7, 8] };
     assert_eq!(encode_value(&header)[..], [4, 0xac, 2, 2, 7, 8]);
+}
+
+/// Returns a batch with every optional field, and a valid checksum.
+fn build_checksummed_batch() -> Batch {
+    let (_, batch) = build_samples::<Batch>("batch").remove(0);
+    Batch { checksum: Some(batch.compute_checksum()), ..batch }
+}
+
+#[test]
+fn batch_checksum_keeps_its_definition() {
+    assert_eq!(build_checksummed_batch().checksum, Some([14, 46, 36, 115]));
+}
+
+#[test]
+fn no_bit_flip_in_a_log_record_yields_another_batch() {
+    let full = build_checksummed_batch();
+    let plain = Batch { control: None, ..full.clone() };
+    for batch in [full, Batch { checksum: Some(plain.compute_checksum()), ..plain }] {
+        let record = Record::Batch { batch: batch.clone(), committed: 0, descriptor: None };
+        let encoded = encode_value(&LogPayload::Replication { catalog_version: 1, record });
+        assert!(LogPayload::decode(&encoded).unwrap().is_some());
+        for bit_index in 0..8 * encoded.len() {
+            let mut corrupt = encoded.to_vec();
+            corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
+            if let Ok(Some(LogPayload::Replication { record, .. })) = LogPayload::decode(&corrupt) {
+                assert!(record.list_batches().iter().all(|decoded| *decoded == batch), "bit_index {bit_index}");
+            }
+        }
+    }
 }
 
 #[test]

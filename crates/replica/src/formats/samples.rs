@@ -121,11 +121,15 @@ impl<'de> Deserializer<'de> for Generator<'_> {
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, variants: Names, visitor: V) -> Value<'de, V> {
         let id = type_name::<V::Value>();
+        // An enum that appends variants to `Option` keeps the samples of that option.
+        let skipped_count = usize::from(variants.starts_with(&["None", "Some"]));
+        let variants = &variants[skipped_count..];
         let index = self.selection.variant_indexes.get(id).copied().unwrap_or_else(|| {
             self.selection.unselected.borrow_mut().insert(id, variants);
             0
         });
-        visitor.visit_enum(Variant { index, content: self.enter_field(variants[index]) })
+        let content = if index < skipped_count { self } else { self.enter_field(variants[index]) };
+        visitor.visit_enum(Variant { index: skipped_count + index, content })
     }
 }
 

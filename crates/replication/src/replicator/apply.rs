@@ -134,9 +134,11 @@ impl Replicator {
         std::mem::replace(&mut self.remote_entries, is_enabled.then(Vec::new)).unwrap_or_default()
     }
 
-    /// Queues an entry that an earlier process has applied, unless it follows a gap.
+    /// Queues an entry that an earlier process has applied, unless it is corrupt or follows a gap.
     pub fn load_remote_entry(&mut self, entry: Entry) {
-        if entry.get_sequence() == self.inbox.get_received_sequence(&self.view, &self.held, entry.get_stream()) + 1 {
+        if entry.get_sequence() == self.inbox.get_received_sequence(&self.view, &self.held, entry.get_stream()) + 1
+            && self.view.membership.are_valid_entries(std::slice::from_ref(&entry))
+        {
             self.inbox.insert_entry(&self.view, entry);
         }
     }
@@ -148,7 +150,7 @@ impl Replicator {
 
     /// Offers peers the `list_recent_batches` of an earlier process. Call it before any entry is applied.
     pub fn load_recent_batches(&mut self, batches: &[Batch]) {
-        for batch in batches {
+        for batch in batches.iter().filter(|batch| batch.is_intact()) {
             if let Some(state) = self.view.table.get_stream(batch.stream) {
                 self.cache_batch(state.region, batch);
             }

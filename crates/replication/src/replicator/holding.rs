@@ -24,6 +24,7 @@ impl Replicator {
         self.survey.is_enabled = wire_version >= WITNESS_WIRE_VERSION;
         self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
         self.held.enable_batch_limits(self.can_report_surviving_streams);
+        self.origin.has_checksums = wire_version >= Batch::CHECKSUM_WIRE_VERSION;
     }
 
     pub(super) fn handle_request(&mut self, source: ReplicaId, request: Request) {

@@ -38,6 +38,7 @@ pub(crate) fn build_batch(descriptor: Descriptor, sequence: u64) -> Batch {
         timestamp: 5,
         watermark_lags: [5; 2],
         has_sealable_update: false,
+        checksum: None,
         control: (sequence == 1).then(|| Control { descriptor: Some(descriptor), ..Control::default() }.into()),
         payload: Default::default(),
     }

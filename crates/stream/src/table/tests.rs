@@ -51,6 +51,7 @@ fn draw_entry(table: &StreamTable, random: &mut ChaCha8Rng, timestamp: Timestamp
         timestamp,
         watermark_lags: state.bounds.map(|bounds| random.random_range(0..=timestamp - bounds.watermark)),
         has_sealable_update: false,
+        checksum: None,
         control: Some(Control { admitted, retired, ..Control::default() }.into()),
         payload: Default::default(),
     })
@@ -247,6 +248,7 @@ fn build_aged_table(membership: &Membership, stream_count: u64) -> StreamTable {
             timestamp: number,
             watermark_lags: [0; 2],
             has_sealable_update: false,
+            checksum: None,
             control: Some(control.into()),
             payload: Default::default(),
         };

@@ -47,6 +47,7 @@ fn build_batch(table: &StreamTable, descriptor: Descriptor, timestamp: u64, cont
         timestamp,
         watermark_lags: [0; 2],
         has_sealable_update: false,
+        checksum: None,
         control: Some(Control { descriptor: Some(descriptor), ..control }.into()),
         payload: Default::default(),
     })

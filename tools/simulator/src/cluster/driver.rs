@@ -64,11 +64,12 @@ impl Cluster {
         self.schedule_turn(node, delay);
     }
 
-    pub(super) fn handle_arrival(&mut self, source: NodeIndex, destination: NodeIndex, input: Input) {
+    pub(super) fn handle_arrival(&mut self, source: NodeIndex, destination: NodeIndex, mut input: Input) {
         if self.network.is_cut((source, destination)) || self.nodes[destination].process.is_none() {
             return;
         }
-        if let Input::Message { message, .. } = &input {
+        if let Input::Message { message, .. } = &mut input {
+            self.message_corrupter.iter_mut().for_each(|corrupt_message| corrupt_message(message));
             self.trace_event(destination, || format!("<- n{source} {}", describe_message(message)));
             let recent_messages = &mut self.nodes[destination].recent_messages;
             if recent_messages.len() == REPLAYED_MESSAGE_COUNT {

@@ -113,6 +113,9 @@ struct SendWatch {
     remaining_count: u32,
 }
 
+/// Changes an arriving message, as a fault in the memory of its sender or its receiver would.
+pub type MessageCorrupter = Box<dyn FnMut(&mut Bytes)>;
+
 pub struct Cluster {
     now: Micros,
     queue: EventQueue<Event>,
@@ -138,6 +141,7 @@ pub struct Cluster {
     pub repair_message_count: u64,
     pub logged_batch_count: u64,
     pub network: Network,
+    pub message_corrupter: Option<MessageCorrupter>,
     /// The links on whose repair lane a keepalive has been sent.
     pub keepalive_links: BTreeSet<Link>,
     pub coverage: Coverage,
@@ -162,6 +166,7 @@ impl Cluster {
             nodes: Vec::new(),
             next_request_id: 0,
             send_watch: None,
+            message_corrupter: None,
             fingerprint: Xxh3::new(),
             is_tracing,
             turn_count: 0,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use latchdb_command::{Frontier, StreamId};
 use latchdb_replica::{read_checkpointed_batch_counts, read_log_records};
 use latchdb_storage::{FileSystem, LABEL_BYTES, MemoryFileSystem};
-use latchdb_stream::{Batch, Record};
+use latchdb_stream::Record;
 
 struct FileContents {
     version: (u64, u64),
@@ -25,7 +25,11 @@ impl FileContents {
         FileContents {
             version,
             checkpoint: read_checkpointed_batch_counts(directory).unwrap_or_default(),
-            batches: records.iter().flat_map(list_batches).map(|batch| (batch.stream, batch.sequence)).collect(),
+            batches: records
+                .iter()
+                .flat_map(Record::list_batches)
+                .map(|batch| (batch.stream, batch.sequence))
+                .collect(),
         }
     }
 
@@ -75,14 +79,6 @@ impl DiskContents {
     /// Returns the names of the files that have a batch.
     pub fn list_data_files(&self) -> impl Iterator<Item = &str> {
         self.files.iter().filter(|(_, file)| !file.is_empty()).map(|(name, _)| name.as_str())
-    }
-}
-
-pub fn list_batches(record: &Record) -> &[Batch] {
-    match record {
-        Record::Batch { batch, .. } => std::slice::from_ref(batch),
-        Record::Accept { value, .. } => &value.tail,
-        _ => &[],
     }
 }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replica::Replica;
 
-pub use contents::{DiskContents, list_batches, write_file};
+pub use contents::{DiskContents, write_file};
 pub use copies::Copies;
 
 use crate::cluster::{Node, NodeIndex};

@@ -1,14 +1,21 @@
-//! Recovery from a corrupt log or checkpoint.
+//! Recovery from a corrupt log, checkpoint or copy of a batch.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
+use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
-use latchdb_replica::{Replica, Settings};
-use latchdb_storage::{FileSystem, LABEL_BYTES, list_quarantined_files};
+use latchdb_replica::{Replica, Settings, describe_message};
+use latchdb_storage::{FileSystem, LABEL_BYTES, Log, LogOptions, LogRecord, MemoryFileSystem, list_quarantined_files};
 use latchdb_stream::LogId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::script::{Script, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes};
 use crate::cluster::{NodeIndex, StopKind};
+use crate::durability::write_file;
 use crate::time::SECOND;
 
 /// Restarts node 0 with a bit flip in its newest segment, and returns the name of that segment.
@@ -97,5 +104,134 @@ fn corrupt_checkpoint_stays_in_quarantine_until_the_region_is_repaired() {
         assert_eq!(list_names(script), ["quarantine.1.checkpoint", "quarantine.1.log_id"]);
         script.cluster.start_process(1, 0).unwrap();
         script.wait_until(|script| list_names(script).is_empty());
+    });
+}
+
+const ORIGINAL_VALUE: &[u8] = b"winner-ada";
+const CORRUPT_VALUE: &[u8] = b"winner-bob";
+
+/// Returns `bytes` with `CORRUPT_VALUE` instead of `ORIGINAL_VALUE`, if they contain that.
+fn corrupt_value(bytes: &[u8]) -> Option<Vec<u8>> {
+    let offset = bytes.windows(ORIGINAL_VALUE.len()).position(|window| window == ORIGINAL_VALUE)?;
+    Some([&bytes[..offset], CORRUPT_VALUE, &bytes[offset + ORIGINAL_VALUE.len()..]].concat())
+}
+
+fn fill_round(script: &mut Script, node: NodeIndex) {
+    assert_eq!(script.run_update(node, "rounds:1", Operation::Fill { index: 0, value: ORIGINAL_VALUE }), None);
+    script.key_count += 1;
+}
+
+/// Replaces each file of the stopped `node` that has `name_prefix` and contains `ORIGINAL_VALUE`. Returns their number.
+fn rewrite_files(
+    script: &mut Script,
+    node: NodeIndex,
+    name_prefix: &str,
+    rewrite_contents: impl Fn(&[u8]) -> Vec<u8>,
+) -> usize {
+    let mut files = Vec::new();
+    script.cluster.get_node(node).disk.visit_durable_files(|name, _, bytes| {
+        if name.starts_with(name_prefix) && corrupt_value(bytes).is_some() {
+            let (label, contents) = bytes.split_at(LABEL_BYTES);
+            files.push((name.to_owned(), [label, &rewrite_contents(contents)].concat()));
+        }
+    });
+    script.cluster.damage_disk(node, |disk| files.iter().for_each(|(name, bytes)| write_file(disk, name, bytes)));
+    files.len()
+}
+
+/// The result has valid record checksums.
+fn corrupt_segment(contents: &[u8]) -> Vec<u8> {
+    let [source, destination] = [0, 1].map(|seed| Arc::new(MemoryFileSystem::new(seed)));
+    write_file(&source, "log-000000000001", contents);
+    let mut records = Vec::new();
+    Log::open(source, LogOptions::default(), |record| {
+        records.push(LogRecord { payload: corrupt_value(&record.payload).map_or(record.payload, Into::into), ..record })
+    })
+    .unwrap();
+    let (mut log, _) = Log::open(destination.clone(), LogOptions::default(), drop).unwrap();
+    log.append_and_sync(&records).unwrap();
+    let mut segment = Vec::new();
+    destination.visit_durable_files(|_, _, bytes| {
+        if bytes.windows(CORRUPT_VALUE.len()).any(|window| window == CORRUPT_VALUE) {
+            segment = bytes.to_vec();
+        }
+    });
+    segment.resize(segment.len().max(contents.len()), 0);
+    segment
+}
+
+/// The result has valid record checksums.
+fn corrupt_remote_file(contents: &[u8]) -> Vec<u8> {
+    let mut contents = corrupt_value(contents).unwrap();
+    let mut remainder = &mut contents[..];
+    while let Some((header, body)) = remainder.split_first_chunk_mut::<16>()
+        && let Some((payload, next)) =
+            body.split_at_mut_checked(u64::from_le_bytes(*header.first_chunk().unwrap()) as usize)
+    {
+        header[8..].copy_from_slice(&xxh3_64_with_seed(payload, 1).to_le_bytes());
+        remainder = next;
+    }
+    contents
+}
+
+fn run_without_further_checkpoints(region_sizes: &[usize], test: impl Fn(&mut Script)) {
+    run_scripts(region_sizes, &Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() }, |script| {
+        script.run_for(5 * SECOND);
+        test(script);
+    });
+}
+
+#[test]
+fn corrupt_batch_in_a_log_is_quarantined_and_copied_again() {
+    run_without_further_checkpoints(&[3], |script| {
+        fill_round(script, 0);
+        script.wait_for_keys();
+        let old_log_id = get_log_id(script.cluster.get_replica(0).unwrap());
+        script.cluster.stop_process(0, StopKind::Kill).unwrap();
+        assert_eq!(rewrite_files(script, 0, "log-", corrupt_segment), 1);
+        script.cluster.start_process(0, 0).unwrap();
+        let alarms = script.get_status(0).alarms;
+        script.wait_for_keys();
+        assert!(alarms.iter().any(|alarm| alarm.contains("was corrupt when it was written")), "{alarms:?}");
+        assert_ne!(get_log_id(script.cluster.get_replica(0).unwrap()), old_log_id);
+        script.wait_until(|script| script.cluster.list_unrepaired_nodes().next().is_none());
+        script.restart_node(0);
+        assert_eq!(script.get_status(0).alarms, Vec::<String>::new());
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn corrupt_batch_in_a_remote_file_is_fetched_again() {
+    run_without_further_checkpoints(&[3, 3], |script| {
+        fill_round(script, 3);
+        script.run_for(SECOND);
+        stop_nodes(script, &[0]);
+        assert_eq!(rewrite_files(script, 0, "remote-", corrupt_remote_file), 1);
+        start_nodes(script, &[0]);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn corrupt_batch_in_a_message_is_sent_again() {
+    /// No broadcast delivers the batch, so the replicas that do not hold it must fetch it.
+    const MAX_COUNTS: [(&str, usize); 3] = [("Append", 1), ("Frame", usize::MAX), ("Fetched", 2)];
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let counts = Rc::new(RefCell::new(BTreeMap::new()));
+        let shared_counts = counts.clone();
+        script.cluster.message_corrupter = Some(Box::new(move |message| {
+            let Some(corrupt) = corrupt_value(message) else { return };
+            let (description, mut counts) = (describe_message(message), shared_counts.borrow_mut());
+            if let Some((kind, max_count)) = MAX_COUNTS.into_iter().find(|(kind, _)| description.contains(kind)) {
+                let count = counts.entry(kind).or_insert(0);
+                if *count < max_count {
+                    (*count, *message) = (*count + 1, corrupt.into());
+                }
+            }
+        }));
+        fill_round(script, 0);
+        script.wait_for_keys();
+        assert_eq!(counts.borrow().len(), MAX_COUNTS.len(), "{counts:?}");
     });
 }
