@@ -192,9 +192,12 @@ impl Store {
             })
     }
 
-    /// Returns the number of finishers that await a claim by an origin of `home_region`.
+    /// Returns the number of finishers that await a claim by an origin of `home_region`, even if none can follow.
     pub fn count_due_claims(&self, home_region: RegionId) -> usize {
-        self.iter_due_claims(|region| region == Some(home_region)).count()
+        (self.observers.decisions.contests.iter())
+            .filter(|&(&(index, _), _)| self.keyspaces[index as usize].home_region == Some(home_region))
+            .map(|(_, contest)| contest.candidates.get_key_count())
+            .sum()
     }
 
     /// Whether `prepare_claims` would add a claim.

@@ -123,7 +123,15 @@ impl Simulation {
 
         let is_live = |name| self.find_definition(name).is_some_and(|definition| !definition.is_retired);
         let is_finished = is_live(&destination);
-        ensure!(is_live(&source) != is_finished, "move_outcome", "both or neither of {source} and {destination} exist");
+        // The operator may still have been repeating the retirement of an earlier round.
+        let is_retirement =
+            |event: &Event| matches!(event, Event::Retirement(retirement) if retirement.keyspace == source);
+        let is_source_retired = !is_live(&source) && !is_finished && self.clients.history.iter().any(is_retirement);
+        ensure!(
+            is_live(&source) != is_finished || is_source_retired,
+            "move_outcome",
+            "both or neither of {source} and {destination} exist"
+        );
         let is_expected = match &result {
             // A cancellation without a change has preceded the move.
             Ok(AdminResponse::Done(changes)) if is_cancelled => changes.is_empty() || !is_finished,
@@ -131,6 +139,7 @@ impl Simulation {
             Err(error) if error.code != ErrorCode::Malformed => {
                 return Err(violation!("move_stalled", "{request:?} fails with {error}"));
             }
+            Err(error) if is_source_retired && error.message.contains("is retired") => true,
             Err(_) if is_cancelled => is_finished,
             Err(error) => !is_finished && EXPECTED_REJECTIONS.iter().any(|reason| error.message.contains(reason)),
         };
