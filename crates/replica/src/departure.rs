@@ -6,7 +6,7 @@
 //!    the cluster, and discard the last heartbeats, which session tokens can name.
 //! 4. Once two failure groups of another region have checkpointed all of that, the members are removed.
 
-use latchdb_command::{CommandError, Frontier, RegionId, Timestamp};
+use latchdb_command::{CommandError, Frontier, RegionId, StreamId, Timestamp};
 use latchdb_schema::SchemaChange;
 use latchdb_stream::{Scope, StreamState};
 
@@ -79,6 +79,29 @@ fn is_closing_streams(state: &ReplicatedState, region: RegionId) -> bool {
 pub(crate) fn find_unclosed_drained_stream(state: &ReplicatedState) -> Option<&StreamState> {
     let regions = state.get_membership().list_regions().filter(|&region| is_closing_streams(state, region));
     regions.flat_map(|region| state.get_table().list_open_streams(region)).find(|open| !open.descriptor.is_genesis())
+}
+
+/// Whether `stream`, from a session token, is an unknown stream of a drained region of which this replica has every update
+/// and the `Close` of every counted stream.
+///
+/// A member can open a stream until it learns of `FinishDrain`. The removal does not wait for one that no survivor knows,
+/// and it has only heartbeats, on which no answer depends.
+pub(crate) fn is_empty_drained_stream(state: &ReplicatedState, stream: StreamId) -> bool {
+    let (catalog, table, membership) = (state.get_catalog(), state.get_table(), state.get_membership());
+    let is_drained = |stream: StreamId| catalog.is_closing_streams(stream.get_origin());
+    if !(membership.is_valid_stream(stream) && is_drained(stream) && table.is_unused_id(stream)) {
+        return false;
+    }
+    let region = membership.get_stream_region(stream);
+    let drained = catalog.get_departure(region).and_then(|departure| departure.frontier.as_ref());
+    let mut lossy_streams = table.list_lossy_closes().map(|close| close.descriptor.stream);
+    drained.is_some_and(|drained| {
+        let is_lost = |stream| {
+            membership.get_stream_region(stream) == region
+                && table.is_lost_position(stream, drained.get_sequence(stream))
+        };
+        table.dominates(drained) && !lossy_streams.any(is_lost)
+    }) && !table.list_open_streams(region).any(|open| is_drained(open.descriptor.stream))
 }
 
 /// Returns whether this replica's checkpoint has the updates and the closed streams of every drained region that still

@@ -89,14 +89,8 @@ impl LaggingQuery {
             return false;
         }
         let Some(token) = self.token.as_ref().filter(|token| token.issuer != state.get_issuer()) else { return true };
-        let table = state.get_table();
         let remaining = &token.frontier.get_positions()[self.position_index..];
-        self.position_index += remaining
-            .iter()
-            .take_while(|&&(stream, sequence)| {
-                table.get_sequence(stream) >= sequence && !table.is_lost_position(stream, sequence)
-            })
-            .count();
+        self.position_index += remaining.iter().take_while(|&&position| state.covers_position(position)).count();
         self.position_index == token.frontier.get_positions().len()
             && token.catalog_version <= state.get_catalog().get_version()
     }

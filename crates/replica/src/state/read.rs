@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken};
+use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken, StreamId};
 use latchdb_repair::SnapshotPosition;
 use latchdb_replication::Micros;
 use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, UpdateBatch, WatchId};
 
 use super::ReplicatedState;
+use crate::departure::is_empty_drained_stream;
 
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {
@@ -24,6 +25,11 @@ impl ReplicatedState {
         });
         self.token = Some((version, token.clone()));
         token
+    }
+
+    /// Whether the table has every update that this position of a session token covers or implies.
+    pub fn covers_position(&self, (stream, sequence): (StreamId, u64)) -> bool {
+        self.get_table().covers_session_position(stream, sequence) || is_empty_drained_stream(self, stream)
     }
 
     /// Returns the results of a prefix of a client's queries. `watches` receives what the first undecided one waits for.

@@ -58,6 +58,11 @@ impl StreamTable {
                 .is_some_and(|close| close.loss.is_some() && sequence > close.length)
     }
 
+    /// Whether this table has every batch that `sequence`, from a session frontier, covers or implies.
+    pub fn covers_session_position(&self, stream: StreamId, sequence: u64) -> bool {
+        self.get_sequence(stream) >= sequence && !self.is_lost_position(stream, sequence)
+    }
+
     /// Whether `sequence`, from an expanded frontier, includes the `Close` of `stream`.
     pub(crate) fn includes_close(&self, stream: StreamId, sequence: u64) -> bool {
         self.is_closed(stream) && sequence >= self.get_sequence(stream)

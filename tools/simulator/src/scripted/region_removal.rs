@@ -119,3 +119,29 @@ fn no_replica_is_safe_to_restart_while_a_close_needs_every_member() {
         script.wait_until(|script| script.get_status(1).restart_blocker.is_none());
     });
 }
+
+/// The sequence of seed 22051078 of release 0.3.0.
+#[test]
+fn session_that_names_an_unknown_stream_of_a_removed_region_is_served() {
+    run_scripts(&[3, 9], &Settings::default(), |script| {
+        let ([drain, removal], pair, others) = (build_requests(script), [9, 10], [0, 1, 2, 3, 4, 5, 6, 7, 8, 11]);
+        write_scores(script, 3, 1);
+        // These learners have reported to the barrier, and open streams because they never learn of `FinishDrain`.
+        let catalog_version = script.get_status(0).catalog_version + 1;
+        script.cluster.submit_admin_request(0, drain.clone());
+        script.wait_until(|script| script.get_status(0).catalog_version == catalog_version);
+        script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+        script.cut(&pair, &others);
+        script.run_for(5 * SECOND);
+        let query = script.submit_query(pair[0], Default::default());
+        let token = script.wait_for_response(query).token;
+        script.cluster.suspend_region_checks(1, true);
+        script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
+        (3..12).for_each(|node| script.destroy_node(node));
+
+        let table = script.cluster.get_replica(1).unwrap().get_replicator().get_table();
+        assert!(token.frontier.list_streams().any(|stream| table.is_unused_id(stream)), "n1 knows all of {token:?}");
+        let query = script.submit_query(1, token);
+        assert!(matches!(script.wait_for_response(query).body, ResponseBody::Queries(_)));
+    });
+}
