@@ -196,6 +196,11 @@ impl Replica {
         self.state.get_replicator()
     }
 
+    /// Whether this replica has applied every update that the `frontier` of a session token covers or implies.
+    pub fn covers_session_frontier(&self, frontier: &Frontier) -> bool {
+        frontier.get_positions().iter().all(|&position| self.state.covers_position(position))
+    }
+
     /// Returns the number of race finishers that can get no claim, because their home region has no member.
     pub fn count_unclaimable_finishers(&self) -> u64 {
         let membership = self.state.get_membership();

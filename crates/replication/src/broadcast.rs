@@ -127,10 +127,6 @@ impl Broadcaster {
         peers
     }
 
-    pub fn list_contacts(&self) -> impl Iterator<Item = ReplicaId> {
-        self.contacts.iter().flatten().copied()
-    }
-
     pub fn list_neighbors(&self) -> impl Iterator<Item = ReplicaId> {
         self.neighbors.iter().copied()
     }

@@ -126,10 +126,11 @@ impl FailureDetector {
         self.get_peer(replica).is_some()
     }
 
-    /// Makes `replica` an unprobed one, once its lease has ended.
-    pub fn forget_expired_peer(&mut self, replica: ReplicaId, now: Micros) {
-        if let Some(slot) = self.peers.get_mut(usize::from(replica.0)) {
-            slot.take_if(|peer| now >= peer.live_until);
+    /// Makes each peer for which `has_no_probes` holds an unprobed one, once its lease has ended. It would otherwise count as
+    /// unreachable forever.
+    pub fn forget_expired_peers(&mut self, now: Micros, has_no_probes: impl Fn(ReplicaId) -> bool) {
+        for (slot, index) in self.peers.iter_mut().zip(0..=u16::MAX) {
+            slot.take_if(|peer| now >= peer.live_until && has_no_probes(ReplicaId(index)));
         }
     }
 

@@ -91,6 +91,7 @@ pub(crate) struct Origin {
     has_lost_stream: bool,
     /// Whether this region is leaving, and needs no further stream.
     is_drained: bool,
+    pub wire_version: u16,
 }
 
 impl Origin {
@@ -109,6 +110,7 @@ impl Origin {
             improvable_since: None,
             has_lost_stream: false,
             is_drained: false,
+            wire_version: 0,
         }
     }
 
@@ -428,7 +430,7 @@ impl Origin {
         if (self.has_mirror(view) || self.is_unmirrored())
             && let Some(sender) = &mut self.current
         {
-            sender.stream.retire_closed_streams(&view.table);
+            sender.stream.retire_closed_streams(&view.table, self.wire_version);
         }
     }
 }

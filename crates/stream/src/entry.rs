@@ -107,7 +107,7 @@ pub struct Control {
     /// Streams that count from this batch on, and inherit its timestamp and watermarks.
     pub admitted: Vec<Descriptor>,
     /// Closed streams of the same region that must be applied before this batch. A frontier that includes this batch
-    /// implies them, so it omits them.
+    /// implies them, so it omits them. Since wire version 6, a stream that is intact at the origin appears twice in a row.
     pub retired: Vec<StreamId>,
 }
 

@@ -170,9 +170,7 @@ impl OwnStream {
     }
 
     /// Retires the closed streams of this region in the next batch, so that frontiers and session tokens omit them.
-    pub fn retire_closed_streams(&mut self, table: &StreamTable) {
-        let closed = table.list_active_streams().filter(|state| state.region == self.region && state.close.is_some());
-        // Two replicas with different markers must be able to apply each other's batches.
-        self.control.retired = closed.filter(|state| !state.is_marker()).map(|state| state.descriptor.stream).collect();
+    pub fn retire_closed_streams(&mut self, table: &StreamTable, wire_version: u16) {
+        self.control.retired = table.list_due_retirements(self.region, wire_version);
     }
 }

@@ -7,6 +7,7 @@ mod forgotten;
 mod frontiers;
 mod merging;
 mod placeholders;
+mod retirement;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -120,7 +121,7 @@ impl StreamTable {
     }
 
     pub fn get_batch_outcome(&self, stream: StreamId, sequence: u64) -> BatchOutcome {
-        match self.get_stream(stream) {
+        match self.get_stream(stream).or_else(|| self.resolve_stale_alias(stream)) {
             Some(state) if sequence <= state.get_batch_count() => BatchOutcome::Applied,
             Some(state) if state.close.is_some() => BatchOutcome::Discarded,
             None if self.is_forgotten(stream) => BatchOutcome::Forgotten,
@@ -187,12 +188,7 @@ impl StreamTable {
                     self.streams[index].admissions.push((admitted.stream, bounds));
                 }
             }
-            for retired in &control.retired {
-                let Some(&retired_index) = self.indexes.get(retired) else { continue };
-                self.streams[index].retirements.push((batch.sequence, *retired));
-                self.retirement_counts[retired_index] += 1;
-                self.active.remove(retired);
-            }
+            self.apply_retirements(index, batch.sequence, &control.retired);
         }
         let state = &mut self.streams[index];
         assert!(state.close.is_none(), "batch {} follows the close of {:?}", batch.sequence, state.descriptor);

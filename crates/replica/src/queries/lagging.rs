@@ -54,22 +54,24 @@ impl LaggingQuery {
     /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
     fn find_missing_position(&self, state: &ReplicatedState) -> Option<(StreamId, u64)> {
         let token = self.token.as_ref().filter(|_| state.get_replicator().is_serving())?;
-        let &(id, sequence) = token.frontier.get_positions().get(self.position_index)?;
-        Some((state.get_table().resolve_stream(id).map_or(id, |stream| stream.descriptor.stream), sequence))
+        token.frontier.get_positions().get(self.position_index).copied()
     }
 
     pub fn fetch_missing_entries(&self, state: &mut ReplicatedState) {
-        if let Some((stream, sequence)) =
-            self.find_missing_position(state).filter(|_| state.get_time() >= self.fetch_at)
-        {
+        if let Some((id, sequence)) = self.find_missing_position(state).filter(|_| state.get_time() >= self.fetch_at) {
+            let stream = state.get_table().resolve_stream(id).map_or(id, |stream| stream.descriptor.stream);
             state.request_entries(stream, sequence);
         }
     }
 
     /// Returns why the request is refused, unless it may keep waiting until `lag_until`.
     pub fn find_refusal(&self, state: &ReplicatedState, lag_until: Micros) -> Option<&'static str> {
+        let table = state.get_table();
         // Only a forced close can end a stream before a batch that some replica has applied.
-        let is_lost = |(stream, _)| state.get_table().get_close(stream).is_some();
+        let is_lost = |(id, sequence)| {
+            table.resolve_stream(id).is_some_and(|stream| stream.close.is_some())
+                || table.is_stale_position(id, sequence)
+        };
         if self.find_missing_position(state).is_some_and(is_lost) {
             Some("the session token covers updates that were lost with destroyed disks: start a new session")
         } else if state.get_time() < lag_until {

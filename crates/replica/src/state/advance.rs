@@ -141,6 +141,7 @@ impl ReplicatedState {
         }
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
+        self.bulk.close_stale_streams(self.replicator.get_table());
         self.bulk.claim_sections(&self.unapplied_positions);
         self.detect_orphaned_keys(false);
         self.prune_unapplied_positions();

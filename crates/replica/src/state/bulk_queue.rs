@@ -25,11 +25,16 @@ struct StreamQueue {
     region: RegionId,
     batches: VecDeque<Batch>,
     claimed_count: usize,
-    /// Tokens imply a retired stream without naming it, so every frontier counts as covering a closed one.
+    /// Tokens imply a retired stream without naming it, so every frontier counts as covering a closed one. The same
+    /// holds for a stale one, which they name under an alias.
     is_closed: bool,
 }
 
 impl StreamQueue {
+    fn close_stream(&mut self) {
+        (self.is_closed, self.claimed_count) = (true, self.batches.len());
+    }
+
     fn is_sequence_queued(&self, sequence: u64) -> bool {
         self.is_closed || self.batches[0].sequence <= sequence
     }
@@ -158,7 +163,14 @@ impl BulkQueue {
 
     pub fn close_stream(&mut self, stream: StreamId) {
         if let Some(queue) = self.queues.get_mut(&stream) {
-            (queue.is_closed, queue.claimed_count) = (true, queue.batches.len());
+            queue.close_stream();
+        }
+    }
+
+    /// Call after `table` has changed.
+    pub fn close_stale_streams(&mut self, table: &StreamTable) {
+        for (_, queue) in self.queues.iter_mut().filter(|(stream, _)| table.is_stale_position(**stream, u64::MAX)) {
+            queue.close_stream();
         }
     }
 

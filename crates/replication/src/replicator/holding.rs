@@ -20,6 +20,7 @@ const FORCED_PROMISE_WIRE_VERSION: u16 = 5;
 impl Replicator {
     /// Call with the active wire version, at the start and whenever it changes.
     pub fn set_wire_version(&mut self, wire_version: u16) {
+        self.origin.wire_version = wire_version;
         self.deposits.is_enabled = wire_version >= DEPOSIT_WIRE_VERSION;
         self.survey.is_enabled = wire_version >= WITNESS_WIRE_VERSION;
         self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;

@@ -212,3 +212,48 @@ impl Replicator {
         table.find_dominating_regions(streams).union(self.find_mergeable_regions(streams)).difference(excluded)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use latchdb_stream::{Holder, Record};
+
+    use super::*;
+    use crate::Output;
+    use crate::clock::SECOND;
+    use crate::inbox::Pause;
+    use crate::replicator::testing::build_replicator;
+
+    /// The request for a marker awaits a snapshot of region 1, which does not exist.
+    #[test]
+    fn only_an_existing_region_is_surveyed_for_a_merge() {
+        for (region, expected_query_count) in [(RegionId(0), 1), (RegionId(1), 0)] {
+            let mut replicator = build_replicator(&[4]);
+            replicator.remove_members(&[ReplicaId(0)]);
+            let regions = RegionSet::from_iter([region]);
+            replicator.set_pause(Pause { regions, awaiting_snapshot: regions, ..Pause::default() });
+            for _ in 0..3 {
+                replicator.run_merge_timers();
+                replicator.view.now += SECOND;
+            }
+            let outputs = std::iter::from_fn(|| replicator.outbox.pop_output());
+            let is_query =
+                |output: &Output| matches!(output, Output::Send { message: Message::QueryRegion { .. }, .. });
+            assert_eq!(outputs.filter(is_query).count(), expected_query_count, "{region:?}");
+        }
+    }
+
+    #[test]
+    fn unapplied_close_may_be_superseded_after_one_visible_loss_only_if_a_holder_has_incarnation_0() {
+        for (incarnations, expected) in [([1, 1, 0], true), ([1, 1, 1], false)] {
+            let mut replicator = build_replicator(&[4]);
+            replicator.remove_members(&[ReplicaId(0)]);
+            let holders = [0, 1, 2]
+                .map(|index| Holder { replica: ReplicaId(index), incarnation: incarnations[usize::from(index)] });
+            let descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 7), generation: 1, holders };
+            let close = Close { descriptor, length: 5, successor: None, loss: None, admitted: Vec::new() };
+            replicator.held.apply_record(Record::Close(Box::new(close)));
+            replicator.run_timers();
+            assert_eq!(replicator.closer.list_open_streams().any(|open| *open == descriptor), expected, "{holders:?}");
+        }
+    }
+}

@@ -139,8 +139,8 @@ impl Replicator {
         self.prober.select_anchors(&self.view, self.find_forwarding_target().filter(|_| self.is_serving()));
         let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
         let (now, detector) = (self.view.now, &mut self.view.detector);
-        let spare_contacts = self.broadcaster.list_contacts().filter(|contact| !relays.contains(contact));
-        spare_contacts.for_each(|contact| detector.forget_expired_peer(contact, now));
+        let is_remote = |peer| self.view.membership.get_region(peer) != self.view.region;
+        detector.forget_expired_peers(now, |peer| is_remote(peer) && !relays.contains(&peer));
         plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));
         let due = plan.targets.iter().filter(|target| detector.poll_probe(target, now, &mut self.random));
         let destinations = Vec::from_iter(due.map(|target| target.replica));

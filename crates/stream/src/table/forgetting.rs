@@ -9,7 +9,7 @@
 //! | Until its `Close` has passed truncation, which the caller checks | A replica that lacks it needs a dominating state |
 //! | Until it is **settled**: what it inherits no longer matters to any stream after it | A late admission or `Close` can lower that, and is ignored afterwards |
 //! | While an open stream of its region has a lower generation | That stream's `Close` may name it, and pass its writers on through it |
-//! | For good, if it is a genesis stream, has a lossy `Close`, or has admitted another region | Tokens, `accept-loss` and that region's table refer to it |
+//! | For good, if it is a genesis stream, has a lossy `Close`, is stale, or has admitted another region | Tokens, `accept-loss` and that region's table refer to it |
 //!
 //! A remaining stream keeps its last retirement of a forgotten one. A frontier that implies all such retirements
 //! **covers** the forgotten streams.
@@ -75,7 +75,8 @@ impl StreamTable {
             state.region == region
                 && self.retirement_counts[index] > 0
                 && !state.descriptor.is_genesis()
-                && state.close.as_ref().is_some_and(|close| close.loss.is_none())
+                && state.close.is_some()
+                && state.is_intact()
                 && state.admissions.iter().all(|&(admitted, _)| is_in_region(admitted))
         })
     }

@@ -19,17 +19,26 @@ pub fn get_urgent_alias(stream: StreamId) -> StreamId {
     StreamId(stream.0 ^ (1 << 34))
 }
 
+/// Returns the ID under which session tokens name `stream` once it is stale, and conversely.
+fn get_stale_alias(stream: StreamId) -> StreamId {
+    StreamId(stream.0 ^ (1 << 33))
+}
+
 impl StreamTable {
-    /// Returns the stream whose ID or urgent alias is `id`.
+    /// Returns the stream whose ID, urgent alias or stale alias is `id`.
     pub fn resolve_stream(&self, id: StreamId) -> Option<&StreamState> {
-        self.get_stream(id).or_else(|| self.get_stream(get_urgent_alias(id)))
+        self.get_stream(id).or_else(|| self.get_stream(get_urgent_alias(id))).or_else(|| self.resolve_stale_alias(id))
+    }
+
+    pub(super) fn resolve_stale_alias(&self, id: StreamId) -> Option<&StreamState> {
+        self.get_stream(get_stale_alias(id))
     }
 
     fn is_forgotten_id(&self, id: StreamId) -> bool {
         self.is_forgotten(id) || self.is_forgotten(get_urgent_alias(id))
     }
 
-    /// An urgent alias has the sequence of its stream. The alias of a lossy `Close` is at 1 once that is applied.
+    /// An urgent or stale alias has the sequence of its stream. The alias of a lossy `Close` is at 1 once that is applied.
     pub fn get_sequence(&self, stream: StreamId) -> u64 {
         match self.resolve_stream(stream) {
             Some(state) => state.sequence,
@@ -58,9 +67,20 @@ impl StreamTable {
                 .is_some_and(|close| close.loss.is_some() && sequence > close.length)
     }
 
+    /// Whether `sequence`, from a session frontier, precedes a loss and implies a retired stream that this loss has affected.
+    pub fn is_stale_position(&self, stream: StreamId, sequence: u64) -> bool {
+        !self.lossy_indexes.is_empty()
+            && self.resolve_stream(stream).is_some_and(|state| {
+                state.first_stale_sequence.is_some_and(|first| sequence >= first)
+                    && stream != get_stale_alias(state.descriptor.stream)
+            })
+    }
+
     /// Whether this table has every batch that `sequence`, from a session frontier, covers or implies.
     pub fn covers_session_position(&self, stream: StreamId, sequence: u64) -> bool {
-        self.get_sequence(stream) >= sequence && !self.is_lost_position(stream, sequence)
+        self.get_sequence(stream) >= sequence
+            && !self.is_lost_position(stream, sequence)
+            && !self.is_stale_position(stream, sequence)
     }
 
     /// Whether `sequence`, from an expanded frontier, includes the `Close` of `stream`.
@@ -74,10 +94,11 @@ impl StreamTable {
     }
 
     /// Returns the frontier for a session token. A lossy `Close` may have the sequence of a lost batch that some session
-    /// has seen, so it appears under an alias instead.
+    /// has seen, so it appears under an alias instead. So does a stale stream.
     pub fn get_session_frontier(&self) -> Frontier {
         let get_position = |state: &StreamState| match &state.close {
             Some(close) if close.loss.is_some() => (get_close_alias(state.descriptor.stream), 1),
+            _ if state.first_stale_sequence.is_some() => (get_stale_alias(state.descriptor.stream), state.sequence),
             _ => (state.descriptor.stream, state.sequence),
         };
         self.list_active_streams().map(get_position).collect()

@@ -30,6 +30,8 @@ pub struct StreamState {
     pub(super) admissions: Vec<(StreamId, [StreamBounds; 2])>,
     /// The streams that this one retired, with the sequence of that batch.
     pub(super) retirements: Vec<(u64, StreamId)>,
+    /// The first batch that has retired a stream of which updates were lost afterwards.
+    pub(super) first_stale_sequence: Option<u64>,
     /// Only in a genesis stream, whose size and update timestamps then include those of the forgotten streams.
     pub(super) forgotten: Option<Arc<ForgottenStreams>>,
 }
@@ -49,11 +51,14 @@ enum EncodedEnding {
     Open,
     Closed(Close),
     ClosedGenesis(Close, ForgottenStreams),
+    /// Since wire version 6. No genesis stream is stale.
+    Stale(Option<Close>, u64),
 }
 
 impl From<StreamState> for EncodedState {
     fn from(state: StreamState) -> EncodedState {
         let ending = match (state.close, state.forgotten) {
+            (close, None) if let Some(sequence) = state.first_stale_sequence => EncodedEnding::Stale(close, sequence),
             (None, _) => EncodedEnding::Open,
             (Some(close), None) => EncodedEnding::Closed(close),
             (Some(close), Some(forgotten)) => EncodedEnding::ClosedGenesis(close, Arc::unwrap_or_clone(forgotten)),
@@ -77,6 +82,10 @@ impl From<EncodedState> for StreamState {
             EncodedEnding::Open => (None, None),
             EncodedEnding::Closed(close) => (Some(close), None),
             EncodedEnding::ClosedGenesis(close, forgotten) => (Some(close), Some(Arc::new(forgotten))),
+            EncodedEnding::Stale(close, sequence) => {
+                state.first_stale_sequence = Some(sequence);
+                (close, None)
+            }
         };
         state
     }
@@ -95,6 +104,7 @@ impl StreamState {
             byte_count: 0,
             admissions: Vec::new(),
             retirements: Vec::new(),
+            first_stale_sequence: None,
             forgotten: None,
         }
     }

@@ -4,8 +4,9 @@ use latchdb_command::RegionId;
 use latchdb_replica::{Lane, Settings};
 
 use super::script::{Script, run_scripts};
-use super::two_copies::stop_nodes;
+use super::two_copies::{start_nodes, stop_nodes};
 use crate::cluster::{NodeIndex, StopKind};
+use crate::scenario::define_member;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 const REGION_SIZE: usize = 18;
@@ -114,5 +115,30 @@ fn outdated_reply_of_another_mirror_does_not_block_the_restart_of_a_learner() {
         script.heal(&[origin], &other_origins);
 
         script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
+    });
+}
+
+/// The sequence of seed 20006941 at `d0034f9`: no fetch went to the former contact, so a gap that it had advertised never ended.
+#[test]
+fn former_contact_in_another_region_does_not_count_as_unreachable() {
+    run_scripts(&[9, 3], &Settings::default(), |script| {
+        let list_peers = |script: &Script, is_reachable| {
+            let replicator = script.cluster.get_replica(9).unwrap().get_replicator();
+            let members = replicator.get_membership().list_members();
+            Vec::from_iter(members.filter(|&member| replicator.is_reachable(member) == Some(is_reachable)))
+        };
+        let former_contacts = list_peers(script, true);
+        script.add_replicas(0, vec![define_member(12, "r0", 3), define_member(13, "r0", 4)]);
+        start_nodes(script, &[12, 13]);
+        script.run_for(3 * SECOND);
+        // Until a probe is lost, each reply to a former contact can carry the next one.
+        let first_region = Vec::from_iter(0..9);
+        script.cut(&[9], &first_region);
+        script.run_for(3 * SECOND);
+        script.heal(&[9], &first_region);
+        script.run_for(5 * SECOND);
+        let contacts = list_peers(script, true);
+        assert!(former_contacts.iter().any(|peer| !contacts.contains(peer)), "n9 still probes {former_contacts:?}");
+        assert_eq!(list_peers(script, false), []);
     });
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use latchdb_command::admin::{AdminRequest, Status};
+use latchdb_command::admin::{AdminRequest, MemberDefinition, Status};
 use latchdb_command::{
     Answer, ClusterId, CommandError, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody,
     SessionToken, Update, UpdatePacker,
@@ -119,6 +119,14 @@ impl Script {
         }
         self.heal(&pair[..1], &pair[1..]);
         self.run_for(3 * SECOND);
+    }
+
+    /// Adds `replicas` by a request at `node`, and creates their machines without starting them.
+    pub fn add_replicas(&mut self, node: NodeIndex, replicas: Vec<MemberDefinition>) {
+        let addition = AdminRequest::AddReplicas { replicas: replicas.clone() };
+        self.wait_until(|script| script.run_admin_request(node, addition.clone()).is_ok());
+        let join_catalog = self.cluster.get_replica(node).unwrap().encode_join_catalog();
+        self.cluster.add_nodes(replicas, &join_catalog);
     }
 
     pub fn destroy_node(&mut self, node: NodeIndex) {

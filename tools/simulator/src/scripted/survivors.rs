@@ -1,6 +1,7 @@
 //! After two lost disks or a lost region, the survivors reach one state, and every operation works again.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
 use latchdb_command::{
@@ -14,6 +15,7 @@ use super::counters::{commit_increment, create_counter_dot, submit_increment};
 use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::{NodeIndex, Reply};
+use crate::scenario::define_member;
 use crate::time::{MILLISECOND, SECOND};
 
 fn get_table(script: &Script, node: NodeIndex) -> &StreamTable {
@@ -223,6 +225,28 @@ fn survivors_merge_states_that_differ_in_both_directions() {
     }
 }
 
+/// The sequence of seeds 22058756 and 22060661 of release 0.3.0: the members are not in the order of their IDs.
+#[test]
+fn survivors_merge_their_states_after_an_addition_to_the_first_region() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[3, 6], &settings, |script| {
+        script.add_replicas(0, vec![define_member(9, "r0", 1)]);
+        start_nodes(script, &[9]);
+        script.run_for(5 * SECOND);
+        let sides: [&[NodeIndex]; 2] = [&[0, 3, 4, 5], &[1, 2, 6, 7, 8, 9]];
+        script.cut(sides[0], sides[1]);
+        script.run_for(4 * SECOND);
+        [3, 6].into_iter().for_each(|node| write_scores(script, node, 1));
+        script.run_for(3 * SECOND);
+        lose_disks(script, &[3, 4, 5, 6, 7, 8]);
+        script.heal(sides[0], sides[1]);
+        start_nodes(script, &[3, 4, 5, 6, 7, 8]);
+        script.run_for(10 * SECOND);
+        check_recovery(script);
+    });
+}
+
 /// The sequence of seed 9302215 at `e46e094`. Each survivor has logged increments that the other cannot apply, because they
 /// follow a batch whose logs are lost. On one side, that batch has an increment too.
 #[test]
@@ -389,4 +413,61 @@ fn audit_without_a_majority_is_repeated_after_the_heal() {
         assert_eq!(script.get_status(0).redundancy, Redundancy::Unverified);
         script.wait_until(|script| script.get_status(0).redundancy == Redundancy::TwoCopies);
     });
+}
+
+/// The sequence of seed 20030324 at `d0034f9`.
+#[test]
+fn session_is_refused_although_the_stream_of_its_lost_update_was_retired() {
+    let hidden_loss_count = Cell::new(0);
+    for writer in [0, 1] {
+        run_scripts(&[3], &Settings::default(), |script| {
+            script.wait_until(|script| script.get_status(2).counters.checkpoints > 0);
+            // Node 2 is the second mirror of one of the two writers, and has that update in memory only.
+            write_scores(script, writer, 1);
+            script.wait_for_keys();
+            script.run_for(SECOND);
+            stop_nodes(script, &[writer]);
+            script.run_for(4 * SECOND);
+            let query = script.submit_query(2, Default::default());
+            let old_token = script.wait_for_response(query).token;
+            stop_nodes(script, &[2]);
+            lose_disks(script, &[0, 1]);
+            start_nodes(script, &[0, 1, 2]);
+            script.wait_until(|script| count_loss_alarms(script) == 3);
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            let is_update_lost = script.get_status(2).key_count == 0;
+            let table = get_table(script, 2);
+            let is_applied = |&(stream, sequence): &(StreamId, u64)| {
+                table.get_sequence(stream) >= sequence && !table.is_lost_position(stream, sequence)
+            };
+            if !(is_update_lost && old_token.frontier.get_positions().iter().all(is_applied)) {
+                return;
+            }
+            hidden_loss_count.update(|count| count + 1);
+
+            let update = script.submit_scores(2, 1);
+            let new_token = script.wait_for_acknowledgement(update);
+            let mut joined_token = old_token.clone();
+            Arc::make_mut(&mut joined_token).join(&new_token);
+            let check_sessions = |script: &mut Script| {
+                for node in 0..3 {
+                    for (token, is_lost) in [(&old_token, true), (&joined_token, true), (&new_token, false)] {
+                        let query = script.submit_query(node, token.clone());
+                        match script.wait_for_response(query).body {
+                            ResponseBody::Failed(error) if is_lost => {
+                                assert!(error.message.contains("covers updates that were lost"), "n{node}: {error}");
+                            }
+                            body => assert!(!is_lost && matches!(body, ResponseBody::Queries(_)), "n{node}: {body:?}"),
+                        }
+                    }
+                }
+            };
+            check_sessions(script);
+            check_recovery(script);
+            (0..3).for_each(|node| script.restart_node(node));
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            check_sessions(script);
+        });
+    }
+    assert!(hidden_loss_count.get() > 0, "no cluster lost an update of a retired stream");
 }

@@ -108,9 +108,7 @@ impl Simulation {
 
     fn find_uncovered_session(&self) -> Obstacle {
         self.clients.list_tokens().find_map(|token| {
-            let replica = self
-                .list_replicas()
-                .find(|replica| !replica.get_replicator().get_table().dominates(&token.frontier))?;
+            let replica = self.list_replicas().find(|replica| !replica.covers_session_frontier(&token.frontier))?;
             Some(violation!("session_not_served", "{:?} is behind {token:?}", replica.get_id()))
         })
     }

@@ -15,7 +15,7 @@ use super::generator::{Generator, UpdateItem};
 use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
 use super::names::KeyspaceNames;
 use super::referee::{RefereeAction, choose_referee_action};
-use super::survival::{ReplyBases, is_position_lost};
+use super::survival::ReplyBases;
 use super::translate::{convert_answer, pack_queries, pack_updates};
 use crate::cluster::{Cluster, NodeIndex, Reply, Timer};
 use crate::random::Random;
@@ -207,7 +207,7 @@ impl Clients {
         let bases = std::mem::take(&mut self.bases);
         self.forget_replies(|event| bases.is_lost(cluster, table, event));
         self.bases = bases;
-        let is_lost = |&(stream, sequence): &_| is_position_lost(table, stream, sequence);
+        let is_lost = |&(stream, sequence): &_| !table.covers_session_position(stream, sequence);
         for client in 0..self.clients.len() {
             if self.clients[client].token.take_if(|token| token.frontier.get_positions().iter().any(is_lost)).is_some()
             {

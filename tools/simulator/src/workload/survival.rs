@@ -71,6 +71,6 @@ impl ReplyBases {
 }
 
 /// Whether the converged `table` shows that the entry at `sequence` of `stream` was lost.
-pub fn is_position_lost(table: &StreamTable, stream: StreamId, sequence: u64) -> bool {
+fn is_position_lost(table: &StreamTable, stream: StreamId, sequence: u64) -> bool {
     table.get_sequence(stream) < sequence || table.is_lost_position(stream, sequence)
 }
