@@ -106,6 +106,12 @@ impl Simulation {
                 .list_running_nodes()
                 .flat_map(|node| (0..REMEDIES.len()).map(move |remedy| (node, remedy)));
             let Some((node, remedy)) = self.random.choose_from(candidates.filter(has_alarm)) else {
+                // The alarm for the stream of two destroyed holders follows its `Close`.
+                if self.list_replicas().any(|replica| replica.get_replicator().is_loss_suspected()) {
+                    quiet_since = self.cluster.get_time();
+                    let obstacle = violation!("accept_loss_failed", "a stream with two lost holders is still open");
+                    deadline.record_obstacle(quiet_since, obstacle)?;
+                }
                 self.run_for(POLL_INTERVAL)?;
                 continue;
             };
