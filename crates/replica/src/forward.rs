@@ -35,8 +35,14 @@ struct SentPart {
     part: Part,
     target: ReplicaId,
     incarnation: Option<u64>,
-    /// The number of removed members when the part was sent.
-    removed_count: usize,
+    /// The result of `count_losses` when the part was sent.
+    loss_count: usize,
+}
+
+/// Returns a number that increases whenever a batch that a peer has confirmed may have lost a copy, or both. The frontier
+/// does not show that, since a lossy `Close` has the sequence of the first lost batch.
+fn count_losses(state: &ReplicatedState) -> usize {
+    state.get_membership().get_removed_count() + state.get_table().list_lossy_closes().count()
 }
 
 pub(crate) struct Forwarder {
@@ -116,8 +122,8 @@ impl Forwarder {
             updates,
         };
         outbox.send_message(state, target, build_forward_message(state, &part, request));
-        let removed_count = state.get_membership().get_removed_count();
-        self.sent.insert(self.last_id, SentPart { part, target, incarnation, removed_count });
+        let loss_count = count_losses(state);
+        self.sent.insert(self.last_id, SentPart { part, target, incarnation, loss_count });
     }
 
     /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
@@ -152,8 +158,7 @@ impl Forwarder {
         let table = state.get_table();
         for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
         {
-            // One of the two copies that the target has confirmed may be on a disk that was since declared destroyed.
-            if answered.sent.removed_count == state.get_membership().get_removed_count() {
+            if answered.sent.loss_count == count_losses(state) {
                 state.claim_frontier(&answered.frontier);
                 open.record_forwarded_part(&answered.sent.part);
                 open.resolve_part(state, outbox, &answered.sent.part, answered.failures);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, Request, UpdateTokens};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Request, UpdateTokens};
 use latchdb_repair::DeltaExchange;
 use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;

@@ -6,6 +6,7 @@ use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, Resp
 use latchdb_replica::{RequestId, Settings, describe_message};
 
 use super::script::{Script, TIMEOUT, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes, wipe_disk};
 use crate::cluster::{NodeIndex, list_links};
 use crate::time::{MILLISECOND, SECOND};
 
@@ -87,5 +88,40 @@ fn refused_forward_takes_no_effect_after_its_sender_has_restarted() {
 
         script.run_for(3 * SECOND);
         assert!(!has_key(script, target, "wins:ada"));
+    });
+}
+
+/// The sequence of seed 40160519 at `fbfc188`.
+#[test]
+fn forward_is_not_acknowledged_once_a_lossy_close_has_replaced_its_batch() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        add_home_keyspace(script);
+        script.run_for(5 * SECOND);
+        let (id, target, _) = forward_update(script, "wins:ada");
+        // Only the reply leaves the home region before its disks are lost.
+        let mut links = list_links(&HOME_REGION, &[0, 1, 2]);
+        links.retain(|&link| link != (target, SENDER));
+        script.cluster.network.cut_links(&links);
+        let deadline = script.cluster.get_time() + TIMEOUT;
+        let key_count = script.get_status(target).key_count;
+        while script.get_status(target).key_count == key_count {
+            assert!(script.cluster.get_time() < deadline, "n{target} has not committed the update within {TIMEOUT} us");
+            script.run_for(5);
+        }
+        stop_nodes(script, &HOME_REGION);
+        script.run_for(300 * MILLISECOND);
+        let mut messages = script.cluster.get_node(SENDER).recent_messages.iter();
+        assert!(messages.any(|(_, message)| describe_message(message).contains("ForwardReply")), "no reply arrived");
+        assert!(!script.has_reply(id), "the batch has arrived");
+        script.cluster.network.restore_links(&links);
+        script.cluster.suspend_region_checks(1, true);
+        let first_mirror = HOME_REGION[(target + 1) % 3];
+        [target, first_mirror].into_iter().for_each(|node| wipe_disk(script, node));
+        start_nodes(script, &HOME_REGION);
+
+        assert_eq!(wait_for_error_code(script, id), ErrorCode::Unknown);
+        let table = script.cluster.get_replica(SENDER).unwrap().get_replicator().get_table();
+        assert!(table.list_lossy_closes().next().is_some(), "the forward has expired before the loss was known");
+        assert!(!has_key(script, SENDER, "wins:ada"));
     });
 }

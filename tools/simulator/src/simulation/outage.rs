@@ -19,6 +19,7 @@ const PROBE_RETRY_INTERVAL: Micros = 200 * MILLISECOND;
 impl Simulation {
     /// Loses one replica or failure group of a healthy cluster, which must recover by itself.
     pub(super) fn run_outage_round(&mut self, extent: OutageExtent, is_replaced: bool) -> Result<(), Violation> {
+        self.wait_for_voters()?;
         let (victims, delay) = (self.choose_victims(extent), self.random.draw_range(1..=SECOND));
         self.clients.start_workload(&mut self.cluster);
         self.run_for(delay)?;
@@ -32,6 +33,15 @@ impl Simulation {
             self.remove_nodes(&victims, false)?;
         }
         self.finish_round()
+    }
+
+    /// Until the votes of removed replicas have moved, `check-restart` fails, and the loss of a failure group can leave a minority.
+    fn wait_for_voters(&mut self) -> Result<Micros, Violation> {
+        self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
+            let replica =
+                simulation.list_replicas().find(|replica| replica.get_replicator().is_awaiting_voter_change())?;
+            Some(violation!("schema_change_stalled", "{:?} still counts removed voters", replica.get_id()))
+        })
     }
 
     /// Waits until every replica has checkpointed the frontier that all of them are at.
