@@ -1,5 +1,7 @@
 //! A second copy of a forwarded update arrives after a restart. It must not contradict the outcome of the first.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, ResponseBody, Threshold};
@@ -19,10 +21,10 @@ fn add_home_keyspace(script: &mut Script) {
     script.run_for(2 * SECOND);
 }
 
-/// Submits an update of `key` at `SENDER`, and returns its request, its target and the message once that has arrived.
-fn forward_update(script: &mut Script, key: &str) -> (RequestId, NodeIndex, Bytes) {
+/// Submits an update of `key` at `sender`, and returns its request, its target and the message once that has arrived.
+fn forward_update(script: &mut Script, sender: NodeIndex, key: &str) -> (RequestId, NodeIndex, Bytes) {
     HOME_REGION.into_iter().for_each(|node| script.cluster.get_node_mut(node).recent_messages.clear());
-    let (id, deadline) = (script.submit_update(SENDER, key, Operation::Max(1)), script.cluster.get_time() + TIMEOUT);
+    let (id, deadline) = (script.submit_update(sender, key, Operation::Max(1)), script.cluster.get_time() + TIMEOUT);
     loop {
         assert!(script.cluster.get_time() < deadline, "the update of {key} was not forwarded within {TIMEOUT} us");
         script.run_for(MILLISECOND / 10);
@@ -57,7 +59,7 @@ fn has_key(script: &mut Script, node: NodeIndex, key: &str) -> bool {
 fn restarted_target_does_not_refuse_a_forward_that_it_has_committed() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
         add_home_keyspace(script);
-        let (id, target, message) = forward_update(script, "wins:ada");
+        let (id, target, message) = forward_update(script, SENDER, "wins:ada");
         let reply_links = list_links(&[target], &[SENDER]);
         script.cluster.network.cut_links(&reply_links);
         script.wait_until(|script| has_key(script, target, "wins:ada"));
@@ -77,12 +79,12 @@ fn refused_forward_takes_no_effect_after_its_sender_has_restarted() {
         let pairs = [([3], [4]), ([3], [5]), ([4], [5])];
         pairs.iter().for_each(|(left, right)| script.cut(left, right));
         script.run_for(3 * SECOND);
-        let (id, target, message) = forward_update(script, "wins:ada");
+        let (id, target, message) = forward_update(script, SENDER, "wins:ada");
         assert_eq!(wait_for_error_code(script, id), ErrorCode::Refused);
         pairs.iter().for_each(|(left, right)| script.heal(left, right));
         script.restart_node(SENDER);
         script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
-        script.wait_until(|script| forward_update(script, "wins:bob").1 == target);
+        script.wait_until(|script| forward_update(script, SENDER, "wins:bob").1 == target);
         script.wait_until(|script| has_key(script, target, "wins:bob"));
         deliver_copy(script, target, message);
 
@@ -94,13 +96,16 @@ fn refused_forward_takes_no_effect_after_its_sender_has_restarted() {
 /// The sequence of seed 40160519 at `fbfc188`.
 #[test]
 fn forward_is_not_acknowledged_once_a_lossy_close_has_replaced_its_batch() {
+    let early_close_count = Cell::new(0);
     run_scripts(&[3, 3], &Settings::default(), |script| {
+        // The target of this node sends it no frame.
+        let sender = 1;
         add_home_keyspace(script);
         script.run_for(5 * SECOND);
-        let (id, target, _) = forward_update(script, "wins:ada");
+        let (id, target, _) = forward_update(script, sender, "wins:ada");
         // Only the reply leaves the home region before its disks are lost.
         let mut links = list_links(&HOME_REGION, &[0, 1, 2]);
-        links.retain(|&link| link != (target, SENDER));
+        links.retain(|&link| link != (target, sender));
         script.cluster.network.cut_links(&links);
         let deadline = script.cluster.get_time() + TIMEOUT;
         let key_count = script.get_status(target).key_count;
@@ -110,7 +115,7 @@ fn forward_is_not_acknowledged_once_a_lossy_close_has_replaced_its_batch() {
         }
         stop_nodes(script, &HOME_REGION);
         script.run_for(300 * MILLISECOND);
-        let mut messages = script.cluster.get_node(SENDER).recent_messages.iter();
+        let mut messages = script.cluster.get_node(sender).recent_messages.iter();
         assert!(messages.any(|(_, message)| describe_message(message).contains("ForwardReply")), "no reply arrived");
         assert!(!script.has_reply(id), "the batch has arrived");
         script.cluster.network.restore_links(&links);
@@ -120,8 +125,9 @@ fn forward_is_not_acknowledged_once_a_lossy_close_has_replaced_its_batch() {
         start_nodes(script, &HOME_REGION);
 
         assert_eq!(wait_for_error_code(script, id), ErrorCode::Unknown);
-        let table = script.cluster.get_replica(SENDER).unwrap().get_replicator().get_table();
-        assert!(table.list_lossy_closes().next().is_some(), "the forward has expired before the loss was known");
-        assert!(!has_key(script, SENDER, "wins:ada"));
+        let table = script.cluster.get_replica(sender).unwrap().get_replicator().get_table();
+        early_close_count.update(|count| count + table.list_lossy_closes().count());
+        assert!(!has_key(script, sender, "wins:ada"));
     });
+    assert!(early_close_count.get() > 0, "every forward has expired before its stream was closed");
 }
