@@ -7,8 +7,7 @@
 - **Fix:** `StreamTable::bind_histories` adopts the first history ID in a peer's header, before that message is handled, and the
   replica sends it in its own headers from then on. A restart binds to the `Close` in the log before the first message. A replica that
   is no holder of the genesis stream logs no such record, so it checkpoints as soon as it serves.
-- **Limit:** the binding is not stored before that checkpoint. A replica that mirrors a batch, crashes before its first checkpoint, and
-  first reaches the other history after its restart, can still bring that batch along.
+- **Later:** a [crash before that checkpoint](early_crash_merges_two_histories.md) still lost the binding.
 - **Cost:** none in the protocol: the header has the same fields.
 - **Tests:** `tests/faults/wrong/empty_replica_merges_two_histories.py`, which depends on timing, and
   `table_without_a_history_is_bound_to_the_first_that_it_meets` in `crates/stream/src/table/tests.rs`.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::EncodedChange;
 use crate::checkpoint::FirstChunk;
 use crate::encoding::encode_value;
-use crate::identity::write_log_id;
+use crate::identity::{write_history_ids, write_log_id};
 
 /// Groups the catalog records of the log. Their sequence is the catalog version.
 const CATALOG_STREAM: StreamId = StreamId(u64::MAX);
@@ -82,6 +82,8 @@ pub(crate) enum LogAction {
         ticket: SyncTicket,
     },
     Truncate(Frontier),
+    /// Names the histories to which the following records belong.
+    SetHistoryIds(Vec<u8>),
     /// Lets truncation delete every file that has a record so far. A `Catalog` record must follow.
     RotateFiles,
 }
@@ -135,24 +137,39 @@ pub struct LogWorker {
     /// The newest record of removals, which is never truncated.
     removal_record: Option<LogPayload>,
     /// The ID of this log, until its file is known to exist.
-    unverified_log_id: Option<(Arc<DataDirectory>, LogId)>,
+    unverified_log_id: Option<LogId>,
+    /// The last `LogAction::SetHistoryIds`, until it is on disk.
+    unstored_history_ids: Option<Vec<u8>>,
+    directory: Arc<DataDirectory>,
 }
 
 impl LogWorker {
     pub(crate) fn new(log: Log, directory: Arc<DataDirectory>, log_id: LogId) -> LogWorker {
-        let unverified_log_id = Some((directory, log_id));
-        LogWorker { log, truncated: BTreeMap::new(), catalog_version: 0, removal_record: None, unverified_log_id }
+        LogWorker {
+            log,
+            truncated: BTreeMap::new(),
+            catalog_version: 0,
+            removal_record: None,
+            unverified_log_id: Some(log_id),
+            unstored_history_ids: None,
+            directory,
+        }
     }
 
-    /// A start on a full disk cannot write a new log ID. The next start would take records without one for a lost log.
-    fn store_log_id(&mut self) -> io::Result<()> {
-        if let Some((directory, log_id)) = &self.unverified_log_id {
-            match directory.open_file(LOG_ID_FILE)? {
-                Some(_) => directory.sync_directory()?,
-                None => write_log_id(&**directory, *log_id, &[])?,
+    /// Writes the files that must precede a record.
+    fn store_identity(&mut self) -> io::Result<()> {
+        // A start on a full disk cannot write a new log ID. The next start would take records without one for a lost log.
+        if let Some(log_id) = self.unverified_log_id {
+            match self.directory.open_file(LOG_ID_FILE)? {
+                Some(_) => self.directory.sync_directory()?,
+                None => write_log_id(&*self.directory, log_id, &[])?,
             }
         }
         self.unverified_log_id = None;
+        if let Some(history_ids) = &self.unstored_history_ids {
+            write_history_ids(&*self.directory, history_ids)?;
+        }
+        self.unstored_history_ids = None;
         Ok(())
     }
 
@@ -182,6 +199,7 @@ impl LogWorker {
                         _ => {}
                     }
                 }
+                LogAction::SetHistoryIds(history_ids) => self.unstored_history_ids = Some(history_ids),
                 LogAction::RotateFiles => {
                     if let Err(error) = self.log.rotate_files() {
                         tracing::warn!(%error, "cannot delete spare log segments");
@@ -200,7 +218,7 @@ impl LogWorker {
                 }
             }
         }
-        let result = self.store_log_id().and_then(|()| self.log.append_and_sync(&records));
+        let result = self.store_identity().and_then(|()| self.log.append_and_sync(&records));
         let result = result.map(|()| highest_ticket).map_err(|error| error.to_string());
         if result.is_ok() {
             self.catalog_version = catalog_version;

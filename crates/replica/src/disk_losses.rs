@@ -23,6 +23,8 @@ use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+#[cfg(test)]
+pub(crate) use self::file_version::PeerLogsVersion;
 use self::file_version::VersionTracker;
 use self::peer_processes::PeerProcesses;
 pub(crate) use self::peer_processes::build_copy_report;

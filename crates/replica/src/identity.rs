@@ -15,6 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::encoding::encode_value;
 use crate::genesis::{Genesis, StartError};
 
+/// Has `StreamTable::get_history_ids`. The dot keeps it out of the manifest, where release 0.3.0 expects no such name.
+pub(crate) const HISTORY_IDS_FILE: &str = "history.ids";
+
 /// The contents of the identity file. In storage version 1, no other file names its owner.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -70,6 +73,14 @@ pub(crate) type LogIdFile = (LogId, Vec<ProcessTag>);
 
 pub(crate) fn write_log_id(file_system: &dyn FileSystem, log_id: LogId, process_tags: &[ProcessTag]) -> io::Result<()> {
     write_small_file(file_system, LOG_ID_FILE, &encode_value(&(log_id, process_tags)))
+}
+
+/// Needs no space if the file has `history_ids` already.
+pub(crate) fn write_history_ids(file_system: &dyn FileSystem, history_ids: &[u8]) -> io::Result<()> {
+    match read_value::<Vec<u8>>(file_system, HISTORY_IDS_FILE) {
+        Ok(Some(stored_ids)) if stored_ids == history_ids => file_system.sync_directory(),
+        _ => write_small_file(file_system, HISTORY_IDS_FILE, &encode_value(&history_ids)),
+    }
 }
 
 /// Returns `None` if the file is absent or corrupt. Fails if it names another replica than `owner`.

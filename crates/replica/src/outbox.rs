@@ -28,6 +28,8 @@ pub(crate) struct Outbox {
     logged_catalog_version: u32,
     synced_catalog_version: u32,
     has_catalog_suffixes: bool,
+    /// The last `LogAction::SetHistoryIds`.
+    logged_history_ids: Vec<u8>,
     /// `Catalog::get_member_version` at the last `Output::Members`.
     announced_member_version: usize,
     peer_bytes_sent: Arc<AtomicU64>,
@@ -116,11 +118,20 @@ impl Outbox {
                     self.multicast_message(state, destinations, &PeerMessage::Replication(message))
                 }
                 replication::Output::Write { record, ticket } => {
+                    self.log_history_ids(state.get_table().get_history_ids());
                     self.append_record(state.get_catalog(), record, ticket)
                 }
                 replication::Output::Truncate { frontier } => self.issue_log_command(LogAction::Truncate(frontier)),
                 replication::Output::MembershipChanged => self.announce_members(state),
             }
+        }
+    }
+
+    /// Otherwise a replica that crashes before its first checkpoint could bring its records into another history.
+    fn log_history_ids(&mut self, history_ids: &[u8]) {
+        if self.logged_history_ids != history_ids && history_ids.iter().any(|&byte| byte != 0) {
+            self.logged_history_ids = history_ids.to_vec();
+            self.issue_log_command(LogAction::SetHistoryIds(history_ids.to_vec()));
         }
     }
 

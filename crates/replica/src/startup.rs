@@ -24,7 +24,8 @@ use crate::disk_losses::PEER_LOGS_FILE;
 use crate::genesis::{Genesis, StartError};
 use crate::genesis_confirmation::UNCONFIRMED_MARKER_FILE;
 use crate::identity::{
-    LogIdFile, derive_owner, list_corrupt_files, read_identity, read_value, update_identity, write_log_id,
+    HISTORY_IDS_FILE, LogIdFile, derive_owner, list_corrupt_files, read_identity, read_value, update_identity,
+    write_log_id,
 };
 use crate::join_catalog::JoinCatalog;
 use crate::migration_check::check_single_history;
@@ -279,6 +280,12 @@ pub(crate) fn load_state(
         return Err(StartError::Removed(describe_removal(&options.name, "join_catalog_file")));
     }
     state.remove_members(&removed);
+    let history_ids: Vec<u8> = read_value(&*directory, HISTORY_IDS_FILE)?.unwrap_or_default();
+    if state.bind_histories(&history_ids).is_err() {
+        return Err(StartError::Failed(format!(
+            "the checkpoint and the file {HISTORY_IDS_FILE} belong to different histories: empty the data directory"
+        )));
+    }
     for (catalog_version, record) in records {
         if catalog_version > state.get_catalog().get_version() || !state.replay_record(record) {
             malformed_count += 1;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use self::samples::build_samples;
 use crate::checkpoint::FirstChunk;
 use crate::disk::LogPayload;
-use crate::disk_losses::PeerLogs;
+use crate::disk_losses::{PeerLogs, PeerLogsVersion};
 use crate::encoding::encode_value;
 use crate::identity::Identity;
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
@@ -64,6 +64,7 @@ fn stored_types_keep_their_encoding() {
         format_values::<LogId>("log_id"),
         format_values::<crate::identity::LogIdFile>("log_id_with_processes"),
         format_values::<PeerLogs>("peer_logs"),
+        format_values::<PeerLogsVersion>("peer_logs_version"),
         format_values::<crate::remote_log::RemoteRecord>("remote"),
     ];
     assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());
