@@ -47,3 +47,20 @@ its peers until the repair ends.
 
 During a replay, an acknowledgement's token omits other regions, one of which may have logged the key's claim. The acknowledgement of a key
 whose position is undecided now has the whole token. This was found by reading, and the model does not have it.
+
+## Cost
+
+The change was expected to shrink the product. It removed 557 lines and added 1,101, with those for [pipelined seals](bugs/pipelined_seal_omits_unknown_increment.md),
+because every interface and the forwards had to learn to carry tokens.
+
+Three alternating runs of `client_speed` and `redis-benchmark`, with three replicas on four cores of a machine whose load average was 70 to 110. The
+counters have an open race. That load hides any difference below about 20%, so the lower rate of `MAX` batches needs a repetition on an idle machine.
+
+| Measurement | Before | After |
+|---|---|---|
+| Batches of increments, in millions a second | 1.46 to 1.79 | 1.80 to 2.35 |
+| Batches of `MAX`, in millions a second | 2.71 to 3.00 | 2.11 to 2.61 |
+| The same with a session for each task | 1.83 to 2.80 | 2.21 to 2.37 |
+| Client CPU for a single increment of one session | 1,048 to 1,121 ns | 1,087 to 1,247 ns |
+| Single increments of 8,192 sessions, in thousands a second | 401 to 493 | 434 to 503 |
+| CPU of all replicas for a pipelined `MAX` | 1,578 to 1,910 ns | 1,415 to 1,645 ns |
