@@ -203,6 +203,37 @@ fn seal_that_has_taken_effect_is_not_reported_as_rejected_after_a_retirement() {
 }
 
 #[test]
+fn seal_requests_in_a_partition_stop_updates_and_complete_after_their_conflict() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let seals = [(FIRST_REGION, "best", Operation::Max(2)), (SECOND_REGION, "rounds", build_fill("late"))];
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        for (region, keyspace, late_operation) in seals {
+            let seal = AdminRequest::SealKeyspace { keyspace: keyspace.to_owned() };
+            assert_eq!(script.run_admin_request(region[1], seal).unwrap_err().code, ErrorCode::Unknown);
+            for node in region {
+                assert_eq!(
+                    script.run_update(node, &format!("{keyspace}:ada"), late_operation),
+                    Some(ErrorCode::Refused)
+                );
+            }
+        }
+
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        for (_, keyspace, late_operation) in seals {
+            for node in 0..6 {
+                wait_for_keyspace(script, node, keyspace, |keyspace| keyspace.seal_state == SealState::Sealed);
+                assert_eq!(
+                    script.run_update(node, &format!("{keyspace}:ada"), late_operation),
+                    Some(ErrorCode::Sealed)
+                );
+            }
+        }
+        assert_eq!(read_final(script, "best:ada"), Ok(Answer::Final(FinalValue::Integer(1))));
+    });
+}
+
+#[test]
 fn move_is_cancelled_if_an_update_of_its_copy_exceeds_a_limit() {
     run_scripts(&[3], &Settings::default(), |script| {
         apply_schema(
