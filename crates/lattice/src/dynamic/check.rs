@@ -71,9 +71,14 @@ fn check_range(name: &'static str, value: u64, limit: u64) -> Result<(), TypeErr
 
 impl LatticeType {
     /// Returns the type at `path`, each segment of which is a map's member or a record's field.
-    #[inline]
+    #[inline(always)]
     pub fn resolve_path<'a>(&self, path: impl IntoIterator<Item = &'a [u8]>) -> Result<&LatticeType, TypeError> {
-        path.into_iter().try_fold(self, |parent, segment| parent.resolve_segment(segment).map(|(_, child)| child))
+        // `try_fold` is not reliably inlined, which costs 25 instructions for each validated update.
+        let mut lattice_type = self;
+        for segment in path {
+            (_, lattice_type) = lattice_type.resolve_segment(segment)?;
+        }
+        Ok(lattice_type)
     }
 
     /// Returns the field index, which is 0 in a map, and the type at `segment`.
@@ -88,7 +93,7 @@ impl LatticeType {
     }
 
     /// Checks that [`Value::apply_update`](crate::Value::apply_update) accepts `update` at `path`.
-    #[inline]
+    #[inline(always)]
     pub fn check_update<'a>(
         &self,
         path: impl IntoIterator<Item = &'a [u8]>,

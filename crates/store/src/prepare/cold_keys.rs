@@ -1,0 +1,44 @@
+//! Validation in a keyspace that has keys on disk.
+
+use latchdb_command::{Operation, Update};
+
+use super::{Exception, Preparation};
+use crate::keyspace::{Keyspace, Requirement, Target};
+
+impl<'a> Preparation<'a> {
+    /// Defers an update until its key is loaded. The stub of an open tally accepts an event that its record may have,
+    /// since joining that again changes nothing, but it refuses none.
+    #[inline(never)]
+    pub(super) fn prepare_unless_cold(
+        &mut self,
+        update: &Update<'a>,
+        keyspace: &Keyspace,
+        target: &Target<'a>,
+    ) -> Result<(), Exception> {
+        let requirement = match update.operation {
+            Operation::Tally { .. } if !self.store.is_marking_keys(keyspace) => Requirement::OpenTally,
+            Operation::FeedAck { trigger, group }
+                if !self.context.is_baseline && self.has_event(trigger, group, target) =>
+            {
+                Requirement::Events
+            }
+            _ => Requirement::Value,
+        };
+        if keyspace.request_if_cold(target, requirement) {
+            return Err(Exception::Loading);
+        }
+        match self.prepare_update(update, target) {
+            Err(Exception::Rejected(_) | Exception::Deferred | Exception::Late { .. })
+                if keyspace.request_if_cold(target, Requirement::Value) =>
+            {
+                Err(Exception::Loading)
+            }
+            result => result,
+        }
+    }
+
+    fn has_event(&self, trigger: &str, group: &str, target: &Target<'_>) -> bool {
+        let group = self.store.schema.find_group(trigger, group);
+        group.is_some_and(|group| self.store.observers.feeds.has_event(group.trigger_index, target.key))
+    }
+}
