@@ -1,6 +1,7 @@
 //! The liveness checks: what must happen once faults have ended.
 
 use latchdb_checker::CONVERGENCE_LIMIT_US;
+use latchdb_command::admin::Status;
 use latchdb_replica::Replica;
 
 use super::deadline::Deadline;
@@ -21,10 +22,12 @@ const MAX_AWAITED_CHECKPOINT_INTERVAL: Micros = 4 * SECOND;
 /// Why the cluster has not reached a goal yet.
 type Obstacle = Option<Violation>;
 
-fn has_incomplete_schema_change(replica: &Replica) -> bool {
+fn has_incomplete_schema_change(replica: &Replica, status: &Status) -> bool {
     let schema = replica.get_schema();
     !schema.list_inactive_groups().is_empty()
         || schema.get_keyspaces().iter().any(|keyspace| keyspace.is_retiring || keyspace.is_sealing())
+        // A requested seal is not in the schema before its `BeginSeal`.
+        || status.refusing_keyspaces.values().any(|reason| reason == "sealing")
 }
 
 impl Simulation {
@@ -77,7 +80,7 @@ impl Simulation {
                     "{name} has {closed_key_count} closed keys: {:?}",
                     status.seal_blockers
                 ))
-            } else if has_all_members && has_incomplete_schema_change(replica) {
+            } else if has_all_members && has_incomplete_schema_change(replica, &status) {
                 Some(violation!(
                     "schema_change_stalled",
                     "{name} has an inactive group, or an unfinished retirement or seal"
