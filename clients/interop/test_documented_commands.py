@@ -40,6 +40,7 @@ OTHER_BLOCKS = [
     ("docs/checking.md", "format_version", "tools/checker/tests/planted/files.rs"),
     ("docs/checking.md", "cargo test", "the same test with fewer rounds, in scripts/test"),
     ("docs/fuzzing.md", "", "its first line, in scripts/test; the rest needs nightly Rust"),
+    ("docs/monitoring.md", "kubectl", "not run: it needs Kubernetes"),
     ("docs/monitoring.md", "useradd", "not run: it needs root and systemd. scripts/check-deploy checks the unit"),
     ("docs/operations.md", "cargo install", "scripts/test-install"),
     ("docs/performance-single-region.md", "compare_valkey.py", "not run: it needs Valkey and eight idle cores"),
@@ -52,6 +53,8 @@ OTHER_BLOCKS = [
     ("experiments/floor-probe/README.md", "", "not run: an experiment, outside the product"),
     ("experiments/path-probe/README.md", "", "not run: an experiment, outside the product"),
     ("tests/faults/README.md", "", "its first line, in scripts/test; the others select and vary the same scripts"),
+    ("tests/power_loss/README.md", "", "not run: it runs for many minutes"),
+    ("tests/promise_check/README.md", "", "a shorter run, among the fault scripts"),
 ]
 
 
