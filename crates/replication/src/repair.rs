@@ -452,10 +452,12 @@ impl Gap {
             }
         }
         // The entries were lost with the logs of two holders. If some replica has them after all, its gossip says so.
-        if self.suppliers.iter().all(|known| !view.membership.is_member(known.0) || known.1 <= received)
-            && view.now >= self.advertised_at + ADVERTISEMENT_TIMEOUT
-        {
-            return false;
+        if view.now >= self.advertised_at + ADVERTISEMENT_TIMEOUT {
+            if self.suppliers.iter().all(|known| !view.membership.is_member(known.0) || known.1 <= received) {
+                return false;
+            }
+            // Only its reply removes a supplier, and one that has reported an eviction is otherwise not asked again.
+            self.evictions.peers.retain(|&peer| self.suppliers.iter().all(|known| known.0 != peer));
         }
         if received >= self.due_sequence {
             self.due_sequence = self.target;
@@ -591,6 +593,22 @@ impl Gap {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replicator::testing::build_view;
+
+    #[test]
+    fn supplier_that_has_reported_an_eviction_is_asked_again_once_its_advertisements_end() {
+        let (mut view, held, mut inbox) = (build_view(&[3]), HeldStreams::new(true), Inbox::default());
+        let (stream, supplier) = (StreamId::new(ReplicaId(0), 1), ReplicaId(2));
+        let (mut repairer, mut outbox) = (Repairer::default(), Outbox::new(view.replica));
+        repairer.record_supplier(&view, stream, 1, supplier);
+        repairer.extend_gap(&view, stream, 1).evictions.add_peer(supplier, true, view.now);
+        for (delay, expected) in [(SECOND, stream.get_origin()), (ADVERTISEMENT_TIMEOUT, supplier)] {
+            view.now += delay;
+            repairer.extend_gap(&view, stream, 1).attempt_count = 0;
+            repairer.run_timers(&view, &mut outbox, &mut inbox, &held);
+            assert_eq!(repairer.gaps[&stream].last_supplier, expected);
+        }
+    }
 
     #[test]
     fn evictions_are_decisive_only_after_a_timeout_or_without_an_unheard_holder() {
