@@ -37,6 +37,8 @@ that tag, and is the usual kind of copy. After two such snapshots were restored,
 - **The verdict can wait for every report**, since a later one may show the `Close` that explains a batch. With a member down, the fetched
   batches reached the disk within those 1.5 s, and a tester's crash at 1.2 s erased the evidence (`double/early_crash_hides_witnessed_rollback`).
   Only an excess of up to four batches now waits, and only for one mirror.
+- **A vote needs only the reports of its own stream.** A watermark made a replica collect those of another again, and it voted meanwhile as if
+  its log were intact. A tester saw a `Close` without a loss in 5 of 16 clusters (`double/vote_precedes_rollback_verdict`). Every vote now waits.
 - **A forgotten stream stays forgotten.** A state delta brought one back, whose length at the start then seemed to be 0. One in about 3,000
   schedules raised a false alarm (seed 41000672).
 

@@ -177,10 +177,21 @@ impl Replicator {
         let surveyed = &self.survey.streams[&descriptor.stream];
         let have_holders_reported =
             self.list_other_holders(&descriptor).all(|holder| surveyed.reports.contains_key(&holder));
-        let is_complete = self.has_heard_witnesses() && (have_holders_reported || now >= holder_deadline);
+        let is_complete = self.has_heard_witnesses()
+            && !self.is_verdict_pending()
+            && (have_holders_reported || now >= holder_deadline);
         let witnessed = self.join_live_reports(surveyed).filter(|_| is_complete);
         self.add_surveyed_stream(descriptor).deferred_request = witnessed.is_none().then(|| (source, request.clone()));
         witnessed
+    }
+
+    /// Whether the reports of an own stream are being collected again. They may prove a rollback, which every vote must show.
+    fn is_verdict_pending(&self) -> bool {
+        self.survey.streams.values().any(|surveyed| {
+            surveyed.is_passed_by_watermark
+                && !self.view.table.is_closed(surveyed.descriptor.stream)
+                && self.join_live_reports(surveyed).is_none()
+        })
     }
 
     fn handle_deferred_requests(&mut self) {
@@ -220,6 +231,13 @@ impl Replicator {
 
     /// It waits for no missing report, since the catch-up soon erases the evidence from the disk.
     fn record_witnessed_rollbacks(&mut self) {
+        for process in
+            Vec::from_iter(self.survey.streams.values().filter_map(|surveyed| self.find_lost_process(surveyed)))
+        {
+            if self.disk.history.record_rollback(process.incarnation) {
+                tracing::warn!("the data directory is an old copy: a peer has committed batches that it lacks");
+            }
+        }
         for surveyed in self.survey.streams.values_mut().filter(|surveyed| !surveyed.is_passed_by_watermark) {
             let stream = surveyed.descriptor.stream;
             if stream.get_origin() == self.view.replica
@@ -227,13 +245,6 @@ impl Replicator {
             {
                 surveyed.is_passed_by_watermark = true;
                 surveyed.discard_reports(self.view.now);
-            }
-        }
-        for process in
-            Vec::from_iter(self.survey.streams.values().filter_map(|surveyed| self.find_lost_process(surveyed)))
-        {
-            if self.disk.history.record_rollback(process.incarnation) {
-                tracing::warn!("the data directory is an old copy: a peer has committed batches that it lacks");
             }
         }
     }

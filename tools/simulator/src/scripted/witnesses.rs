@@ -209,3 +209,27 @@ fn forgotten_stream_that_a_state_delta_brings_back_proves_no_rollback() {
         assert!(!script.cluster.get_replica(0).unwrap().get_replicator().is_rolled_back(incarnation));
     });
 }
+
+#[test]
+fn every_stream_of_two_rolled_back_holders_closes_with_a_loss() {
+    for start_delay in (0..200).step_by(20).map(|delay_ms| delay_ms * SECOND / 1000) {
+        run_scripts(&[3], &Settings::default(), |script| {
+            script.run_for(3 * SECOND);
+            let snapshots = take_snapshots(script, &PAIR);
+            script.time_seal(0);
+            script.run_for(2 * SECOND);
+            let streams = LOCAL_NODES
+                .map(|node| script.cluster.get_replica(node).unwrap().get_replicator().get_own_stream().unwrap());
+            roll_back_pair(script, snapshots);
+            script.run_for(SECOND + start_delay);
+            start_nodes(script, &PAIR);
+            script.wait_until(|script| {
+                let table = script.cluster.get_replica(2).unwrap().get_replicator().get_table();
+                streams.iter().all(|&stream| table.is_closed(stream))
+            });
+            let table = script.cluster.get_replica(2).unwrap().get_replicator().get_table();
+            let losses = streams.map(|stream| table.get_close(stream).unwrap().loss);
+            assert!(losses.iter().all(Option::is_some), "{losses:?} with start_delay {start_delay}");
+        });
+    }
+}
