@@ -93,41 +93,58 @@ fn refused_forward_takes_no_effect_after_its_sender_has_restarted() {
     });
 }
 
-/// The sequence of seed 40160519 at `fbfc188`.
+/// The sequence of seed 40160519 in `journal/bugs/lost_forward_is_acknowledged.md`.
 #[test]
 fn forward_is_not_acknowledged_once_a_lossy_close_has_replaced_its_batch() {
     let early_close_count = Cell::new(0);
-    run_scripts(&[3, 3], &Settings::default(), |script| {
-        // The target of this node sends it no frame.
-        let sender = 1;
-        add_home_keyspace(script);
-        script.run_for(5 * SECOND);
-        let (id, target, _) = forward_update(script, sender, "wins:ada");
-        // Only the reply leaves the home region before its disks are lost.
-        let mut links = list_links(&HOME_REGION, &[0, 1, 2]);
-        links.retain(|&link| link != (target, sender));
-        script.cluster.network.cut_links(&links);
-        let deadline = script.cluster.get_time() + TIMEOUT;
-        let key_count = script.get_status(target).key_count;
-        while script.get_status(target).key_count == key_count {
-            assert!(script.cluster.get_time() < deadline, "n{target} has not committed the update within {TIMEOUT} us");
-            script.run_for(5);
-        }
-        stop_nodes(script, &HOME_REGION);
-        script.run_for(300 * MILLISECOND);
-        let mut messages = script.cluster.get_node(sender).recent_messages.iter();
-        assert!(messages.any(|(_, message)| describe_message(message).contains("ForwardReply")), "no reply arrived");
-        assert!(!script.has_reply(id), "the batch has arrived");
-        script.cluster.network.restore_links(&links);
-        script.cluster.suspend_region_checks(1, true);
-        let first_mirror = HOME_REGION[(target + 1) % 3];
-        [target, first_mirror].into_iter().for_each(|node| wipe_disk(script, node));
-        start_nodes(script, &HOME_REGION);
+    // The stream closes before the forward expires only if the forced ballots do not compete.
+    for start_interval in [0, 30, 100, 250].map(|interval_ms| interval_ms * MILLISECOND) {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            // The target of this node sends it no frame.
+            let sender = 1;
+            add_home_keyspace(script);
+            // The heartbeats end, so that the update is the only lost batch.
+            let mut batch_count = 0;
+            while std::mem::replace(&mut batch_count, script.cluster.logged_batch_count) != batch_count {
+                script.run_for(3 * SECOND);
+            }
+            let (id, target, _) = forward_update(script, sender, "wins:ada");
+            // Only the reply leaves the home region before its disks are lost.
+            let mut links = list_links(&HOME_REGION, &[0, 1, 2]);
+            links.retain(|&link| link != (target, sender));
+            script.cluster.network.cut_links(&links);
+            let deadline = script.cluster.get_time() + TIMEOUT;
+            let key_count = script.get_status(target).key_count;
+            while script.get_status(target).key_count == key_count {
+                assert!(
+                    script.cluster.get_time() < deadline,
+                    "n{target} has not committed the update within {TIMEOUT} us"
+                );
+                script.run_for(5);
+            }
+            stop_nodes(script, &HOME_REGION);
+            script.run_for(150 * MILLISECOND);
+            let mut messages = script.cluster.get_node(sender).recent_messages.iter();
+            assert!(
+                messages.any(|(_, message)| describe_message(message).contains("ForwardReply")),
+                "no reply arrived"
+            );
+            assert!(!script.has_reply(id), "the batch has arrived");
+            script.cluster.network.restore_links(&links);
+            script.cluster.suspend_region_checks(1, true);
+            let first_mirror = HOME_REGION[(target + 1) % 3];
+            [target, first_mirror].into_iter().for_each(|node| wipe_disk(script, node));
+            for node in HOME_REGION {
+                start_nodes(script, &[node]);
+                script.run_for(start_interval);
+            }
 
-        assert_eq!(wait_for_error_code(script, id), ErrorCode::Unknown);
-        let table = script.cluster.get_replica(sender).unwrap().get_replicator().get_table();
-        early_close_count.update(|count| count + table.list_lossy_closes().count());
-        assert!(!has_key(script, sender, "wins:ada"));
-    });
+            assert_eq!(wait_for_error_code(script, id), ErrorCode::Unknown);
+            let table = script.cluster.get_replica(sender).unwrap().get_replicator().get_table();
+            let origins = table.list_lossy_closes().map(|close| usize::from(close.descriptor.stream.get_origin().0));
+            early_close_count.update(|count| count + origins.filter(|&origin| origin == target).count());
+            assert!(!has_key(script, sender, "wins:ada"));
+        });
+    }
     assert!(early_close_count.get() > 0, "every forward has expired before its stream was closed");
 }

@@ -39,14 +39,7 @@ fn declare_destroyed(node: NodeIndex) -> AdminRequest {
 fn add_members(script: &mut Script, node: NodeIndex, group_indexes: &[usize]) {
     let indexes = script.cluster.get_node_count()..;
     let replicas = Vec::from_iter(indexes.zip(group_indexes).map(|(index, &group)| define_member(index, "r0", group)));
-    add_definitions(script, node, replicas);
-}
-
-fn add_definitions(script: &mut Script, node: NodeIndex, replicas: Vec<MemberDefinition>) {
-    let addition = AdminRequest::AddReplicas { replicas: replicas.clone() };
-    script.wait_until(|script| script.run_admin_request(node, addition.clone()).is_ok());
-    let join_catalog = script.cluster.get_replica(node).unwrap().encode_join_catalog();
-    script.cluster.add_nodes(replicas, &join_catalog);
+    script.add_replicas(node, replicas);
 }
 
 /// Waits until every running replica has exactly the running replicas of the first region as its voters.
@@ -184,7 +177,7 @@ fn rebuild_second_region(script: &mut Script, member_count: usize) {
     script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
     accept_loss(script, 0);
     let replicas = Vec::from_iter((0..member_count).map(|index| define_member(6 + index, "r1", index % 3)));
-    add_definitions(script, 0, replicas);
+    script.add_replicas(0, replicas);
     start_nodes(script, &[6, 7, 8]);
 }
 
@@ -296,7 +289,7 @@ fn replacement_catches_up_although_most_voters_are_removed_or_down() {
 #[test]
 fn voters_change_while_an_added_region_has_not_started() {
     run_scripts(&[3], &build_settings(), |script| {
-        add_definitions(script, 0, (0..3).map(|index| define_member(3 + index, "r1", index)).collect());
+        script.add_replicas(0, (0..3).map(|index| define_member(3 + index, "r1", index)).collect());
         add_members(script, 0, &[0]);
         start_nodes(script, &[6]);
         wait_for_voters(script);
