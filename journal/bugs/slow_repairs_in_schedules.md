@@ -1,10 +1,16 @@
-# Four schedules missed the 10 s limit of a repair (open)
+# Some schedules miss a deadline by a few seconds (open)
 
-**Found by** the simulator, in 30,927 schedules from seed 20,000,000 at `d0034f9`. Each seed replays at that commit. No fix has been tried, and none has a script.
+**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. No fix has been tried, and none has a script.
 
-| Seed | Check | What its trace shows |
-|---|---|---|
-| 20011448 | `not_converged` | With caches of 211 bytes, a downloaded state delta was installed exactly 5 s after its last chunk, which is the `FETCH_TIMEOUT` of `InstallGate`. Its receivers were still fetching entries that their peers no longer had when the limit ended. |
-| 20022811 | `not_converged` | With an inbox of 3,699 bytes, two shares of a state delta were assigned to each replica of the other region in turn. None scanned them within `RESPONSE_TIMEOUT`, so the download was abandoned only after about 5 s. Why they did not start is unknown. |
-| 20006941 | `still_repairing` | After two lost disks, no replica had the first batch of a stream. Two replicas of another region repeated their fetch every 0.4 s until the end, at a peer that neither answered nor fetched. Only an empty reply removes a supplier, so the gap never expired. The peer's silence is not explained. |
-| 20010471 | `not_repaired` | After two failure groups were declared destroyed and replaced, `check-restart` still failed at one replacement with "a stream shared with n2 could not be closed or replaced". Every replica reported two copies. That stream is not identified. |
+| Seeds | Commit | Time | What took that long |
+|---|---|---|---|
+| 6948, 22001445, 22069526, 31011833, 31106326 | `a40f5f1` | 10.2 to 11.0 s | Consecutive catalog changes, each of which needs a seal |
+| 42022074 | `506fb6d` | 12.4 s | A closed key, beside an added replica, a new feed group and a keyspace seal. It was not traced. |
+| 31003969 | `a40f5f1` | 16.2 s of 15 | Catalog changes after replacements, before the cluster went quiet |
+| 22018618, 22081244 | `a40f5f1` | 10.8 and 11.4 s | Convergence with an inbox or a cache under 5 kB |
+| 21005377, 22072023 | `a40f5f1` | 12.8 and 14.0 s | Renewals, for which `check-restart` waits |
+| 20011448 | `d0034f9` | Under 12 s | With caches of 211 bytes, a state delta waited for the `FETCH_TIMEOUT` of `InstallGate`, which is 5 s. |
+| 20022811 | `d0034f9` | Under 12 s | With an inbox of 3,699 bytes, no replica scanned its share of a state delta in time, and the download was abandoned after about 5 s. |
+| 20010471 | `d0034f9` | 10.2 s | The replacement of a stream after two failure groups were destroyed |
+
+Two more occurred between commits, and were not traced: a replacement took 13.2 s, and a new feed group beside an added replica 14.0 s.

@@ -1,15 +1,33 @@
-# Nineteen schedules fail (open)
+# What the failing schedules turned out to be
 
-**Found by** the simulator. Seeds from 21,000,000 replay at `8ac5bcd`, and those from 22,000,000 at `ff78565`. No fix has been tried, and none has a script.
+Seeds below 32,000,000 replay at release 0.3.0, except those from 20,000,000, which need `d0034f9`. The merely slow ones have [their own list](slow_repairs_in_schedules.md).
 
-| Check | Seeds | Known so far |
+## Open
+
+| Seeds | Commit | Cause |
 |---|---|---|
-| `accept_loss_failed` | 22058756, 22060661, 22065173, 22075747 | |
-| `move_outcome` | 22016611, 22049339, 22063087, 22068577 | In the first two, a concurrent command retired the source and the move was rejected, which the check does not allow for. |
-| `false_loss_alarm` | 21011712, 22049592 | |
-| `seals_stalled` | 22037786, 22069526 | |
-| `not_converged` | 22018618, 22081244 | |
-| `streams_not_replaced` | 21005377, 22072023 | `check-restart` still waited for a peer's renewal, so that wait may be the cause. |
-| `schema_change_stalled` | 22001445 | The catalog had advanced by five versions since the heal. |
-| `not_ready` | 22044116 | The log was full after two lost disks. |
-| `session_not_served` | 22051078 | |
+| 42002216, 42013407, 42017027, 42019712 | `3ce29cb` | A [false `logs_lost`](lost_learners_raise_no_alarm.md) after successive disk losses, each of which followed a passed `check-restart`. In the first, a substitute for the pair was closed with a loss. The others were traced only as far as the alarm. The third counts as a hang, because nobody accepts the loss. The first two also fail at `506fb6d`. |
+| 40096241 | | [A second `Close` after three lost disks](second_close_after_three_disk_losses.md) |
+
+## Bugs of the product
+
+| Seeds | Cause |
+|---|---|
+| 22058756, 22060661 | [No merge after an addition](merge_never_starts_after_addition.md) |
+| 22065173 | [A survey of a nonexistent region](merge_surveys_nonexistent_region.md) |
+| 22075747 | [A lost holder with incarnation 0](unknown_holder_hides_lost_close.md) |
+| 22044116 | [Truncation waited for a lost position](truncation_waits_for_lost_position.md) |
+| 22051078 | [An unknown stream of a removed region](removed_region_leaves_unknown_stream.md) |
+| 20006941 | [A former contact stayed unreachable](former_contact_stays_unreachable.md) |
+| 40160519 | [A lost forward was acknowledged](lost_forward_is_acknowledged.md) |
+| 21011712, 22049592 | A false `logs_lost` after rollbacks that were repaired one by one |
+
+## Errors of the simulator
+
+| Seeds | Check | Error |
+|---|---|---|
+| 22016611, 22049339, 22063087, 22068577 | `move_outcome` | A retirement that the operator was still repeating won, and the move was rightly rejected. |
+| 22037786 | `seals_stalled` | The finisher of a destroyed home region can get no claim. The check stopped excusing it once the loss was accepted. |
+| 11575 | `false_loss_alarm` | The alarm was true. Three forced ballots competed, the first `Close` came 5.3 s after the heal, and the operator had stopped watching. |
+| 41015218 | `final_read_failed` | A failure group was lost before the votes of two destroyed ones had moved, which `check-restart` forbids. |
+| Ten from 42000231 on, at `3ce29cb` | `answers_persist` | The final reads did not wait for a requested keyspace seal. |
