@@ -507,6 +507,24 @@ pub(crate) fn is_key_filled(store: &mut Store, key: &[u8]) -> bool {
     matches!(answer, Some(Ok(Answer::Filled(indexes))) if !indexes.is_empty())
 }
 
+/// Returns the version and the keyspace of each race that a proposal for a catalog after `version` adds.
+pub(crate) fn list_proposed_races(store: &Store, version: u32) -> Vec<(u32, String)> {
+    let mut races = Vec::new();
+    let proposals = (version + 1..).map(|version| (version, store.list_catalog_values(&format_catalog_key(version))));
+    for (version, values) in proposals.take_while(|(_, values)| !values.is_empty()) {
+        // Several proposals for one version are void.
+        let [value] = &values[..] else { continue };
+        let Ok(CatalogChange::Schema(changes)) = postcard::from_bytes(value) else { continue };
+        races.extend(changes.windows(2).filter_map(|pair| match pair {
+            [SchemaChange::AddTrigger { keyspace, .. }, SchemaChange::LimitTrigger { .. }] => {
+                Some((version, keyspace.clone()))
+            }
+            _ => None,
+        }));
+    }
+    races
+}
+
 /// Returns change `version` if its key is final in `store`.
 pub(crate) fn read_final_change(store: &mut Store, version: u32) -> Option<CatalogChange> {
     let key = format_catalog_key(version);

@@ -11,6 +11,7 @@ use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use super::bulk_queue::BulkQueue;
+use crate::catalog::list_proposed_races;
 use crate::updates::ObservedPositions;
 
 const ALIAS_STREAM_WIRE_VERSION: u16 = 5;
@@ -21,6 +22,7 @@ const ALIAS_OWNER_TIMEOUT: Micros = SECOND;
 pub(crate) struct OpenBatch<'a> {
     table: &'a StreamTable,
     observed_positions: ObservedPositions<'a>,
+    catalog_version: u32,
     store: &'a mut Store,
     payload: &'a mut PayloadBuilder,
     context: OriginContext<'a>,
@@ -116,6 +118,13 @@ impl OpenBatch<'_> {
             OriginContext { memory_pressure, is_privileged, is_baseline, is_import, is_state_durable, ..self.context };
         let is_token_applied = self.observed_positions.build_token_test(tokens);
         context.is_token_applied = &is_token_applied;
+        let has_newer_catalog = tokens.iter_tokens().any(|token| token.catalog_version > self.catalog_version);
+        let races = if has_newer_catalog { list_proposed_races(self.store, self.catalog_version) } else { Vec::new() };
+        let may_lack_race = |offset, keyspace: &str| {
+            let token_version = tokens.find_token(offset).map_or(0, |token| token.catalog_version);
+            races.iter().any(|(version, name)| *version <= token_version && name == keyspace)
+        };
+        context.may_lack_race = if races.is_empty() { None } else { Some(&may_lack_race) };
         let is_behind_sender = after.is_some_and(|frontier| !self.table.dominates(frontier));
         if is_behind_sender {
             (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);
@@ -173,6 +182,7 @@ impl ReplicatedState {
             is_counted_globally: self.replicator.is_counted(Scope::Global),
             is_counted_regionally: self.replicator.is_counted(Scope::Regional),
             is_token_applied: &|_, _| true,
+            may_lack_race: None,
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
@@ -182,6 +192,7 @@ impl ReplicatedState {
         };
         let mut batch = OpenBatch {
             can_name_alias_stream: self.get_wire_version() >= ALIAS_STREAM_WIRE_VERSION,
+            catalog_version: self.catalog.get_version(),
             region_names: self.catalog.get_regions(),
             table,
             observed_positions: ObservedPositions {

@@ -14,6 +14,8 @@ pub enum MemoryPressure {
     Exhausted,
 }
 
+type RaceTest<'a> = dyn Fn(u32, &str) -> bool + 'a;
+
 /// What the origin knows when it validates updates.
 pub struct OriginContext<'a> {
     pub region: RegionId,
@@ -33,6 +35,8 @@ pub struct OriginContext<'a> {
     /// Whether the origin has applied the session token of the update at an index, as far as it can cover the claims of a
     /// keyspace with a given home region.
     pub is_token_applied: &'a dyn Fn(u32, Option<RegionId>) -> bool,
+    /// Whether the token of the update at an index may cover a race of the named keyspace that this store's schema lacks.
+    pub may_lack_race: Option<&'a RaceTest<'a>>,
     pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,

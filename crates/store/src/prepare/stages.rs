@@ -77,6 +77,10 @@ impl<'a> Preparation<'a> {
             self.admit_repetition(keyspace)?;
         } else {
             self.admit_new_update(update, &lattice_update, keyspace, target)?;
+            if self.context.may_lack_race.is_some_and(|test| test(self.update_index, &keyspace.definition.name)) {
+                let problem = "may finish a new race, and this replica is behind the session token: retry, or try another replica";
+                return Err(reject_update(ErrorCode::Refused, update.key, problem));
+            }
             if !keyspace.triggers.is_empty() {
                 self.check_race_order(update, &lattice_update, keyspace, target)?;
             }
