@@ -25,7 +25,8 @@ impl RetryBarrier {
     pub fn from_failure(operation: &Operation<'_>, error: &CommandError) -> Option<RetryBarrier> {
         match operation {
             _ if !error.code.is_transient() => None,
-            Operation::FeedAck { .. } => None,
+            // Neither is part of the final value, and a `RULE` succeeds only after the `SEAL`.
+            Operation::FeedAck { .. } | Operation::Rule(_) => None,
             Operation::Seal | Operation::Fill { .. } => Some(RetryBarrier::AllUpdates),
             _ => Some(RetryBarrier::Seals),
         }
