@@ -98,6 +98,7 @@ class Checker:
         self.counts: Counter[str] = Counter()
         self.race_order = RaceOrder()
         self.has_old_release = False
+        self.slowly_sealed_keys: set[str] = set()
         self.first_attempts: dict[tuple[Any, ...], tuple[int, str]] = {}  # By dot, its first request and key.
         self.closing_requests: defaultdict[str, set[int]] = defaultdict(set)
         self.reused_dots: set[tuple[Any, ...]] = set()
@@ -183,6 +184,9 @@ class Checker:
     def handle_upgrade_finished(self, event: Event) -> None:
         self.has_old_release = False
         self.counts["upgrades"] += 1
+
+    def handle_slow_send(self, event: Event) -> None:
+        self.slowly_sealed_keys.update(command[1] for command in event["commands"] if command[0] == "SEAL")
 
     def handle_stall(self, event: Event) -> None:
         self.require(False, "G7-stall", event["time"], event["description"])
@@ -398,8 +402,9 @@ class Checker:
         codes, index = list(map(get_error_code, exchange["replies"][: len(verbs)])), verbs.index("SEAL")
         if RETRYABLE_CODES.intersection(codes[:index]):
             self.require(codes[index], "Q35-seal-after-transient-error", verbs, codes, exchange)
-        # Over RESP, an update that arrives after an immediate error of the SEAL looks like a retry.
-        if codes[index] in RETRYABLE_CODES and (exchange["interface"] != "resp" or "UNKNOWN" in codes[: index + 1]):
+        # Over RESP, an update that arrives after the error of the SEAL looks like a retry. UNKNOWN is never immediate.
+        was_waiting = "UNKNOWN" in codes[: index + 1] and exchange["commands"][index][1] not in self.slowly_sealed_keys
+        if codes[index] in RETRYABLE_CODES and (exchange["interface"] != "resp" or was_waiting):
             self.require(all(codes[index:]), "Q21-update-passed-failed-seal", verbs, codes, exchange)
 
     def check_pipeline_order(self, exchange: Event) -> None:

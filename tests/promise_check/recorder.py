@@ -17,6 +17,7 @@ from model import NO_REPLY, Command, Reply
 
 CONNECT_TIMEOUT_S = 1.0
 REPLY_TIMEOUT_S = 8.0
+SLOW_SEND_S = 0.05
 ERROR_CODES_WITH_TOKEN = frozenset({"NEVER", "CONFLICT", "SEALED", "RETIRED", "DUPLICATE"})
 
 Event = dict[str, Any]
@@ -119,10 +120,13 @@ class Recorder:
         replies = []
         try:
             async with asyncio.timeout(timeout_s):
+                start = self.get_time()
                 for fragment in [[command] for command in commands] if is_fragmented else [commands]:
                     connection.send_commands(fragment)
                     if is_fragmented and random.random() < 0.3:
                         await asyncio.sleep(0.001)
+                if is_fragmented and self.get_time() > start + SLOW_SEND_S:
+                    self.record_event("slow_send", start=start, commands=commands)
                 for _ in commands:
                     replies.append(await connection.read_reply())
             self.idle_connections[replica.name, pool_name].append(connection)
