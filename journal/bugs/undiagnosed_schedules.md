@@ -6,7 +6,7 @@ Seeds below 32,000,000 replay at release 0.3.0, except those from 20,000,000, wh
 
 | Seeds | Commit | Cause |
 |---|---|---|
-| 42002216, 42013407, 42017027, 42019712 | `3ce29cb` | A [false `logs_lost`](lost_learners_raise_no_alarm.md) after successive disk losses, each of which followed a passed `check-restart`. In the first, a substitute for the pair was closed with a loss. The others were traced only as far as the alarm. The third counts as a hang, because nobody accepts the loss. The first two also fail at `506fb6d`. |
+| 42002216, 42013407, 42017027, 42019712, 42025081 | `3ce29cb` | A [false `logs_lost`](lost_learners_raise_no_alarm.md) after successive disk losses, each of which followed a passed `check-restart`. In the first, a substitute for the pair was closed with a loss. The others were traced only as far as the alarm. The third counts as a hang, because nobody accepts the loss. The first two and the last also fail at `506fb6d`. |
 | 40096241 | | [A second `Close` after three lost disks](second_close_after_three_disk_losses.md) |
 
 ## Bugs of the product
