@@ -11,7 +11,8 @@
 **Cost.** An old copy of `peer_logs` now always has pairs, so this needed [its version](../outdated-peer-logs.md). A starting or isolated replica tracks a number of
 pairs that is quadratic in the size of its region: 507 at 40 members. It stores only those with a lost log.
 
-**Open.** One of about 22,000 schedules raised a false alarm (seed 44005126 at `f2ecfb13`). The second disk was lost at the instant at which `check-restart` passed, the
-repaired replica lost power 60 ms later, and a witness was restarting throughout. Neither disk then recorded the repair. Letting `check-restart` wait for that record may fix it, and is untried.
+**Open.** False alarms became more frequent: [5 of 27,696 schedules](undiagnosed_schedules.md), against 2 of 109,000 in 0.3.0. In the three that were traced, the second disk was lost at
+the instant at which `check-restart` passed, and a witness that had just restarted closed a substitute for the pair. In seed 44005126 at `f2ecfb13`, the repaired replica also
+lost power 60 ms later. Letting `check-restart` wait until the repair is in every `peer_logs` may fix it, and is untried.
 
 **Tests.** `double/lost_learners_raise_no_alarm`, `pair_that_writes_while_all_others_are_down_raises_the_alarm_if_it_loses_both_disks`.
