@@ -5,7 +5,7 @@ use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, Response, UpdateTokens};
 use latchdb_replication::{Lane, Message, Micros};
 
-use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
+use crate::persistence::disk::{CheckpointCommand, DiskEvent, LogCommand};
 
 /// Chosen by the driver, and unique among its unanswered requests.
 pub type RequestId = u64;

@@ -11,11 +11,11 @@ use latchdb_replication::{self as replication, SyncTicket};
 use latchdb_stream::Record;
 
 use crate::catalog::Catalog;
-use crate::disk::{CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
-use crate::encoding::encode_value;
-use crate::frame_router::FrameRouter;
 use crate::interface::{Output, RequestId};
+use crate::persistence::disk::{CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
 use crate::state::ReplicatedState;
+use crate::wire::encoding::encode_value;
+use crate::wire::frame_router::FrameRouter;
 use crate::wire::{MessageHeader, PeerMessage};
 
 /// Writing a catalog of this size after each checkpoint costs less than keeping its log segment.

@@ -3,7 +3,7 @@
 use latchdb_replication::ReplicationSettings;
 use serde::{Deserialize, Serialize};
 
-use crate::wire_version::WireVersions;
+use crate::wire::version::WireVersions;
 
 /// `Default` gives the production values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

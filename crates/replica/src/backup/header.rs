@@ -9,13 +9,13 @@ use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::genesis::{Genesis, StartError};
+use crate::catalog::operations::resolve_deferred_seals;
 use crate::catalog::{Catalog, CatalogChange, check_encoded_changes};
-use crate::checkpoint::CheckpointHeader;
-use crate::encoding::encode_value;
-use crate::genesis::{Genesis, StartError};
-use crate::operations::resolve_deferred_seals;
+use crate::persistence::checkpoint::CheckpointHeader;
 use crate::state::ReplicatedState;
-use crate::wire_version::WireVersions;
+use crate::wire::encoding::encode_value;
+use crate::wire::version::WireVersions;
 
 /// The version of the header that this release writes. It also reads version 1.
 pub const BACKUP_VERSION: u32 = 2;

@@ -11,8 +11,8 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replication::Micros;
 use latchdb_stream::{Batch, BatchOutcome, Descriptor, Holder};
 
+use crate::membership::peer_reports::REQUEST_INTERVAL;
 use crate::outbox::Outbox;
-use crate::peer_reports::REQUEST_INTERVAL;
 use crate::state::ReplicatedState;
 use crate::wire::{LogMessage, LogReport, PeerMessage};
 

@@ -11,11 +11,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::samples::build_samples;
-use crate::checkpoint::FirstChunk;
-use crate::disk::LogPayload;
-use crate::disk_losses::{PeerLogs, PeerLogsVersion};
-use crate::encoding::encode_value;
-use crate::identity::Identity;
+use crate::persistence::checkpoint::FirstChunk;
+use crate::persistence::disk::LogPayload;
+use crate::persistence::identity::Identity;
+use crate::recovery::disk_losses::{PeerLogs, PeerLogsVersion};
+use crate::wire::encoding::encode_value;
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
 use crate::{BackupHeader, WireVersions};
 
@@ -62,10 +62,10 @@ fn stored_types_keep_their_encoding() {
         format_values::<BackupHeader>("backup"),
         format_values::<Identity>("identity"),
         format_values::<LogId>("log_id"),
-        format_values::<crate::identity::LogIdFile>("log_id_with_processes"),
+        format_values::<crate::persistence::identity::LogIdFile>("log_id_with_processes"),
         format_values::<PeerLogs>("peer_logs"),
         format_values::<PeerLogsVersion>("peer_logs_version"),
-        format_values::<crate::remote_log::RemoteRecord>("remote"),
+        format_values::<crate::persistence::remote_log::RemoteRecord>("remote"),
     ];
     assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());
 }

@@ -10,7 +10,7 @@ use latchdb_store::{ColdJob, ColdManifest, Epoch, InstallPreview};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
-use crate::memory::MAX_INSTALL_PERCENT;
+use crate::monitoring::memory::MAX_INSTALL_PERCENT;
 use crate::settings::Settings;
 
 /// From this wire version on, cold files can have the open keys of a sealed keyspace.

@@ -48,8 +48,8 @@ use self::orphans::OrphanState;
 use self::ruling_copies::RulingCopies;
 use self::sections::DeferralState;
 use crate::catalog::Catalog;
-use crate::genesis::Genesis;
-use crate::wire_version::WireVersions;
+use crate::catalog::genesis::Genesis;
+use crate::wire::version::WireVersions;
 
 pub(crate) struct ReplicatedState {
     now: Micros,

@@ -8,7 +8,7 @@ use latchdb_replication::Micros;
 use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, UpdateBatch, WatchId};
 
 use super::ReplicatedState;
-use crate::departure::is_empty_drained_stream;
+use crate::membership::region_departure::is_empty_drained_stream;
 
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {

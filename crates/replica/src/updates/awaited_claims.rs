@@ -7,10 +7,10 @@ use std::borrow::Cow;
 
 use latchdb_command::{CommandError, ErrorCode};
 
-use crate::open_requests::{OpenRequests, Part};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
+use crate::updates::open_requests::{OpenRequests, Part};
 
 const NOT_CLAIMED: CommandError = CommandError {
     code: ErrorCode::Unknown,

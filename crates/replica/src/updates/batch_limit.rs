@@ -6,9 +6,9 @@ use latchdb_command::{Operation, PackedUpdates, get_keyspace};
 use latchdb_schema::{Keyspace, Schema};
 
 use super::{MAX_BATCH_UPDATE_COUNT, UpdatePipeline};
-use crate::open_requests::{Part, RequestKind};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
+use crate::updates::open_requests::{Part, RequestKind};
 
 /// An update costs 1, 1 more for this many triggers of its keyspace, and 1 more for each record that it adds for a group.
 const TRIGGERS_PER_COST_UNIT: usize = 4;

@@ -9,8 +9,8 @@ use latchdb_command::Timestamp;
 use latchdb_replication::Micros;
 use latchdb_stream::Scope;
 
-use crate::open_requests::Part;
 use crate::state::ReplicatedState;
+use crate::updates::open_requests::Part;
 
 /// By scope, whether this replica's stream is admitted, and whether it is counted.
 type Admission = [(bool, bool); 2];

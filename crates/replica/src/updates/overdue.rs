@@ -4,8 +4,8 @@
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_stream::Scope;
 
-use crate::open_requests::{Part, RequestKind};
 use crate::state::ReplicatedState;
+use crate::updates::open_requests::{Part, RequestKind};
 
 /// The seals of a scope are stalled once one has taken this long.
 const STALLED_SEAL_AGE: Micros = 750 * MILLISECOND;

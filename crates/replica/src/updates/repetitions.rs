@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replication::Micros;
 
-use crate::open_requests::Part;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
+use crate::updates::open_requests::Part;
 
 pub(super) const COPIES_NOT_CONFIRMED: CommandError = CommandError {
     code: ErrorCode::Unknown,

@@ -12,8 +12,8 @@ use latchdb_command::{Frontier, RegionId, SessionToken, StreamId, UpdateTokens};
 use latchdb_replication::{MILLISECOND, Micros, Replicator, SECOND};
 use latchdb_stream::get_urgent_alias;
 
-use crate::open_requests::Part;
 use crate::state::ReplicatedState;
+use crate::updates::open_requests::Part;
 
 /// How long after its arrival a request stops waiting for its tokens. That leaves time for its batch and its claims.
 pub(crate) const TOKEN_TIMEOUT: Micros = 2 * SECOND;

@@ -4,9 +4,9 @@ use latchdb_command::{CommandError, ErrorCode, ReplicaId};
 use latchdb_replication::Micros;
 use latchdb_store::WriterOwner;
 
-use crate::open_requests::{OpenRequests, Part};
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
+use crate::updates::open_requests::{OpenRequests, Part};
 
 /// Longer than the close of a failed origin's stream takes, and short enough for a forwarder to get the reply.
 pub(crate) const OWNER_TIMEOUT: Micros = REQUEST_TIMEOUT / 2;

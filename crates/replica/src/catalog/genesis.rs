@@ -1,0 +1,68 @@
+//! What initialization fixes for a cluster.
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ClusterId, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Catalog;
+use crate::wire::version::WireVersions;
+
+/// The first line of `Genesis::schema` in a cluster whose initial keyspaces hash event IDs with SipHash. The catalog
+/// cannot record that, because a replica may accept updates to them before it has any catalog change.
+const KEYED_EVENT_HASH_LINE: &str = "keyed_event_hash = true\n";
+
+/// Every replica starts from the same value. Later changes are replicated through the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub cluster_id: ClusterId,
+    /// Seeds event hashes and feed event IDs. A restored cluster keeps it.
+    pub event_seed: u64,
+    /// The index of a member is its `ReplicaId`.
+    pub members: Vec<MemberDefinition>,
+    /// The initial schema as TOML. Read it with `get_schema_text`.
+    pub schema: String,
+}
+
+impl Genesis {
+    /// Call it once, for a new cluster.
+    pub fn enable_keyed_event_hash(&mut self) {
+        self.schema.insert_str(0, KEYED_EVENT_HASH_LINE);
+    }
+
+    pub(crate) fn has_keyed_event_hash(&self) -> bool {
+        self.schema.starts_with(KEYED_EVENT_HASH_LINE)
+    }
+
+    /// Returns the schema file from which the cluster was initialized.
+    pub fn get_schema_text(&self) -> &str {
+        self.schema.strip_prefix(KEYED_EVENT_HASH_LINE).unwrap_or(&self.schema)
+    }
+
+    /// Returns the name and the genesis stream of each initial region, indexed by `RegionId`.
+    pub fn list_regions(&self) -> Result<Vec<(String, StreamId)>, StartError> {
+        let (catalog, membership, _) = Catalog::load_genesis(self)?;
+        let streams = membership.list_regions().map(|region| membership.get_genesis_descriptor(region).stream);
+        Ok(catalog.get_regions().iter().cloned().zip(streams).collect())
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("{0}")]
+    Failed(String),
+    /// No later start can succeed.
+    #[error("{0}")]
+    Removed(String),
+    /// No later start of this executable can succeed.
+    #[error(
+        "the cluster has activated wire version {activated_version}, but this executable supports only {supported}: \
+         use a newer release"
+    )]
+    Outdated { activated_version: u16, supported: WireVersions },
+}
+
+impl From<std::io::Error> for StartError {
+    fn from(error: std::io::Error) -> StartError {
+        error.downcast().unwrap_or_else(|error| StartError::Failed(error.to_string()))
+    }
+}

@@ -1,0 +1,153 @@
+//! Plans the catalog changes that add members, change their addresses or their votes, and drain a region.
+
+use std::collections::BTreeSet;
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{CommandError, ErrorCode};
+use latchdb_replication::VoterChange;
+
+use super::loss_acceptance::plan_fills;
+use super::{CatalogOperation, Step};
+use crate::catalog::{CatalogChange, TIE_LOSER_WIRE_VERSION};
+use crate::membership::region_departure::find_other_region;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+
+fn find_current_member<'a>(state: &'a ReplicatedState, name: &str) -> Option<&'a MemberDefinition> {
+    let id = state.get_catalog().find_member(name).filter(|&id| state.get_membership().is_member(id))?;
+    Some(state.get_catalog().get_member(id))
+}
+
+/// Returns those of `replicas` that differ from the current members, unless one takes the address of another member.
+fn list_changed_members(
+    state: &ReplicatedState,
+    replicas: &[MemberDefinition],
+) -> Result<Vec<MemberDefinition>, String> {
+    let changed = replicas.iter().filter(|&replica| find_current_member(state, &replica.name) != Some(replica));
+    let changed = Vec::from_iter(changed.cloned());
+    for member in state.get_membership().list_members().map(|id| state.get_catalog().get_member(id)) {
+        let address = &member.peer_address;
+        if let Some(replica) = changed
+            .iter()
+            .find(|replica| replica.peer_address.eq_ignore_ascii_case(address) && replica.name != member.name)
+        {
+            return Err(format!("replica {:?}: peer_address {address:?} belongs to {:?}", replica.name, member.name));
+        }
+    }
+    Ok(changed)
+}
+
+pub(super) fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, String> {
+    let (catalog, membership) = (state.get_catalog(), state.get_membership());
+    let added = list_changed_members(state, replicas)?;
+    if added.is_empty() {
+        return Ok(Step::Done);
+    }
+    catalog.validate_members(&added)?;
+    for (region, name) in membership.list_regions().zip(catalog.get_regions()) {
+        let joining = added.iter().filter(|replica| replica.region == *name);
+        let group_count = BTreeSet::from_iter(joining.map(|replica| &replica.failure_group)).len();
+        match (membership.get_region_members(region), group_count) {
+            ([], 1 | 2) => {
+                return Err(format!("region {name:?} has {group_count} failure groups; expected at least 3"));
+            }
+            ([member, ..], 1..) if catalog.is_draining(*member) => {
+                return Err(format!("region {name:?} is being removed: repeat `replica remove-region` first"));
+            }
+            _ => {}
+        }
+    }
+    let has_single_group = |member| {
+        membership.has_single_failure_group(member)
+            && added.iter().any(|replica| replica.region == catalog.get_member(member).region)
+    };
+    // Such a region accepts no replay, so this change cannot wait for `accept-loss`.
+    let release_keys = state.list_unfilled_catalog_release_keys();
+    if !release_keys.is_empty() && membership.list_members().any(has_single_group) {
+        return plan_fills(release_keys, b"").map_err(|error| error.message.into_owned());
+    }
+    let description =
+        added.iter().map(|replica| format!("added replica {} to region {}", replica.name, replica.region)).collect();
+    Ok(Step::Propose(CatalogChange::AddReplicas(added), description))
+}
+
+pub(super) fn plan_address_changes(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, String> {
+    let (mut addresses, mut description) = (Vec::new(), Vec::new());
+    if BTreeSet::from_iter(replicas.iter().map(|replica| &replica.name)).len() < replicas.len() {
+        return Err("a replica is listed twice".to_owned());
+    }
+    for MemberDefinition { name, region, failure_group, peer_address } in list_changed_members(state, replicas)? {
+        let member = find_current_member(state, &name).ok_or_else(|| format!("no member is named {name:?}"))?;
+        if (&member.region, &member.failure_group) != (&region, &failure_group) {
+            return Err(format!(
+                "replica {name:?} has region {:?} and failure_group {:?}, which cannot change: use `replica replace`",
+                member.region, member.failure_group
+            ));
+        }
+        description.push(format!("set the peer_address of {name} to {peer_address}"));
+        addresses.push((name, peer_address));
+    }
+    Ok(if addresses.is_empty() {
+        Step::Done
+    } else {
+        Step::Propose(CatalogChange::SetAddresses(addresses), description)
+    })
+}
+
+/// Returns the next change that makes the running members of this region its voters, if this replica should propose it.
+pub(super) fn plan_voter_change(state: &ReplicatedState) -> Option<CatalogChange> {
+    let (change, region) = (state.get_replicator().plan_voter_change()?, state.get_region());
+    // An unaccepted loss holds the finality of the catalog too.
+    state.list_unaccepted_losses().next().is_none().then_some(match change {
+        VoterChange::Begin(voters) => CatalogChange::BeginVoterChange { region, voters },
+        VoterChange::BeginTieLoser(_) if state.get_wire_version() < TIE_LOSER_WIRE_VERSION => return None,
+        VoterChange::BeginTieLoser(tie_loser) => CatalogChange::BeginTieLoserChange { region, tie_loser },
+        VoterChange::Finish => CatalogChange::FinishVoterChange(region),
+    })
+}
+
+/// Whether a removed replica still has a vote in a region that has members.
+pub(super) fn has_removed_voter(state: &ReplicatedState) -> bool {
+    let membership = state.get_membership();
+    state.get_catalog().list_voters().any(|(region, voters)| {
+        !membership.get_region_members(region).is_empty()
+            && voters.current.iter().any(|&voter| !membership.is_member(voter))
+    })
+}
+
+impl CatalogOperation {
+    /// A barrier also precedes `BeginDrain`, so that a drain that cannot finish refuses no update.
+    pub(super) fn plan_drain(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        name: &str,
+    ) -> Result<Step, CommandError> {
+        let (region, catalog, membership) =
+            (find_other_region(state, name)?, state.get_catalog(), state.get_membership());
+        let Some(&member) = membership.get_region_members(region).first() else { return Ok(Step::Done) };
+        if catalog.is_drained(member) {
+            return Ok(Step::Done);
+        }
+        let mut keyspaces = state.get_store().get_schema().get_keyspaces().iter();
+        if let Some(keyspace) =
+            keyspaces.find(|keyspace| !keyspace.is_retired && keyspace.home_region.as_deref() == Some(name))
+        {
+            return Err(CommandError::new_malformed(format!(
+                "region {name:?} is the home_region of keyspace {:?}: first run `schema move` or `schema retire` on it",
+                keyspace.name
+            )));
+        }
+        if let Some(names) = self.task.poll_barrier(state, outbox, None) {
+            let message = format!("cannot drain region {name:?} without these replicas: {names}. Start or remove them");
+            let code = if catalog.is_draining(member) { ErrorCode::Unknown } else { ErrorCode::Refused };
+            return Ok(Step::Wait(CommandError::new(code, message)));
+        }
+        if !catalog.is_draining(member) {
+            return Ok(Step::Propose(CatalogChange::BeginDrain(region), Vec::new()));
+        }
+        let mut frontier = state.get_table().get_frontier();
+        frontier.retain(|stream, _| membership.get_stream_region(stream) == region);
+        Ok(Step::Propose(CatalogChange::FinishDrain { region, frontier }, vec![format!("drained region {name}")]))
+    }
+}

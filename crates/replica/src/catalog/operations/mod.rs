@@ -1,0 +1,438 @@
+//! Operator requests that change the schema or the members.
+//!
+//! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
+
+mod barrier;
+mod checkpoint_barrier;
+mod completion;
+mod key_move;
+mod keyspace_seal;
+mod loss_acceptance;
+mod members;
+mod report_requests;
+mod seal_requests;
+mod task;
+mod timeout_causes;
+mod undecided_requests;
+mod upgrade;
+
+use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId};
+use latchdb_replication::{Micros, SECOND};
+use latchdb_schema::{Schema, SchemaChange, SchemaError};
+use latchdb_store::MoveCursor;
+use rand_chacha::ChaCha8Rng;
+
+use self::completion::Completion;
+use self::key_move::{KeyMover, plan_move_cancellation};
+use self::keyspace_seal::is_finality_held;
+pub(crate) use self::keyspace_seal::resolve_deferred_seals;
+use self::members::{has_removed_voter, plan_additions, plan_address_changes};
+use self::report_requests::RequestRelay;
+use self::seal_requests::SealRequestReader;
+use self::task::Task;
+use self::timeout_causes::add_timeout_causes;
+use self::undecided_requests::adjust_error;
+use self::upgrade::VersionActivation;
+use crate::catalog::CatalogChange;
+use crate::catalog::join_catalog::JoinCatalog;
+use crate::interface::RequestId;
+use crate::membership::peer_reports::ReportCollector;
+use crate::membership::region_departure::check_home_regions;
+use crate::membership::region_start::list_region_starters;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::updates::UpdatePipeline;
+use crate::wire::{OldEventCheck, PairReport, PeerReport, StreamReport};
+
+const OPERATION_TIMEOUT: Micros = 4 * SECOND;
+/// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
+const CONFIRMATION_TIMEOUT: Micros = 2 * SECOND;
+/// While a voter change is due, a schema change starts this late, so that a series of them leaves it the catalog in between.
+const VOTER_CHANGE_DELAY: Micros = SECOND;
+const MAX_OPERATION_COUNT: usize = 16;
+const NOT_FINAL: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: std::borrow::Cow::Borrowed("the change is not final yet; repeat the request"),
+};
+
+enum Step {
+    Done,
+    /// With the reply if the request times out during this wait.
+    Wait(CommandError),
+    Propose(CatalogChange, Vec<String>),
+    /// Submits privileged updates, and then plans again.
+    Submit(PackedUpdates),
+}
+
+struct CatalogOperation {
+    id: RequestId,
+    request: AdminRequest,
+    deadline: Micros,
+    timeout_error: CommandError,
+    task: Task,
+    /// The changes that `Completion` must make before the request succeeds.
+    awaited_changes: Vec<SchemaChange>,
+    /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
+    collector: Option<ReportCollector>,
+    move_cursor: MoveCursor,
+    version_activation: Option<VersionActivation>,
+    /// The key that must become final before `AcceptLoss` succeeds.
+    finality_check_key: Option<Vec<u8>>,
+    memory_limit_bytes: Option<u64>,
+}
+
+pub(crate) struct Operations {
+    running: Vec<CatalogOperation>,
+    completion_task: Task,
+    key_mover: KeyMover,
+    seal_requests: SealRequestReader,
+    pub relay: RequestRelay,
+    /// See `VersionActivation::plan_step`.
+    removed_before_voters: Vec<ReplicaId>,
+    memory_limit_bytes: Option<u64>,
+    random: ChaCha8Rng,
+}
+
+impl Operations {
+    pub fn new(memory_limit_bytes: Option<u64>, mut random: ChaCha8Rng) -> Operations {
+        Operations {
+            running: Vec::new(),
+            completion_task: Task::new(&mut random),
+            key_mover: KeyMover::new(&mut random),
+            seal_requests: SealRequestReader::default(),
+            relay: RequestRelay::default(),
+            removed_before_voters: Vec::new(),
+            memory_limit_bytes,
+            random,
+        }
+    }
+
+    pub fn submit_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        request: AdminRequest,
+    ) {
+        if self.running.len() >= MAX_OPERATION_COUNT {
+            return outbox.send_admin_response(
+                id,
+                Err(CommandError::new(ErrorCode::Overloaded, "too many catalog changes are in progress")),
+            );
+        }
+        let version_activation = match request {
+            AdminRequest::ActivateWireVersion { version, is_dry_run } => {
+                Some(VersionActivation::new(version, is_dry_run, &mut self.random))
+            }
+            _ => None,
+        };
+        let mut task = Task::new(&mut self.random);
+        if matches!(request, AdminRequest::ApplySchema { .. }) && has_removed_voter(state) {
+            task.delay_next_step(state.get_time() + VOTER_CHANGE_DELAY);
+        }
+        self.running.push(CatalogOperation {
+            id,
+            request,
+            deadline: state.get_time() + OPERATION_TIMEOUT,
+            timeout_error: NOT_FINAL,
+            task,
+            awaited_changes: Vec::new(),
+            collector: None,
+            move_cursor: MoveCursor::default(),
+            version_activation,
+            finality_check_key: None,
+            memory_limit_bytes: self.memory_limit_bytes,
+        });
+    }
+
+    pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
+        for collector in self.running.iter_mut().filter_map(|operation| operation.collector.as_mut()) {
+            collector.handle_report(source, collector_id, report);
+        }
+        for activation in self.running.iter_mut().filter_map(|operation| operation.version_activation.as_mut()) {
+            activation.handle_report(source, collector_id, report);
+        }
+    }
+
+    fn iter_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
+        self.running
+            .iter_mut()
+            .map(|operation| &mut operation.task)
+            .chain([&mut self.completion_task, &mut self.key_mover.task])
+    }
+
+    pub fn handle_stream_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        source: ReplicaId,
+        barrier_id: u64,
+        check: Option<OldEventCheck>,
+    ) {
+        Completion { task: &mut self.completion_task, state, outbox, updates }
+            .handle_stream_request(source, barrier_id, check);
+    }
+
+    pub fn handle_stream_report(
+        &mut self,
+        state: &ReplicatedState,
+        source: ReplicaId,
+        barrier_id: u64,
+        report: &StreamReport,
+        pairs: &PairReport,
+    ) {
+        let positions = report.frontier.get_positions().iter().chain(&report.last_appended);
+        let mut streams = positions.map(|(stream, _)| stream).chain(&report.held_streams);
+        if streams.all(|stream| usize::from(stream.get_origin().0) < state.get_catalog().get_members().len()) {
+            self.iter_tasks().for_each(|task| task.handle_stream_report(source, barrier_id, report, pairs));
+            self.key_mover.handle_checkpoint_report(source, barrier_id);
+        }
+    }
+
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, updates: &mut UpdatePipeline) {
+        self.seal_requests.run_timers(state);
+        for (task_id, result) in updates.open.take_operation_results() {
+            self.iter_tasks().for_each(|task| task.handle_update_result(state.get_time(), task_id, &result));
+        }
+        if let Err(error) = (Completion { task: &mut self.completion_task, state, outbox, updates }).run_step() {
+            tracing::error!(%error, "cannot complete a schema change");
+        }
+        if let Err(error) = self.key_mover.run_step(state, outbox, updates) {
+            tracing::error!(%error, "cannot move a keyspace");
+        }
+        self.running.retain_mut(|operation| {
+            let response =
+                match operation.advance(state, outbox, updates, &mut self.removed_before_voters, &mut self.random) {
+                    Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
+                    Ok(false) if state.get_time() < operation.deadline => return true,
+                    Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
+                    Err(error) => Err(error),
+                };
+            let response = response.map_err(|error| adjust_error(state, &operation.request, error));
+            outbox.send_admin_response(operation.id, response);
+            false
+        });
+    }
+}
+
+/// Returns the activation of each group of the TOML `text` that is inactive in `schema`.
+fn list_activations(schema: &Schema, text: &str, regions: &[String]) -> Result<Vec<SchemaChange>, CommandError> {
+    let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
+    Ok((schema.list_inactive_groups().into_iter())
+        .filter(|(trigger, group)| requested.find_group(trigger, group).is_some())
+        .map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group })
+        .collect())
+}
+
+impl CatalogOperation {
+    /// Returns whether the operation is complete.
+    fn advance(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        removed_before_voters: &mut Vec<ReplicaId>,
+        random: &mut ChaCha8Rng,
+    ) -> Result<bool, CommandError> {
+        if self.collector.is_some() {
+            return Ok(self.poll_confirmations(state, outbox));
+        }
+        if !self.task.poll_ready(state, outbox, updates)? {
+            if matches!(self.request, AdminRequest::SealKeyspace { .. }) && self.task.has_proposal() {
+                self.explain_proposed_seal(state, outbox);
+            }
+            return Ok(false);
+        }
+        let step = match &mut self.version_activation {
+            Some(activation) => activation.plan_step(state, outbox, &mut self.task.report, removed_before_voters)?,
+            None => self.plan_step(state, outbox)?,
+        };
+        match step {
+            Step::Done => {
+                self.task.report.extend(self.awaited_changes.iter().map(ToString::to_string));
+                if matches!(self.request, AdminRequest::ApplySchema { .. } | AdminRequest::SealKeyspace { .. }) {
+                    self.collector = Some(ReportCollector::new(random, |_| true));
+                    self.deadline = self.deadline.min(state.get_time() + CONFIRMATION_TIMEOUT);
+                }
+                return Ok(self.poll_confirmations(state, outbox));
+            }
+            Step::Wait(timeout_error) => self.timeout_error = timeout_error,
+            Step::Submit(packed) => self.task.submit_updates(state, outbox, updates, packed),
+            Step::Propose(change, description) => {
+                if let CatalogChange::Schema(changes) = &change {
+                    check_home_regions(state, changes)?;
+                }
+                self.timeout_error = NOT_FINAL;
+                self.task.propose_change(state, change, description);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the wait has ended. The change is final, so a timeout only adds a line to the report.
+    fn poll_confirmations(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
+        let Some(collector) = &mut self.collector else { return true };
+        let missing_peers = collector.list_missing_peers(state);
+        if missing_peers.is_empty() {
+            return true;
+        }
+        if state.get_time() < self.deadline {
+            collector.send_requests(state, outbox);
+            return false;
+        }
+        let names: Vec<_> =
+            missing_peers.iter().map(|&peer| state.get_catalog().get_member(peer).name.as_str()).collect();
+        self.task.report.push(format!("the schema is final, but not yet confirmed by: {}", names.join(", ")));
+        true
+    }
+
+    fn plan_step(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Result<Step, CommandError> {
+        match &self.request {
+            AdminRequest::AddReplicas { replicas } => {
+                plan_additions(state, replicas).map_err(CommandError::new_malformed)
+            }
+            AdminRequest::SetAddresses { replicas } => {
+                let step = plan_address_changes(state, replicas).map_err(CommandError::new_malformed)?;
+                // After a crash, deciding the change again needs the moved replica, which no peer could dial.
+                if matches!(step, Step::Done) && !outbox.sync_catalog(state.get_catalog()) {
+                    let message = "the new addresses are final, but not in this replica's log: repeat the command";
+                    return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
+                }
+                Ok(step)
+            }
+            AdminRequest::DrainRegion { region } => self.plan_drain(state, outbox, &region.clone()),
+            AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {
+                let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
+                // A keyspace of `text` can be retired or moved after the changes of this request have taken effect.
+                let code = if self.task.report.is_empty() { ErrorCode::Malformed } else { ErrorCode::Unknown };
+                let changes = (schema.plan_changes(text, regions, *backfill))
+                    .map_err(|error| CommandError::new(code, error.to_string()))?;
+                if !changes.is_empty() {
+                    return Ok(propose_schema_changes(changes));
+                }
+                self.awaited_changes = list_activations(schema, text, regions)?;
+                Ok(self.await_activations(state, outbox))
+            }
+            AdminRequest::ApplySchema { .. } => Ok(self.await_activations(state, outbox)),
+            AdminRequest::PlanSchema { schema: text, backfill } => {
+                let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
+                let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
+                check_home_regions(state, &changes)?;
+                changes.extend(list_activations(schema, text, regions)?);
+                self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
+                Ok(Step::Done)
+            }
+            AdminRequest::RetireKeyspace { keyspace, discard_events } => {
+                self.plan_retirement(state, outbox, keyspace.clone(), *discard_events)
+            }
+            AdminRequest::MoveKeyspace { source, destination, schema } => {
+                let (source, destination, schema) = (source.clone(), destination.clone(), schema.clone());
+                self.plan_move(state, outbox, [&source, &destination], &schema)
+            }
+            AdminRequest::SealKeyspace { keyspace } => self.plan_seal(state, outbox, keyspace.clone()),
+            AdminRequest::CancelMove { source } => {
+                plan_move_cancellation(state, source, self.deadline - OPERATION_TIMEOUT)
+            }
+            AdminRequest::AcceptLoss => self.plan_loss_acceptance(state),
+            _ => Ok(Step::Done),
+        }
+    }
+
+    fn await_activations(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> Step {
+        let is_inactive = |change: &SchemaChange| {
+            matches!(change, SchemaChange::ActivateGroup { trigger, group }
+                if state.get_store().get_schema().find_group(trigger, group).is_some_and(|group| !group.is_active))
+        };
+        if self.awaited_changes.iter().any(is_inactive) {
+            self.await_completion(state, outbox, "the groups are added, and their activation")
+        } else {
+            Step::Done
+        }
+    }
+
+    /// Waits for `Completion`, which may run at another replica. A barrier here finds the replicas that delay it.
+    fn await_completion(&mut self, state: &ReplicatedState, outbox: &mut Outbox, subject: &str) -> Step {
+        let message = match self.task.poll_barrier(state, outbox, None) {
+            Some(names) => format!("{subject} waits for these replicas: {names}; repeat the request"),
+            None => format!("{subject} is in progress; repeat the request"),
+        };
+        Step::Wait(CommandError::new(ErrorCode::Unknown, message))
+    }
+
+    /// Counts the events before it stops updates, so that a retirement that cannot succeed refuses no update.
+    fn plan_retirement(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        keyspace: String,
+        discard_events: bool,
+    ) -> Result<Step, CommandError> {
+        let schema = state.get_store().get_schema();
+        let Some(retirement) = schema.plan_retirement(&keyspace).map_err(convert_schema_error)? else {
+            return Ok(Step::Done);
+        };
+        let definition = schema.find_keyspace(keyspace.as_bytes()).expect("its retirement is planned");
+        if discard_events || schema.iter_triggers(definition).all(|trigger| trigger.group_indexes.is_empty()) {
+            return Ok(propose_schema_changes(vec![retirement]));
+        }
+        if is_finality_held(state) {
+            let code = if definition.is_retiring { ErrorCode::Unknown } else { ErrorCode::Malformed };
+            let message = format!(
+                "replayed updates can fire events in keyspace {keyspace:?} until `replica accept-loss`: run that first, \
+                 or pass --discard-events"
+            );
+            return Err(CommandError::new(code, message));
+        }
+        self.awaited_changes = vec![retirement];
+        if definition.is_retiring {
+            return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its retirement"));
+        }
+        let backlogs = state.get_store().list_keyspace_backlogs(definition.index).into_iter();
+        let counts = Vec::from_iter(backlogs.map(|backlog| {
+            format!("{} for group {:?} of trigger {:?}", backlog.event_count, backlog.group, backlog.trigger)
+        }));
+        let backlog_error = CommandError::new_malformed(format!(
+            "keyspace {keyspace:?} has unacknowledged events: {}. Acknowledge them, or pass --discard-events",
+            counts.join(", ")
+        ));
+        match (self.task.poll_barrier(state, outbox, None), counts.is_empty()) {
+            (None, true) => {
+                Ok(Step::Propose(CatalogChange::Schema(vec![SchemaChange::BeginRetirement { keyspace }]), Vec::new()))
+            }
+            (None, false) => Err(backlog_error),
+            (Some(_), false) => Ok(Step::Wait(backlog_error)),
+            (Some(names), true) => Ok(Step::Wait(CommandError::new(
+                ErrorCode::Refused,
+                format!(
+                    "cannot count the unacknowledged events of keyspace {keyspace:?} without these replicas: {names}. \
+                     Start or remove them, or pass --discard-events"
+                ),
+            ))),
+        }
+    }
+}
+
+fn convert_schema_error(error: SchemaError) -> CommandError {
+    CommandError::new_malformed(error.to_string())
+}
+
+fn propose_schema_changes(changes: Vec<SchemaChange>) -> Step {
+    let description = changes.iter().map(ToString::to_string).collect();
+    Step::Propose(CatalogChange::Schema(changes), description)
+}
+
+/// Returns what the directory of a new replica needs.
+pub(crate) fn describe_join(state: &ReplicatedState) -> Result<AdminResponse, CommandError> {
+    if !state.get_replicator().is_serving() {
+        return Err(CommandError::new(ErrorCode::Refused, "this replica is catching up"));
+    }
+    let streams = state.get_table().list_active_streams();
+    let unstarted = streams.filter(|stream| stream.descriptor.is_genesis() && stream.close.is_none());
+    let founders = unstarted.flat_map(|stream| list_region_starters(state, &stream.descriptor));
+    Ok(AdminResponse::JoinCatalog {
+        catalog: Binary(JoinCatalog::encode(state)),
+        founders: founders.map(|founder| state.get_member_name(founder).to_owned()).collect(),
+    })
+}

@@ -1,0 +1,164 @@
+//! Executes the steps of one catalog operation: proposals, privileged updates and barriers.
+
+use latchdb_command::{CommandError, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
+use latchdb_replication::{MILLISECOND, Micros};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::barrier::Barrier;
+use super::checkpoint_barrier::CheckpointBarrier;
+use crate::catalog::{CatalogChange, format_catalog_key};
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::timing::draw_deadline;
+use crate::updates::UpdatePipeline;
+use crate::updates::open_requests::Requester;
+use crate::wire::encoding::encode_value;
+use crate::wire::{OldEventCheck, PairReport, StreamReport};
+
+const RETRY_DELAY: Micros = 150 * MILLISECOND;
+/// Two proposals conflict unless they are a trip between regions apart, which can exceed `RETRY_DELAY`.
+const BACKOFF_DELAY: Micros = 1500 * MILLISECOND;
+
+pub(super) struct Task {
+    id: u64,
+    random: ChaCha8Rng,
+    next_step_at: Micros,
+    /// Until then, a change that no request waits for leaves the catalog to the competitor of the last proposal.
+    pub backoff_until: Micros,
+    /// The version that this task has proposed, with the change and its description.
+    proposal: Option<(u32, CatalogChange, Vec<String>)>,
+    has_updates_in_flight: bool,
+    /// Whether some of the updates that were submitted last are not acknowledged.
+    pub have_updates_failed: bool,
+    barrier: Option<Barrier>,
+    /// Starts once `barrier` is complete, and again after any further update of this task.
+    checkpoint_barrier: Option<CheckpointBarrier>,
+    /// The descriptions of the proposals that were decided.
+    pub report: Vec<String>,
+}
+
+impl Task {
+    pub fn new(random: &mut ChaCha8Rng) -> Task {
+        Task {
+            id: random.random(),
+            random: ChaCha8Rng::from_rng(random),
+            next_step_at: 0,
+            backoff_until: 0,
+            proposal: None,
+            has_updates_in_flight: false,
+            have_updates_failed: false,
+            barrier: None,
+            checkpoint_barrier: None,
+            report: Vec::new(),
+        }
+    }
+
+    /// Repeats the proposal until its version is decided. Returns whether the next step can be planned.
+    pub fn poll_ready(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+    ) -> Result<bool, CommandError> {
+        self.barrier.take_if(|barrier| barrier.is_outdated(state));
+        if let Some((version, change, description)) =
+            self.proposal.take_if(|proposal| proposal.0 <= state.get_catalog().get_version())
+        {
+            if state.get_catalog().get_changes()[version as usize - 1].decode() == change {
+                self.report.extend(description);
+                self.next_step_at = state.get_time();
+            } else {
+                self.next_step_at = draw_deadline(&mut self.random, state.get_time(), RETRY_DELAY);
+                self.backoff_until = draw_deadline(&mut self.random, state.get_time(), BACKOFF_DELAY);
+            }
+        }
+        if self.has_updates_in_flight || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {
+            return Ok(false);
+        }
+        let Some((version, change, _)) = &self.proposal else { return Ok(true) };
+        let (key, value) = (format_catalog_key(*version), encode_value(change));
+        let mut packer = UpdatePacker::default();
+        packer.push(&Update { key: &key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: &value } })?;
+        self.submit_updates(state, outbox, updates, packer.finish());
+        Ok(false)
+    }
+
+    /// Proposes `change` as the next version, so it takes effect only on the catalog that it was planned against.
+    pub fn propose_change(&mut self, state: &ReplicatedState, change: CatalogChange, description: Vec<String>) {
+        self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
+    }
+
+    pub fn delay_next_step(&mut self, time: Micros) {
+        self.next_step_at = time;
+    }
+
+    pub fn draw_id(&mut self) -> u64 {
+        self.random.random()
+    }
+
+    pub fn has_proposal(&self) -> bool {
+        self.proposal.is_some()
+    }
+
+    pub fn submit_updates(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        packed: PackedUpdates,
+    ) {
+        self.has_updates_in_flight = true;
+        self.checkpoint_barrier = None;
+        updates.submit_request(state, outbox, Requester::Operation(self.id), packed);
+    }
+
+    pub fn handle_update_result(&mut self, now: Micros, task_id: u64, result: &Result<(), CommandError>) {
+        if task_id == self.id {
+            self.has_updates_in_flight = false;
+            self.have_updates_failed = result.is_err();
+            if result.is_err() || self.proposal.is_some() {
+                self.next_step_at = draw_deadline(&mut self.random, now, RETRY_DELAY);
+            }
+        }
+    }
+
+    /// Runs a barrier for the current catalog. Returns the names of the replicas that it waits for, or `None` once it is
+    /// complete. It starts again if `old_event_check` names other groups than before, or if a reported stream stays unknown.
+    pub fn poll_barrier(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        old_event_check: Option<OldEventCheck>,
+    ) -> Option<String> {
+        self.barrier.take_if(|barrier| !barrier.has_same_groups(old_event_check.as_ref()));
+        self.barrier.take_if(|barrier| barrier.has_unknown_stream_timed_out(state));
+        self.checkpoint_barrier.take_if(|_| self.barrier.is_none());
+        let barrier = self.barrier.get_or_insert_with(|| Barrier::new(state, &mut self.random, old_event_check));
+        let awaited = barrier.poll_awaited_replicas(state, outbox);
+        let names: Vec<_> = awaited.into_iter().map(|replica| state.get_member_name(replica)).collect();
+        (!names.is_empty()).then(|| names.join(", "))
+    }
+
+    /// Returns whether every member has checkpointed the updates that `poll_barrier` has waited for, and those of this task.
+    pub fn poll_checkpoints(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
+        let barrier =
+            self.checkpoint_barrier.get_or_insert_with(|| CheckpointBarrier::new(state, self.random.random()));
+        barrier.poll_all_members(state, outbox)
+    }
+
+    pub fn handle_stream_report(
+        &mut self,
+        source: ReplicaId,
+        barrier_id: u64,
+        report: &StreamReport,
+        pairs: &PairReport,
+    ) {
+        if let Some(barrier) = &mut self.barrier {
+            barrier.handle_report(source, barrier_id, report, pairs);
+        }
+        if let Some(barrier) = &mut self.checkpoint_barrier {
+            barrier.handle_report(source, barrier_id);
+        }
+    }
+}

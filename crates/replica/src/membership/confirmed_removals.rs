@@ -1,0 +1,91 @@
+//! Tells a `replica remove`, which has left two copies of every update, from a `declare-destroyed`.
+//!
+//! Only the members that are reachable at the end of a removal get its confirmation. Any other one asks them before it takes
+//! the removed log for lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use latchdb_command::ReplicaId;
+use latchdb_replication::Micros;
+use latchdb_store::CATALOG_KEYSPACE;
+
+use crate::membership::peer_reports::REQUEST_INTERVAL;
+use crate::outbox::Outbox;
+use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::wire::PeerMessage;
+
+/// Returns the catalog key by which `replica accept-loss` gives up the log of `removed`, unless the store has that key.
+pub(crate) fn find_unfilled_removal_key(state: &ReplicatedState, removed: ReplicaId) -> Option<Vec<u8>> {
+    let key = format!("{CATALOG_KEYSPACE}:lost-replica-{}", removed.0).into_bytes();
+    state.get_store().find_catalog_close_timestamp(&key).is_none().then_some(key)
+}
+
+#[derive(Default)]
+pub(crate) struct ConfirmedRemovals {
+    pub replicas: BTreeSet<ReplicaId>,
+    /// The removals that this replica is checking. It answers no query about them meanwhile.
+    pub pending: BTreeSet<ReplicaId>,
+    /// Until then, an unreachable member may confirm a recent removal.
+    pub confirmation_deadline: Micros,
+    /// For each queried removal, the peers that have replied.
+    responders: BTreeMap<ReplicaId, BTreeSet<ReplicaId>>,
+    next_query_at: Micros,
+}
+
+impl ConfirmedRemovals {
+    /// Asks whether the removal of `removed` was confirmed. Returns whether every member of this region has replied, or after
+    /// `confirmation_deadline`, every reachable one and over half of all.
+    pub fn poll_replies(&mut self, state: &ReplicatedState, outbox: &mut Outbox, removed: ReplicaId) -> bool {
+        let responders = self.responders.entry(removed).or_insert_with(|| BTreeSet::from([state.get_id()]));
+        let members = state.get_membership().get_region_members(state.get_region());
+        let mut missing = Vec::from_iter(members.iter().copied().filter(|member| !responders.contains(member)));
+        let has_majority = 2 * missing.len() < members.len() && state.get_time() >= self.confirmation_deadline;
+        let is_sufficient = (missing.is_empty() || has_majority) && !self.pending.contains(&removed);
+        missing.retain(|&peer| state.get_replicator().find_incarnation(peer).is_some());
+        if missing.is_empty() {
+            return is_sufficient;
+        }
+        if state.get_time() >= self.next_query_at {
+            self.next_query_at = state.get_time() + REQUEST_INTERVAL;
+            outbox.multicast_message(state, missing, &PeerMessage::QueryRemoval(removed));
+        }
+        false
+    }
+
+    /// Call it once the removal of `removed` has passed both of its checks in this process.
+    pub fn announce_removal(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        peers: &[ReplicaId],
+        removed: ReplicaId,
+    ) {
+        self.replicas.insert(removed);
+        if state.get_wire_version() >= LOSS_WIRE_VERSION {
+            outbox.multicast_message(
+                state,
+                peers.to_vec(),
+                &PeerMessage::ReportRemoval { removed, is_confirmed: true },
+            );
+        }
+    }
+
+    pub fn send_reply(&self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, removed: ReplicaId) {
+        if !self.pending.contains(&removed) {
+            let is_confirmed = self.replicas.contains(&removed);
+            outbox.send_message(state, requester, PeerMessage::ReportRemoval { removed, is_confirmed });
+        }
+    }
+
+    pub fn handle_reply(&mut self, source: ReplicaId, removed: ReplicaId, is_confirmed: bool) {
+        if let Some(responders) = self.responders.get_mut(&removed) {
+            responders.insert(source);
+        }
+        self.replicas.extend(is_confirmed.then_some(removed));
+    }
+
+    /// Makes the next `poll_replies` ask again, since a repeated `replica remove` can confirm a removal at any time.
+    pub fn clear_replies(&mut self) {
+        self.responders.clear();
+    }
+}

@@ -1,0 +1,411 @@
+//! Removes replicas. Removal is not a catalog change, because it must work while seals are stuck.
+//!
+//! An unreachable replica may still run, and commit batches that this replica has never heard of. Each such batch is
+//! also in the log of a *witness*: a member of another failure group of its region. A removal without loss therefore
+//! checks twice that every witness answers, and that what they have logged has two copies on the remaining disks. The
+//! first check decides the removal. The second covers the batches that were committed before the witnesses knew of it.
+//!
+//! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
+//! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves.
+
+use std::collections::BTreeSet;
+
+use latchdb_command::admin::AdminResponse;
+use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
+use latchdb_replication::{Micros, SECOND};
+use rand_chacha::ChaCha8Rng;
+
+use crate::interface::RequestId;
+use crate::membership::peer_reports::ReportCollector;
+use crate::membership::region_departure::{
+    checkpoint_drained_updates, find_other_region, find_unclosed_drained_stream,
+};
+use crate::outbox::Outbox;
+use crate::recovery::disk_losses::{DiskLossTracker, UnverifiedLoss};
+use crate::state::ReplicatedState;
+use crate::timing::REQUEST_TIMEOUT;
+use crate::wire::{PeerMessage, PeerReport};
+
+/// Seals count as stuck once one catalog proposal has been undecided for this long, which is within `REQUEST_TIMEOUT`.
+const STUCK_PROPOSAL_TIMEOUT: Micros = 3 * SECOND;
+/// Before this wire version, a peer may be of a release whose probe replies do not name the members that it cannot reach.
+const UNREACHABLE_REPORT_WIRE_VERSION: u16 = 5;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// Nothing has changed yet.
+    FirstCheck,
+    SecondCheck,
+    /// Both checks have passed. The next stop must not leave the region without a majority.
+    VoterChange,
+    /// The members of a drained region stay until its updates are in two checkpoints here. Then they count as destroyed.
+    Drained,
+    /// The disks are declared destroyed, and the response waits until the removal, and what the reachable members have
+    /// applied, are on two disks.
+    Destroyed,
+}
+
+struct PendingRemoval {
+    id: RequestId,
+    replicas: Vec<ReplicaId>,
+    phase: Phase,
+    deadline: Micros,
+    collector: ReportCollector,
+    /// The join of what this replica and the witnesses have logged, committed or not, and what those have applied.
+    logged: Frontier,
+    /// What this replica and the witnesses have known of during the request.
+    losses: BTreeSet<UnverifiedLoss>,
+    /// The members that have answered at all. Of another region, only a few are probed.
+    responders: BTreeSet<ReplicaId>,
+    /// The catalog version whose successor is undecided, and since when.
+    undecided_since: Option<(u32, Micros)>,
+}
+
+pub(crate) struct Removals {
+    pending: Vec<PendingRemoval>,
+    /// The replicas whose removal has passed its first check in this process. Any other one may have been declared destroyed
+    /// with the last copy of an update, which no second check reveals, so it does not enter `ConfirmedRemovals`.
+    checked_replicas: BTreeSet<ReplicaId>,
+    pub loss_tracker: DiskLossTracker,
+    random: ChaCha8Rng,
+}
+
+impl Removals {
+    pub fn new(loss_tracker: DiskLossTracker, random: ChaCha8Rng) -> Removals {
+        Removals { pending: Vec::new(), checked_replicas: BTreeSet::new(), loss_tracker, random }
+    }
+
+    pub fn submit_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        names: Vec<String>,
+        is_destroyed: bool,
+    ) {
+        let replicas = match validate_request(state, &names, is_destroyed) {
+            Ok(replicas) => replicas,
+            Err(error) => return outbox.send_admin_response(id, Err(error)),
+        };
+        let phase = if is_destroyed {
+            state.remove_members(&replicas);
+            Phase::Destroyed
+        } else if replicas.iter().any(|&replica| state.get_membership().is_member(replica)) {
+            Phase::FirstCheck
+        } else {
+            Phase::SecondCheck
+        };
+        self.start_removal(state, id, replicas, phase);
+    }
+
+    pub fn remove_region(&mut self, state: &ReplicatedState, id: RequestId, name: &str) -> Result<(), CommandError> {
+        let replicas = state.get_membership().get_region_members(find_other_region(state, name)?).to_vec();
+        if !replicas.iter().all(|&replica| state.get_catalog().is_drained(replica)) {
+            return Err(CommandError::new(ErrorCode::Refused, format!("region {name:?} is not drained")));
+        }
+        self.start_removal(state, id, replicas, Phase::Drained);
+        Ok(())
+    }
+
+    fn start_removal(&mut self, state: &ReplicatedState, id: RequestId, replicas: Vec<ReplicaId>, phase: Phase) {
+        let collector = match phase {
+            Phase::Drained => ReportCollector::new(&mut self.random, |report| report.has_drained_updates),
+            _ => create_collector(&mut self.random),
+        };
+        let deadline = state.get_time() + REQUEST_TIMEOUT;
+        let logged = state.get_replicator().get_held_streams().get_lengths();
+        let (losses, responders, undecided_since) = Default::default();
+        self.pending.push(PendingRemoval {
+            id,
+            replicas,
+            phase,
+            deadline,
+            collector,
+            logged,
+            losses,
+            responders,
+            undecided_since,
+        });
+    }
+
+    pub fn send_report(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        source: ReplicaId,
+        id: u64,
+        removed: &[ReplicaId],
+    ) {
+        state.remove_members(removed);
+        self.loss_tracker.observe_members(state);
+        let report = PeerReport {
+            frontier: state.get_replicator().is_serving().then(|| state.get_visible_frontier()),
+            are_removals_durable: state.get_replicator().are_removals_durable(),
+            log_lengths: state.get_replicator().get_held_streams().get_lengths(),
+            is_awaiting_copies: state.get_replicator().is_awaiting_copies(),
+            has_drained_updates: state.is_local(source) && checkpoint_drained_updates(state),
+            losses: self.loss_tracker.list_losses(),
+            newest_wire_version: state.get_supported_wire_versions().newest,
+        };
+        outbox.send_message(state, source, PeerMessage::Report { id, report });
+    }
+
+    pub fn handle_report(
+        &mut self,
+        state: &ReplicatedState,
+        source: ReplicaId,
+        collector_id: u64,
+        report: &PeerReport,
+    ) {
+        for removal in &mut self.pending {
+            removal.responders.insert(source);
+            if removal.phase == Phase::Destroyed && report.is_awaiting_copies {
+                continue;
+            }
+            if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
+                let member_count = state.get_catalog().get_members().len();
+                removal.losses.extend(report.losses.iter().filter(|loss| usize::from(loss.lost.0) < member_count));
+                match &report.frontier {
+                    Some(applied) => {
+                        let local =
+                            applied.get_positions().iter().filter(|position| state.is_local(position.0.get_origin()));
+                        removal.logged.join(&local.chain(report.log_lengths.get_positions()).copied().collect());
+                    }
+                    None if removal.phase == Phase::Destroyed => {}
+                    None => continue,
+                }
+            }
+            removal.collector.handle_report(source, collector_id, report);
+        }
+    }
+
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.loss_tracker.run_timers(state, outbox);
+        self.pending.retain_mut(|removal| {
+            removal.losses.extend(self.loss_tracker.list_losses());
+            let (previous_phase, result) = (removal.phase, removal.advance(state, &mut self.random));
+            if (previous_phase, removal.phase) == (Phase::FirstCheck, Phase::SecondCheck) {
+                self.checked_replicas.extend(&removal.replicas);
+            }
+            let response = match result {
+                Ok(()) => {
+                    if removal.phase == Phase::SecondCheck {
+                        self.loss_tracker.confirm_removal(state, &removal.replicas);
+                        let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
+                        peers.retain(|&peer| peer != state.get_id());
+                        for &removed in removal.replicas.iter().filter(|id| self.checked_replicas.contains(id)) {
+                            self.loss_tracker.confirmed_removals.announce_removal(state, outbox, &peers, removed);
+                        }
+                        outbox.multicast_message(state, peers, &PeerMessage::ConfirmRemoval(removal.replicas.clone()));
+                        removal.phase = Phase::VoterChange;
+                        return true;
+                    }
+                    let describe = |&replica| format!("removed replica {}", state.get_member_name(replica));
+                    let mut lines = Vec::from_iter(removal.replicas.iter().map(describe));
+                    if removal.phase == Phase::VoterChange && state.get_replicator().is_awaiting_voter_change() {
+                        lines.push("seals are stuck, so it counts as a failed replica until they resume".to_owned());
+                    }
+                    Ok(AdminResponse::Done(lines))
+                }
+                Err(_) if state.get_time() < removal.deadline => {
+                    removal.collector.send_requests(state, outbox);
+                    return true;
+                }
+                Err(reason) if removal.phase == Phase::FirstCheck => Err(CommandError::new(ErrorCode::Refused, reason)),
+                Err(reason) => {
+                    let message =
+                        format!("the removal has begun, but {reason}. Keep the disks, and repeat the request");
+                    Err(CommandError::new(ErrorCode::Unknown, message))
+                }
+            };
+            outbox.send_admin_response(removal.id, response);
+            false
+        });
+        let unconfirmed = self.pending.iter().filter(|removal| removal.phase == Phase::SecondCheck);
+        let replicas = unconfirmed.flat_map(|removal| removal.replicas.iter().copied());
+        self.loss_tracker.confirmed_removals.pending =
+            replicas.filter(|replica| self.checked_replicas.contains(replica)).collect();
+    }
+}
+
+fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
+    ReportCollector::new(random, |report| report.are_removals_durable)
+}
+
+impl PendingRemoval {
+    /// Fails with what the removal waits for.
+    fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+        let version = state.get_catalog().get_version();
+        let unchanged = self.undecided_since.filter(|&(previous_version, _)| previous_version == version);
+        self.undecided_since = state.has_catalog_proposal().then(|| unchanged.unwrap_or((version, state.get_time())));
+        if self.phase == Phase::VoterChange {
+            return self.check_votes(state);
+        }
+        if self.phase == Phase::Drained {
+            if let Some(open) = find_unclosed_drained_stream(state) {
+                let names =
+                    Vec::from_iter(open.descriptor.list_replicas().into_iter().map(|id| state.get_member_name(id)));
+                return Err(format!("the stream that {} hold is not closed yet", names.join(", ")));
+            }
+            let has_second_copy =
+                state.get_membership().spans_failure_groups(state.get_id(), |peer| self.collector.has_report(peer));
+            if !(checkpoint_drained_updates(state) && has_second_copy) {
+                return Err(
+                    "two failure groups of this region have not yet checkpointed the drained updates".to_owned()
+                );
+            }
+            state.remove_members(&self.replicas);
+            (self.phase, self.collector) = (Phase::Destroyed, create_collector(random));
+        }
+        if self.phase == Phase::FirstCheck {
+            self.check_copies(state)?;
+            self.check_losses(state)?;
+            self.check_stopped(state)?;
+            // Another removal may have taken effect meanwhile.
+            self.replicas.iter().try_for_each(|&replica| check_removable(state, replica, false))?;
+            state.remove_members(&self.replicas);
+            self.logged.join(&state.get_replicator().get_held_streams().get_lengths());
+            (self.phase, self.collector) = (Phase::SecondCheck, create_collector(random));
+        }
+        if self.phase == Phase::SecondCheck {
+            self.check_copies(state)?;
+        }
+        self.check_durability(state)?;
+        if self.phase == Phase::Destroyed { self.check_survivors(state) } else { Ok(()) }
+    }
+
+    /// A voter change needs seals, and a removal must succeed without them.
+    fn check_votes(&self, state: &mut ReplicatedState) -> Result<(), String> {
+        let may_seals_be_stuck = state.list_unaccepted_losses().next().is_some()
+            || self.undecided_since.is_some_and(|(_, since)| state.get_time() >= since + STUCK_PROPOSAL_TIMEOUT);
+        if state.get_replicator().is_awaiting_voter_change() && !may_seals_be_stuck {
+            return Err("the remaining replicas have not yet checkpointed, and taken over its vote".to_owned());
+        }
+        Ok(())
+    }
+
+    /// This replica's own link to the one that leaves may be broken.
+    fn check_stopped(&self, state: &ReplicatedState) -> Result<(), String> {
+        let members = self.replicas.iter().filter(|&&replica| state.get_membership().is_member(replica));
+        for &replica in members.filter(|_| state.get_wire_version() >= UNREACHABLE_REPORT_WIRE_VERSION) {
+            if let Some(peer) = state.get_replicator().find_peer_that_may_reach(replica) {
+                let [name, peer_name] = [replica, peer].map(|member| state.get_member_name(member));
+                return Err(format!("replica {name:?} is running, according to {peer_name}; stop it first"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_losses(&self, state: &ReplicatedState) -> Result<(), String> {
+        let Some(loss) = self.losses.iter().find(|loss| self.replicas.contains(&loss.survivor)) else { return Ok(()) };
+        let [survivor, lost] = [loss.survivor, loss.lost].map(|replica| state.get_member_name(replica));
+        Err(format!(
+            "{survivor} may have the last copy of updates that it acknowledged together with {lost}, whose log has \
+             since been lost or removed: run it until 10 s after `replica check-restart` passes, or declare its disk \
+             destroyed"
+        ))
+    }
+
+    /// A survivor may have an update of the destroyed replicas in memory only.
+    fn check_survivors(&self, state: &ReplicatedState) -> Result<(), String> {
+        let replicator = state.get_replicator();
+        let is_running = |peer: &ReplicaId| replicator.is_reachable(*peer).unwrap_or(self.responders.contains(peer));
+        let awaited = (replicator.is_awaiting_copies().then_some(state.get_id()))
+            .or_else(|| self.collector.list_missing_peers(state).into_iter().find(is_running));
+        let Some(name) = awaited.map(|replica| state.get_member_name(replica)) else { return Ok(()) };
+        Err(format!("what {name} has applied is not yet known to be on disk in two failure groups"))
+    }
+
+    fn is_witness(&self, state: &ReplicatedState, peer: ReplicaId) -> bool {
+        let membership = state.get_membership();
+        self.replicas.iter().any(|&replica| {
+            membership.get_region(replica) == membership.get_region(peer)
+                && !membership.is_same_failure_group(replica, peer)
+        })
+    }
+
+    fn check_copies(&self, state: &mut ReplicatedState) -> Result<(), String> {
+        let mut missing_witnesses = self.collector.list_missing_peers(state);
+        missing_witnesses.retain(|&peer| self.is_witness(state, peer));
+        if !missing_witnesses.is_empty() {
+            let names = Vec::from_iter(missing_witnesses.iter().map(|&peer| state.get_member_name(peer))).join(", ");
+            return Err(format!(
+                "no answer came from {names}, which may have acknowledged updates together with the replica that \
+                 leaves: let them start, reconnect and catch up, or declare their disks destroyed"
+            ));
+        }
+        if let Some((stream, _)) = self.logged.get_positions().iter().find(|&&position| !state.is_decided(position)) {
+            return Err(format!(
+                "this replica has not yet applied all that its region has logged, in a stream of {}. If that lasts, a \
+                 stopped replica holds an open stream that cannot close without it: start it, or declare its disk destroyed",
+                state.get_member_name(stream.get_origin())
+            ));
+        }
+        if !state.has_two_copies_without(&self.replicas) {
+            return Err("the remaining replicas do not yet have two copies of every update".to_owned());
+        }
+        Ok(())
+    }
+
+    /// The removal must be logged here and in another failure group, if the cluster still has one.
+    fn check_durability(&self, state: &ReplicatedState) -> Result<(), String> {
+        let membership = state.get_membership();
+        let is_independent = |&peer: &ReplicaId| {
+            !state.is_local(peer) || membership.get_failure_group(peer) != membership.get_failure_group(state.get_id())
+        };
+        let mut peers = membership.list_members().filter(is_independent).peekable();
+        let is_durable = state.get_replicator().are_removals_durable()
+            && (peers.peek().is_none() || peers.any(|peer| self.collector.has_report(peer)));
+        if is_durable { Ok(()) } else { Err("it is not yet logged in two failure groups".to_owned()) }
+    }
+}
+
+fn validate_request(
+    state: &ReplicatedState,
+    names: &[String],
+    is_destroyed: bool,
+) -> Result<Vec<ReplicaId>, CommandError> {
+    let find_member = |name: &String| {
+        let member = state.get_catalog().find_member(name);
+        member.ok_or_else(|| CommandError::new_malformed(format!("no replica is named {name:?}")))
+    };
+    let replicas: Vec<ReplicaId> = names.iter().map(find_member).collect::<Result<_, _>>()?;
+    // The last survivor of a region cannot catch up until the destroyed replicas are removed.
+    let may_remove = state.get_replicator().is_serving() || (is_destroyed && state.get_replicator().has_probed_peers());
+    if !may_remove {
+        return Err(CommandError::new(ErrorCode::Refused, "this replica is catching up"));
+    }
+    for &replica in &replicas {
+        check_removable(state, replica, is_destroyed)
+            .map_err(|reason| CommandError::new(ErrorCode::Refused, reason))?;
+    }
+    Ok(replicas)
+}
+
+/// Unless its disk is declared destroyed, no open stream may depend on `replica`, and three failure groups must remain.
+fn check_removable(state: &ReplicatedState, replica: ReplicaId, is_destroyed: bool) -> Result<(), String> {
+    let (membership, name) = (state.get_membership(), state.get_member_name(replica));
+    let (region, is_member) = (membership.get_region(replica), membership.is_member(replica));
+    if is_member && state.get_replicator().is_reachable(replica) == Some(true) {
+        return Err(format!("replica {name:?} is running; stop it first"));
+    }
+    let needs_its_region = !is_destroyed || (is_member && !state.list_reachable_members(region).is_empty());
+    if region != state.get_region() && needs_its_region {
+        return Err(format!(
+            "send the request to a replica in the region of {name:?}, which can tell whether it is running"
+        ));
+    }
+    if is_destroyed || !is_member {
+        return Ok(());
+    }
+    if membership.list_failure_groups(region).iter().filter(|group| **group != [replica]).count() < 3 {
+        return Err(format!("without {name:?} its region would have fewer than 3 failure groups; add a replica first"));
+    }
+    let mut open_streams = state.get_table().list_open_streams(region);
+    if open_streams.any(|stream| stream.descriptor.list_known_holders().any(|holder| holder.replica == replica)) {
+        return Err(format!(
+            "replica {name:?} still holds an open stream; retry shortly, or declare its disk destroyed"
+        ));
+    }
+    Ok(())
+}

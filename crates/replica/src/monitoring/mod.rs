@@ -1,0 +1,6 @@
+//! What a replica reports to operators: its status, its alarms and its memory usage.
+
+pub(crate) mod alarms;
+pub(crate) mod memory;
+pub(crate) mod replication_alarms;
+pub(crate) mod status;

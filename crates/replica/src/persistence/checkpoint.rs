@@ -1,0 +1,344 @@
+//! Writes point-in-time checkpoints while updates continue.
+
+use latchdb_command::{Frontier, ReplicaId, Timestamp};
+use latchdb_repair::{DeltaExchange, SavedHistory, SnapshotPosition};
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_storage::{CheckpointError, CheckpointReader};
+use latchdb_store::{ColdManifest, ScanId, SnapshotStep};
+use latchdb_stream::Batch;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{EncodedChange, check_encoded_changes};
+use crate::monitoring::alarms::Alarms;
+use crate::outbox::Outbox;
+use crate::persistence::disk::CheckpointAction;
+use crate::persistence::startup::build_mismatch_error;
+use crate::settings::Settings;
+use crate::state::ReplicatedState;
+use crate::timing::draw_deadline;
+use crate::wire::version::WireVersions;
+
+/// Holds the scan to about a third of the engine thread.
+pub(crate) const STEP_INTERVAL: Micros = 900;
+/// A checkpoint that nothing waits for takes a third of that.
+const RELAXED_STEP_INTERVAL: Micros = 3 * STEP_INTERVAL;
+/// While received batches wait to be applied, a checkpoint takes only enough steps to finish at all.
+const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
+/// The interval between checkpoints doubles at this many keys, so that their share of the CPU stays near 1%.
+const KEYS_PER_INTERVAL: u64 = 6_000_000;
+const MAX_PENDING_COMMAND_COUNT: usize = 16;
+/// The delay of a checkpoint that truncation or durability is waiting for.
+const URGENT_DELAY: Micros = SECOND;
+/// The number of failure groups in which one member checkpoints as soon as another region is unreachable.
+const REGION_LOSS_COPY_COUNT: usize = 2;
+/// A checkpoint has this much of the last batches of each region, which is half a second of a region at peak load.
+///
+/// Two checkpoints that are taken while batches are in flight can each have some that the other lacks, and counters cannot
+/// be merged from two such states. If the logs of that region are then destroyed, only these batches reconcile them.
+const RECENT_BYTES_PER_REGION: usize = 2 << 20;
+
+/// Starts the first chunk of a checkpoint, in which the recent batches and the epoch history may follow.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointHeader {
+    pub catalog: Vec<EncodedChange>,
+    pub removed: Vec<ReplicaId>,
+    pub position: SnapshotPosition,
+}
+
+/// The sections of the first chunk. They take up to 10 MB, so the checkpoint thread encodes them.
+pub(crate) type FirstChunk = (CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest);
+
+impl CheckpointHeader {
+    /// Reads the first chunk. Returns the header, the recent batches, the epoch history and the cold manifest.
+    pub fn read(reader: &mut CheckpointReader, supported: WireVersions) -> Result<FirstChunk, CheckpointError> {
+        let chunk = reader.read_chunk()?.unwrap_or_default();
+        check_encoded_changes(&chunk, supported).map_err(std::io::Error::other)?;
+        let (header, remainder) =
+            postcard::take_from_bytes::<CheckpointHeader>(&chunk).map_err(build_mismatch_error)?;
+        let (recent_batches, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        let (history, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        let (cold_manifest, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        Ok((header, recent_batches, history, cold_manifest))
+    }
+}
+
+fn take_optional_section<'a, T: Default + Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<(T, &'a [u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
+}
+
+/// Whether this replica should now save the entries of an unreachable region, whose disks may be destroyed. Without them,
+/// this region could accept no sealable update after a restart: it has announced watermarks past them.
+fn is_saving_unreachable_region(state: &ReplicatedState) -> bool {
+    let replicator = state.get_replicator();
+    if !replicator.has_unsaved_entries_of_unreachable_region() {
+        return false;
+    }
+    let groups = state.get_membership().list_failure_groups(state.get_region());
+    let writers =
+        groups.iter().filter_map(|group| group.iter().find(|&&member| replicator.is_reachable(member) == Some(true)));
+    writers.take(REGION_LOSS_COPY_COUNT).any(|&writer| writer == state.get_id())
+}
+
+struct RunningCheckpoint {
+    /// `None` once the last chunk is issued, or after an error.
+    scan: Option<ScanId>,
+    frontier: Frontier,
+    cold_manifest: ColdManifest,
+    table_version: u64,
+    pending_command_count: usize,
+    next_step_at: Micros,
+    is_failed: bool,
+}
+
+impl RunningCheckpoint {
+    fn issue_command(&mut self, outbox: &mut Outbox, action: CheckpointAction) {
+        self.pending_command_count += 1;
+        outbox.issue_checkpoint_command(action);
+    }
+}
+
+pub(crate) struct Checkpointer {
+    running: Option<RunningCheckpoint>,
+    /// Set when the state first differs from the last checkpoint.
+    due_at: Option<Micros>,
+    retry_at: Micros,
+    /// When the shutdown began, and what was applied when this replica stopped serving.
+    shutdown: Option<(Micros, Option<Frontier>)>,
+    checkpointed_version: u64,
+    /// The result of `Store::get_retirement_version` when the last checkpoint began.
+    retirement_version: usize,
+    /// Batches up to this timestamp may have keys of retired keyspaces.
+    retirement_timestamp: Timestamp,
+    /// The size of the log records written since the last checkpoint began.
+    log_growth: u64,
+    /// The value of `ColdStatistics::flushed_bytes` when the last checkpoint began.
+    checkpointed_flush_bytes: u64,
+    /// Whether truncation or durability has asked for a checkpoint since the last complete one.
+    is_awaited: bool,
+    /// Whether finality was held when a checkpoint could last have started.
+    has_seen_hold: bool,
+    /// Whether an installation has cancelled a checkpoint since the last complete one.
+    was_cancelled: bool,
+    started_count: u64,
+    checkpoint_count: u64,
+    checkpoint_interval_ms: u64,
+    checkpoint_log_bytes: u64,
+    random: ChaCha8Rng,
+}
+
+impl Checkpointer {
+    pub fn new(settings: &Settings, random: ChaCha8Rng) -> Checkpointer {
+        Checkpointer {
+            running: None,
+            due_at: None,
+            retry_at: 0,
+            shutdown: None,
+            checkpointed_version: 0,
+            retirement_version: 0,
+            retirement_timestamp: 0,
+            log_growth: 0,
+            checkpointed_flush_bytes: 0,
+            is_awaited: false,
+            has_seen_hold: false,
+            was_cancelled: false,
+            started_count: 0,
+            checkpoint_count: 0,
+            checkpoint_interval_ms: settings.checkpoint_interval_ms,
+            checkpoint_log_bytes: settings.checkpoint_log_bytes,
+            random,
+        }
+    }
+
+    pub fn get_started_count(&self) -> u64 {
+        self.started_count
+    }
+
+    pub fn get_checkpoint_count(&self) -> u64 {
+        self.checkpoint_count
+    }
+
+    pub fn record_log_write(&mut self, written_bytes: u64) {
+        self.log_growth += written_bytes;
+    }
+
+    pub fn begin_shutdown(&mut self, now: Micros) {
+        self.shutdown.get_or_insert((now, None));
+    }
+
+    /// Returns whether the process may exit. Otherwise a checkpoint starts, if one is needed.
+    ///
+    /// No log of this region has the batches of other regions. Unless peers that keep running can save them, they would
+    /// be lost with their own region, although this replica has answered from them.
+    pub fn poll_shutdown(&mut self, state: &ReplicatedState) -> bool {
+        let (replicator, now) = (state.get_replicator(), state.get_time());
+        let Some((started_at, frontier)) = &mut self.shutdown else { return true };
+        let frontier = frontier.get_or_insert_with(|| state.get_table().get_frontier());
+        // A replica that is catching up has given no answer, and a checkpoint that has failed would fail again.
+        if !replicator.is_serving() || self.retry_at > *started_at || !replicator.has_unsaved_remote_entries(frontier) {
+            return true;
+        }
+        if !replicator.have_peers_kept_running(None) && self.running.is_none() {
+            (self.due_at, self.is_awaited) = (Some(now), true);
+        }
+        replicator.have_peers_kept_running(Some(*started_at))
+    }
+
+    /// Schedules a checkpoint soon, because the state holds data that this replica's disk does not.
+    pub fn request_checkpoint(&mut self, now: Micros) {
+        self.is_awaited = true;
+        let deadline = draw_deadline(&mut self.random, now, URGENT_DELAY);
+        self.due_at = Some(self.due_at.map_or(deadline, |due_at| due_at.min(deadline)));
+    }
+
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
+        if deltas.has_priority(state.get_time()) {
+            return self.cancel_for_state_delta(state);
+        }
+        self.is_awaited |= state.get_replicator().is_checkpoint_urgent();
+        if self.running.is_some()
+            || state.get_time() < self.retry_at
+            || (self.checkpointed_version == state.get_table().get_version()
+                && self.retirement_version == state.get_store().get_retirement_version()
+                && !state.get_store().has_obsolete_cold_files())
+        {
+            return;
+        }
+        // The end of a hold rests on batches of other regions, which a restart during their outage would forget.
+        let is_held = state.get_store().get_hold_release_key().is_some();
+        if std::mem::replace(&mut self.has_seen_hold, is_held) && !is_held {
+            (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
+        }
+        if self.due_at.is_none() {
+            let interval_count = 1 + state.get_store().get_key_count() / KEYS_PER_INTERVAL;
+            self.due_at = Some(draw_deadline(
+                &mut self.random,
+                state.get_time(),
+                interval_count * self.checkpoint_interval_ms * MILLISECOND,
+            ));
+        }
+        if is_saving_unreachable_region(state) {
+            (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
+        } else if state.get_replicator().is_checkpoint_urgent() {
+            self.request_checkpoint(state.get_time());
+        }
+        // A start deletes the cold files that its checkpoint does not name, and has to evict their keys again.
+        let flushed_bytes = state.get_store().get_cold_statistics().flushed_bytes - self.checkpointed_flush_bytes;
+        let is_due = self.due_at <= Some(state.get_time())
+            || flushed_bytes > state.get_store().get_statistics().memory_bytes
+            || self.log_growth >= self.checkpoint_log_bytes;
+        if is_due && state.can_take_snapshot() {
+            self.begin_checkpoint(state, outbox, deltas);
+        }
+    }
+
+    fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
+        self.due_at = None;
+        self.started_count += 1;
+        self.log_growth = 0;
+        self.checkpointed_flush_bytes = state.get_store().get_cold_statistics().flushed_bytes;
+        let retirement_version = state.get_store().get_retirement_version();
+        if std::mem::replace(&mut self.retirement_version, retirement_version) != retirement_version {
+            // The last checkpoint and the log have retired keys, and an idle log would never fill its segment.
+            self.checkpointed_version = 0;
+            self.retirement_timestamp = state.get_table().get_max_timestamp();
+            outbox.rotate_log_files(state.get_catalog());
+        }
+        let (epochs, history) = deltas.save_history(state.get_time());
+        let cold_manifest = state.create_cold_manifest(&epochs);
+        let (scan, position) = state.begin_stamped_snapshot(epochs);
+        let header = CheckpointHeader {
+            catalog: state.get_catalog().get_changes().to_vec(),
+            removed: state.get_membership().list_removed(),
+            position,
+        };
+        let mut recent_batches = state.get_replicator().list_recent_batches(RECENT_BYTES_PER_REGION);
+        recent_batches.retain(|batch| batch.payload.is_empty() || batch.timestamp > self.retirement_timestamp);
+        let recent_batches = Vec::from_iter(recent_batches.into_iter().cloned());
+        let first_chunk = Box::new((header, recent_batches, history, cold_manifest.clone()));
+        let running = self.running.insert(RunningCheckpoint {
+            scan: Some(scan),
+            cold_manifest,
+            frontier: state.get_table().get_frontier(),
+            table_version: state.get_table().get_version(),
+            pending_command_count: 0,
+            next_step_at: state.get_time(),
+            is_failed: false,
+        });
+        running.issue_command(outbox, CheckpointAction::Begin(first_chunk));
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        let running = self.running.as_ref()?;
+        (running.scan.is_some() && running.pending_command_count < MAX_PENDING_COMMAND_COUNT)
+            .then_some(running.next_step_at)
+    }
+
+    /// A running scan makes an installation encode the old state of each key, and use one thread. The next checkpoint
+    /// is not cancelled, so that a series of state deltas cannot prevent them all.
+    fn cancel_for_state_delta(&mut self, state: &mut ReplicatedState) {
+        if !self.was_cancelled
+            && let Some(running) = &mut self.running
+            && let Some(scan) = running.scan.take()
+        {
+            state.cancel_scan(scan);
+            (running.is_failed, self.was_cancelled, self.due_at) = (true, true, Some(state.get_time()));
+            self.running.take_if(|running| running.pending_command_count == 0);
+        }
+    }
+
+    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        if self.get_deadline().is_some_and(|deadline| deadline <= state.get_time())
+            && let Some(running) = &mut self.running
+            && let Some(scan) = running.scan
+            && (!state.get_replicator().has_applicable_entries()
+                || state.get_time() >= running.next_step_at + BUSY_STEP_INTERVAL)
+        {
+            let is_awaited = self.is_awaited || state.get_store().is_eviction_urgent();
+            running.next_step_at = state.get_time() + if is_awaited { STEP_INTERVAL } else { RELAXED_STEP_INTERVAL };
+            match state.poll_snapshot(scan) {
+                SnapshotStep::InProgress => {}
+                SnapshotStep::Chunk(chunk) => running.issue_command(outbox, CheckpointAction::Write(chunk)),
+                SnapshotStep::Finished => {
+                    running.scan = None;
+                    running.issue_command(outbox, CheckpointAction::Finish);
+                }
+            }
+        }
+    }
+
+    pub fn handle_completion(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        alarms: &mut Alarms,
+        result: Result<(), String>,
+    ) {
+        let Some(running) = &mut self.running else { return };
+        running.pending_command_count -= 1;
+        if let Err(error) = result
+            && !std::mem::replace(&mut running.is_failed, true)
+        {
+            running.scan.take().into_iter().for_each(|scan| state.cancel_scan(scan));
+            alarms.raise_alarm("checkpoint_failed", format!("cannot write a checkpoint: {error}"));
+        }
+        let Some(finished) =
+            self.running.take_if(|running| running.scan.is_none() && running.pending_command_count == 0)
+        else {
+            return;
+        };
+        if finished.is_failed {
+            self.retry_at = draw_deadline(&mut self.random, state.get_time(), 2 * URGENT_DELAY);
+            self.due_at = Some(self.retry_at);
+            return;
+        }
+        tracing::debug!("wrote a checkpoint");
+        alarms.clear_alarm("checkpoint_failed");
+        self.checkpoint_count += 1;
+        self.was_cancelled = false;
+        self.checkpointed_version = finished.table_version;
+        state.confirm_cold_manifest(&finished.cold_manifest);
+        state.handle_checkpoint(finished.frontier);
+        outbox.compact_catalog_records(state.get_catalog());
+    }
+}

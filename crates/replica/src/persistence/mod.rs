@@ -1,0 +1,12 @@
+//! The files of a replica: how they are loaded at a start, and written while it runs.
+
+pub(crate) mod checkpoint;
+pub(crate) mod disk;
+pub(crate) mod genesis_confirmation;
+pub(crate) mod identity;
+pub(crate) mod inspection;
+mod migration_check;
+pub(crate) mod remote_log;
+pub(crate) mod reserved_tag;
+pub(crate) mod startup;
+pub(crate) mod stored_value;

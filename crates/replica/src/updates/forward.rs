@@ -1,0 +1,225 @@
+//! Forwards updates from a learner to an origin, to the home region of their keyspace, or to the owner of their writer.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+
+use latchdb_command::{CommandError, ErrorCode, Frontier, Operation, RegionId, ReplicaId};
+use latchdb_replication::Micros;
+use latchdb_stream::Membership;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::timing::REQUEST_TIMEOUT;
+use crate::updates::open_requests::{OpenRequests, Part};
+use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
+
+/// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
+const REMEMBERED_PROCESS_COUNT: usize = 32;
+
+pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("the update was forwarded and has not been confirmed; retry the same update"),
+};
+
+/// A part that its target has answered. It is resolved once its batches are applied here too, so that the
+/// client's next query at this replica sees it.
+struct AnsweredPart {
+    sent: SentPart,
+    failures: Vec<(u32, CommandError)>,
+    frontier: Frontier,
+}
+
+struct SentPart {
+    part: Part,
+    target: ReplicaId,
+    incarnation: Option<u64>,
+    /// The result of `count_losses` when the part was sent.
+    loss_count: usize,
+}
+
+/// Returns a number that increases whenever a batch that a peer has confirmed may have lost a copy, or both. The frontier
+/// does not show that, since a lossy `Close` has the sequence of the first lost batch.
+fn count_losses(state: &ReplicatedState) -> usize {
+    state.get_membership().get_removed_count() + state.get_table().list_lossy_closes().count()
+}
+
+pub(crate) struct Forwarder {
+    sent: BTreeMap<u64, SentPart>,
+    answered: Vec<AnsweredPart>,
+    last_id: u64,
+    /// The size of the updates in `sent`.
+    sent_bytes: usize,
+    /// The highest request ID from each recent process of each member, by issuer, oldest first.
+    received: BTreeMap<ReplicaId, VecDeque<(u64, u64)>>,
+    random: ChaCha8Rng,
+}
+
+impl Forwarder {
+    pub fn new(random: ChaCha8Rng) -> Forwarder {
+        Forwarder {
+            sent: BTreeMap::new(),
+            answered: Vec::new(),
+            last_id: 0,
+            sent_bytes: 0,
+            received: BTreeMap::new(),
+            random,
+        }
+    }
+
+    pub fn get_sent_bytes(&self) -> usize {
+        self.sent_bytes
+    }
+
+    pub fn forward_part(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        open: &mut OpenRequests,
+        part: Part,
+        home: RegionId,
+    ) {
+        let mut members = state.list_reachable_members(home);
+        members.shuffle(&mut self.random);
+        let rate_member = |member: &ReplicaId| state.get_replicator().rate_update_receiver(*member);
+        let Some(target) = members.into_iter().max_by_key(rate_member) else {
+            let message = format!(
+                "the keyspace's home region {:?} is unreachable",
+                state.get_catalog().get_regions()[usize::from(home.0)]
+            );
+            return open.fail_part(state, outbox, &part, &CommandError::new(ErrorCode::WrongRegion, message));
+        };
+        self.send_part(state, outbox, open, part, target);
+    }
+
+    pub fn send_part(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        open: &OpenRequests,
+        part: Part,
+        target: ReplicaId,
+    ) {
+        self.last_id += 1;
+        let hop_count = open.get_hop_count(&part).saturating_add(1);
+        let incarnation = state.get_replicator().find_incarnation(target);
+        let updates = part.updates.as_bytes().clone();
+        let mut after = state.get_table().get_frontier();
+        part.after.iter().for_each(|frontier| after.join(frontier));
+        if !state.is_local(target) {
+            let membership = state.get_membership();
+            after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
+        }
+        self.sent_bytes += updates.len();
+        let request = ForwardedRequest {
+            incarnation: incarnation.unwrap_or(0),
+            issuer: state.get_issuer(),
+            id: self.last_id,
+            hop_count,
+            kind: part.kind,
+            after,
+            updates,
+        };
+        outbox.send_message(state, target, build_forward_message(state, &part, request));
+        let loss_count = count_losses(state);
+        self.sent.insert(self.last_id, SentPart { part, target, incarnation, loss_count });
+    }
+
+    /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
+    pub fn accept_request(&mut self, membership: &Membership, source: ReplicaId, issuer: u64, id: u64) -> bool {
+        let processes = self.received.entry(source).or_default();
+        if let Some((_, last_id)) = processes.iter_mut().rfind(|process| process.0 == issuer) {
+            return std::mem::replace(last_id, id.max(*last_id)) < id;
+        }
+        if processes.len() == REMEMBERED_PROCESS_COUNT {
+            processes.pop_front();
+        }
+        processes.push_back((issuer, id));
+        self.received.retain(|&member, _| membership.is_member(member));
+        true
+    }
+
+    pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
+        if let Some(sent) = self.sent.remove(&id) {
+            let part = &sent.part;
+            self.sent_bytes -= part.updates.as_bytes().len();
+            failures.retain(|failure| failure.0 < part.updates.get_count());
+            failures.dedup_by_key(|failure| failure.0);
+            // `SEALED` reveals that the key is final, so the session's next query must not read it as pending.
+            let reveals_state = failures.len() < part.updates.get_count() as usize
+                || failures.iter().any(|failure| failure.1.code.reveals_state());
+            let frontier = if reveals_state { frontier } else { Frontier::default() };
+            self.answered.push(AnsweredPart { sent, failures, frontier });
+        }
+    }
+
+    pub fn resolve_replies(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+        let table = state.get_table();
+        for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
+        {
+            if answered.sent.loss_count == count_losses(state) {
+                state.claim_frontier(&answered.frontier);
+                open.record_forwarded_part(&answered.sent.part);
+                open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
+            } else {
+                open.fail_part(state, outbox, &answered.sent.part, &NOT_CONFIRMED);
+            }
+        }
+    }
+
+    pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+        let (now, replicator) = (state.get_time(), state.get_replicator());
+        // The sooner a client retries after the failure of an origin, the sooner it reaches another.
+        let has_failed = |&SentPart { ref part, target, incarnation, .. }: &SentPart| {
+            is_expired(part, now)
+                || state.is_local(target)
+                    && (replicator.is_reachable(target) == Some(false)
+                        || replicator.has_lost_streams(target)
+                        || replicator.find_incarnation(target) != incarnation)
+        };
+        let mut failed =
+            Vec::from_iter(self.sent.extract_if(.., |_, sent| has_failed(sent)).map(|(_, sent)| sent.part));
+        self.sent_bytes -= failed.iter().map(|part| part.updates.as_bytes().len()).sum::<usize>();
+        let unapplied = self.answered.extract_if(.., |answered| has_failed(&answered.sent));
+        failed.extend(unapplied.map(|answered| answered.sent.part));
+        failed.iter().for_each(|part| open.fail_part(state, outbox, part, &NOT_CONFIRMED));
+    }
+}
+
+/// Adds the tokens of `part` to `request` if its receiver may know an open race.
+fn build_forward_message(state: &ReplicatedState, part: &Part, request: ForwardedRequest) -> PeerMessage {
+    let has_newer_catalog =
+        || part.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
+    if part.tokens.is_empty()
+        || state.get_wire_version() < RACE_ORDER_WIRE_VERSION
+        || !(state.get_store().has_undecided_races() || has_newer_catalog())
+    {
+        return PeerMessage::Forward(request);
+    }
+    let token_timeout = part.token_deadline.saturating_sub(state.get_time());
+    PeerMessage::ForwardWithTokens { request, tokens: part.tokens.encode().into(), token_timeout }
+}
+
+fn is_expired(part: &Part, now: Micros) -> bool {
+    let has_ruling = || part.updates.iter().any(|update| matches!(update.operation, Operation::Rule(_)));
+    now >= part.received_at + part.ruling_timeout || (now >= part.received_at + REQUEST_TIMEOUT && !has_ruling())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn detects_copies_from_recent_processes_and_forgets_the_others() {
+        let (mut forwarder, mut membership) = (Forwarder::new(ChaCha8Rng::seed_from_u64(0)), Membership::default());
+        let [removed, source] = ["a", "b"].map(|group| membership.add_member(RegionId(0), group));
+        assert!(forwarder.accept_request(&membership, removed, 0, 1));
+        membership.remove_member(removed);
+        assert!((1..1000).all(|issuer| forwarder.accept_request(&membership, source, issuer, 1)));
+        assert!((990..1000).all(|issuer| !forwarder.accept_request(&membership, source, issuer, 1)));
+        assert_eq!(forwarder.received.values().flatten().count(), REMEMBERED_PROCESS_COUNT);
+    }
+}

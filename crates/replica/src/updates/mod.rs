@@ -1,0 +1,628 @@
+//! Queues update requests, validates them into batches, and follows each batch to its outcome. A learner forwards them
+//! instead, in the order of the queue.
+
+mod awaited_claims;
+mod awaited_rulings;
+mod batch_limit;
+mod deferred;
+mod forward;
+pub(crate) mod open_requests;
+mod overdue;
+mod repetitions;
+mod shedding;
+mod token_waits;
+mod writer_issuer;
+mod writer_routing;
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use latchdb_command::{
+    CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
+    UpdateTokens, get_keyspace,
+};
+use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
+use latchdb_store::{Exception, MemoryPressure, WriterOwner};
+use latchdb_stream::{BatchOutcome, Scope};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::awaited_claims::AwaitedClaims;
+use self::deferred::DeferredParts;
+use self::overdue::allow_short_wait;
+use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
+use self::token_waits::TokenWaits;
+pub(crate) use self::token_waits::{ObservedPositions, TOKEN_TIMEOUT};
+use self::writer_issuer::WriterIssuer;
+pub(crate) use self::writer_issuer::WriterRequester;
+use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
+use crate::interface::{RequestId, UpdateContext};
+use crate::outbox::Outbox;
+use crate::settings::Settings;
+use crate::state::{ReplicatedState, UpdatePermissions};
+use crate::timing::REQUEST_TIMEOUT;
+use crate::updates::awaited_rulings::AwaitedRulings;
+use crate::updates::forward::{Forwarder, NOT_CONFIRMED};
+use crate::updates::open_requests::{OpenRequests, Part, RequestKind, Requester};
+use crate::updates::shedding::OverloadDetector;
+use crate::wire::{ForwardedRequest, PeerMessage};
+
+/// About a millisecond of validation.
+const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
+/// While joins are behind, an origin appends nothing beyond this many unapplied updates of its own. The excess then
+/// waits in the queue, where it can still be refused, and not in every replica's log.
+const MAX_UNAPPLIED_UPDATE_COUNT: u32 = MAX_BATCH_UPDATE_COUNT;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The same limit for large updates.
+const MAX_UNAPPLIED_BYTES: usize = MAX_BATCH_BYTES;
+/// How long sealable updates wait for a replica that is behind the watermark that it has advertised.
+const WATERMARK_WAIT_TIMEOUT: Micros = 200 * MILLISECOND;
+const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
+/// Admission normally takes milliseconds. After this long, the client is better off at another replica.
+const ADMISSION_TIMEOUT: Micros = SECOND;
+/// An update that has waited this long for a batch is shed, even without sustained overload.
+const QUEUE_TIMEOUT: Micros = SECOND;
+/// This much of `UpdateContext::delay` does not shorten a timeout, and no timeout gets shorter than this. A request that was
+/// held for one `REQUEST_TIMEOUT` is thus answered within 5 s.
+const MAX_UNCOUNTED_DELAY: Micros = SECOND;
+const NOT_ON_TWO_DISKS: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
+};
+
+/// The parts in a batch that is not yet applied.
+struct PendingBatch {
+    stream: StreamId,
+    sequence: u64,
+    update_count: u32,
+    byte_count: usize,
+    parts: Vec<Part>,
+}
+
+pub(crate) struct UpdatePipeline {
+    pub open: OpenRequests,
+    pub forwarder: Forwarder,
+    pub writer_issuer: WriterIssuer,
+    token_waits: TokenWaits,
+    queue: VecDeque<Part>,
+    queue_bytes: usize,
+    overload: OverloadDetector,
+    pending: Vec<PendingBatch>,
+    deferred: DeferredParts,
+    rulings: AwaitedRulings,
+    repetitions: RepeatedIncrements,
+    claims: AwaitedClaims,
+    /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
+    undecided: Vec<(Part, CommandError)>,
+    /// The time of the next retry of `deferred`, and the `compute_retry_version` of the last.
+    next_retry_at: Micros,
+    behind_watermark_since: Option<Micros>,
+    retried_version: u64,
+    /// An update counts again each time that it is retried.
+    pub validated_update_count: u64,
+    pub memory_pressure: MemoryPressure,
+    max_queue_bytes: usize,
+    /// Replaces `QUEUE_TIMEOUT` under sustained overload.
+    overload_timeout: Micros,
+}
+
+fn describe_refusal(refusal: Refusal) -> CommandError {
+    let code = if refusal == Refusal::LogFull { ErrorCode::Overloaded } else { ErrorCode::Refused };
+    CommandError::new(code, refusal.to_string())
+}
+
+/// Returns a number that changes with everything that a deferred update can be waiting for.
+fn compute_retry_version(state: &ReplicatedState) -> u64 {
+    // The end of a backfill that finds no key changes no version.
+    let polling_time = if state.get_store().has_race_backfills() { state.get_time() } else { 0 };
+    state.get_table().get_version() + state.get_store().get_load_count() + polling_time
+}
+
+/// Divides the sorted `offsets` of `part` by whether their keyspace has a home region, whose finality is independent.
+fn split_by_scope(state: &ReplicatedState, part: &Part, offsets: Vec<u32>) -> [Vec<u32>; 2] {
+    let (mut offsets, mut offsets_by_scope) = (offsets.into_iter(), [Vec::new(), Vec::new()]);
+    let mut updates = part.updates.iter().zip(0..);
+    while let Some(offset) = offsets.next()
+        && let Some((update, _)) = updates.find(|item| item.1 == offset)
+    {
+        let keyspace = state.get_store().get_schema().find_keyspace(get_keyspace(update.key));
+        offsets_by_scope[usize::from(keyspace.is_some_and(|keyspace| keyspace.home_region.is_some()))].push(offset);
+    }
+    offsets_by_scope
+}
+
+impl UpdatePipeline {
+    pub fn new(settings: &Settings, mut random: ChaCha8Rng) -> UpdatePipeline {
+        UpdatePipeline {
+            open: OpenRequests::default(),
+            token_waits: TokenWaits::default(),
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            overload: OverloadDetector::default(),
+            pending: Vec::new(),
+            deferred: DeferredParts::default(),
+            rulings: AwaitedRulings::default(),
+            repetitions: RepeatedIncrements::default(),
+            claims: AwaitedClaims::default(),
+            undecided: Vec::new(),
+            writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
+            next_retry_at: 0,
+            behind_watermark_since: None,
+            retried_version: 0,
+            validated_update_count: 0,
+            memory_pressure: MemoryPressure::Normal,
+            forwarder: Forwarder::new(random),
+            max_queue_bytes: settings.update_queue_bytes,
+            overload_timeout: settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn submit_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        requester: Requester,
+        updates: PackedUpdates,
+    ) {
+        let part = self.open.open_request(requester, updates, state.get_time());
+        self.admit_part(state, outbox, part);
+    }
+
+    pub fn submit_request_with_context(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        updates: PackedUpdates,
+        context: UpdateContext,
+    ) {
+        let is_overdue = context.is_overdue && state.get_wire_version() >= 5;
+        let requester = if is_overdue { Requester::OverdueClient(id) } else { Requester::Client(id) };
+        let counted_delay = context.delay.min(REQUEST_TIMEOUT).saturating_sub(MAX_UNCOUNTED_DELAY);
+        let mut part = self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
+        part.tokens = context.tokens;
+        part.is_backdated = counted_delay > 0;
+        part.ruling_timeout -= context.delay.min(MAX_UNCOUNTED_DELAY);
+        self.admit_part(state, outbox, part);
+    }
+
+    pub fn submit_forwarded_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        source: ReplicaId,
+        request: ForwardedRequest,
+        tokens: UpdateTokens,
+        token_timeout: Micros,
+    ) {
+        let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
+        let Ok(updates) = PackedUpdates::parse(updates) else { return };
+        if incarnation != state.get_replicator().get_incarnation() {
+            // The earlier process may have accepted another copy of this message.
+            let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
+            let frontier = Frontier::default();
+            return outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+        }
+        if !self.forwarder.accept_request(state.get_membership(), source, issuer, id) {
+            return;
+        }
+        let requester = Requester::Peer { source, issuer, id, hop_count, kind };
+        let mut part = self.open.open_request(requester, updates, state.get_time());
+        part.after = Some(Arc::new(after));
+        (part.tokens, part.token_deadline) = (tokens, part.received_at + token_timeout.min(TOKEN_TIMEOUT));
+        self.admit_part(state, outbox, part);
+    }
+
+    fn admit_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
+        if self.queue_bytes + self.forwarder.get_sent_bytes() > self.max_queue_bytes {
+            outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
+            self.open.fail_part(
+                state,
+                outbox,
+                &part,
+                &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
+            );
+        } else if state.get_replicator().is_region_backlogged() {
+            self.shed_part(state, outbox, part);
+        } else {
+            self.enqueue_after_tokens(state, part);
+        }
+    }
+
+    fn enqueue_after_tokens(&mut self, state: &ReplicatedState, part: Part) {
+        if self.token_waits.get_byte_count() > self.max_queue_bytes {
+            self.enqueue_part(part);
+        } else if let Some(part) = self.token_waits.admit_part(state, part) {
+            self.enqueue_part(part);
+        }
+    }
+
+    /// Refuses the updates of `part`, except for the urgent ones while only bulk sections are behind.
+    fn shed_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, mut part: Part) {
+        let is_urgent_admitted = !state.get_replicator().is_inbox_backlogged();
+        let offsets =
+            if is_urgent_admitted { state.get_store().list_urgent_offsets(&part.updates) } else { Vec::new() };
+        if !offsets.is_empty() {
+            let urgent = self.open.select_updates(&part, &offsets);
+            self.enqueue_after_tokens(state, urgent);
+            offsets.into_iter().for_each(|offset| part.exclude_update(offset));
+        }
+        let error =
+            CommandError::new(ErrorCode::Overloaded, "this replica or its region is behind on applying updates");
+        outbox.count_refusals(RefusalKind::Backlogged, part.count_updates());
+        self.open.fail_part(state, outbox, &part, &error);
+    }
+
+    fn enqueue_part(&mut self, mut part: Part) {
+        self.open.end_finality_wait(&mut part);
+        self.queue_bytes += part.updates.as_bytes().len();
+        // The queue expires from its front, so a part that is retried goes ahead of younger ones.
+        let is_earlier = |queued: &Part| queued.get_arrival_order() <= part.get_arrival_order();
+        if self.queue.back().is_none_or(is_earlier) {
+            self.queue.push_back(part);
+        } else {
+            self.queue.insert(self.queue.partition_point(is_earlier), part);
+        }
+    }
+
+    fn dequeue_part(&mut self, predicate: impl FnOnce(&mut Part) -> bool) -> Option<Part> {
+        let part = self.queue.pop_front_if(predicate)?;
+        self.queue_bytes -= part.updates.as_bytes().len();
+        Some(part)
+    }
+
+    /// Call after entries have been applied, so that the token of an acknowledgement covers its batch.
+    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.resolve_batches(state, outbox);
+        self.rulings.resolve_parts(state, outbox, &mut self.open);
+        self.claims.resolve_parts(state, outbox, &mut self.open);
+        self.writer_issuer.answer_requests(state, outbox);
+        self.forwarder.resolve_replies(state, outbox, &mut self.open);
+        self.resume_unblocked_parts(state, outbox);
+        self.token_waits.take_ready_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
+        while let Some(part) = self.repetitions.pop_confirmed_part(state) {
+            self.enqueue_part(part);
+        }
+        if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
+            self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
+            self.retried_version = compute_retry_version(state);
+            self.deferred.take_retryable_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
+            self.expire_undecided_parts(state, outbox);
+            std::mem::take(&mut self.undecided).into_iter().for_each(|(part, _)| self.enqueue_part(part));
+        }
+        if !self.needs_batch(state) {
+            self.overload.record_queue(state.get_time(), true);
+            return;
+        }
+        if let Some(refusal) = state.get_replicator().find_refusal() {
+            let error = describe_refusal(refusal);
+            self.queue_bytes = 0;
+            for part in std::mem::take(&mut self.queue) {
+                // Only a catalog change can give the region a second failure group again.
+                if part.is_privileged() && refusal == Refusal::SingleFailureGroup {
+                    self.enqueue_part(part);
+                } else {
+                    outbox.count_refusals(refusal.get_kind(), part.count_updates());
+                    self.open.fail_part(state, outbox, &part, &error);
+                }
+            }
+        }
+        if let Some(target) = state.get_replicator().find_forwarding_target() {
+            return self.forward_queued_parts(state, outbox, target);
+        }
+        if self.overload.is_queue_saturated(state.get_time()) {
+            self.shed_queued_parts(state, outbox);
+        }
+        if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
+            self.append_batch(state, outbox);
+            self.overload.record_queue(state.get_time(), self.queue.is_empty());
+        }
+    }
+
+    fn forward_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
+        while let Some(part) = self.dequeue_part(|_| true) {
+            if self.open.get_hop_count(&part) < MAX_HOP_COUNT {
+                self.forwarder.send_part(state, outbox, &self.open, part, target);
+            } else {
+                outbox.count_refusals(RefusalKind::NoOrigin, part.count_updates());
+                self.open.fail_part(state, outbox, &part, &describe_refusal(Refusal::NoOrigin));
+            }
+        }
+    }
+
+    fn resume_unblocked_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        for part in self.open.take_unblocked_parts() {
+            if state.get_time() < part.received_at + REQUEST_TIMEOUT {
+                self.enqueue_part(part);
+            } else {
+                let error = CommandError::new(ErrorCode::Refused, "an earlier update to the key took too long");
+                outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
+                self.open.fail_part(state, outbox, &part, &error);
+            }
+        }
+    }
+
+    fn needs_batch(&self, state: &ReplicatedState) -> bool {
+        !self.queue.is_empty()
+            || self.writer_issuer.needs_batch()
+            || state.has_due_claims()
+            || state.has_due_ruling_copies()
+    }
+
+    fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
+        let is_throttled = state.get_replicator().has_applicable_entries()
+            && (self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT
+                || self.pending.iter().map(|batch| batch.byte_count).sum::<usize>() >= MAX_UNAPPLIED_BYTES);
+        state.get_replicator().get_append_time().filter(|_| self.needs_batch(state) && !is_throttled)
+    }
+
+    fn get_retry_time(&self, state: &ReplicatedState) -> Option<Micros> {
+        let is_waiting = !self.deferred.is_empty() || !self.undecided.is_empty();
+        (is_waiting && self.retried_version != compute_retry_version(state)).then_some(self.next_retry_at)
+    }
+
+    pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
+        if self.open.has_unblocked_parts()
+            || self.rulings.has_unchecked_parts()
+            || self.repetitions.has_confirmed_part(state)
+        {
+            return Some(0);
+        }
+        self.get_append_time(state).into_iter().chain(self.get_retry_time(state)).min()
+    }
+
+    fn resolve_batches(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let mut index = 0;
+        while let Some(batch) = self.pending.get(index) {
+            match state.get_table().get_batch_outcome(batch.stream, batch.sequence) {
+                BatchOutcome::Undecided => index += 1,
+                BatchOutcome::Applied => {
+                    // A forced close also commits batches that only the surviving failure group stores.
+                    let is_single_copy = state.get_replicator().has_single_failure_group();
+                    for part in self.pending.remove(index).parts {
+                        if is_single_copy && !part.is_privileged() {
+                            self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
+                        } else {
+                            self.claims.acknowledge_part(state, outbox, &mut self.open, part);
+                        }
+                    }
+                }
+                BatchOutcome::Forgotten => {
+                    for part in self.pending.remove(index).parts {
+                        self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
+                    }
+                }
+                BatchOutcome::Discarded => {
+                    for part in self.pending.remove(index).parts {
+                        let remaining = self.open.select_updates(&part, &part.list_offsets().collect::<Vec<_>>());
+                        self.enqueue_part(remaining);
+                        self.open.resolve_part(state, outbox, &part, []);
+                    }
+                }
+            }
+        }
+    }
+
+    fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
+        let mut byte_count = 0;
+        let part_count = self.limit_next_batch(state, outbox);
+        let max_bytes = MAX_BATCH_BYTES.min(state.get_replicator().get_window_bytes());
+        let position = state.append_batch(|batch| {
+            writer_ids = self.writer_issuer.register_writers(batch);
+            while validated.len() < part_count
+                && (update_count == 0 || batch.get_size() < max_bytes)
+                && let Some(part) = self.dequeue_part(|_| true)
+            {
+                update_count += part.updates.get_count();
+                let permissions = UpdatePermissions {
+                    memory_pressure: self.memory_pressure,
+                    is_privileged: part.is_privileged(),
+                    is_baseline: part.kind == RequestKind::Baseline,
+                    is_import: matches!(part.kind, RequestKind::Baseline | RequestKind::Import),
+                    has_confirmed_copies: part.has_confirmed_copies,
+                };
+                validated
+                    .push((batch.add_updates(&part.updates, &part.tokens, permissions, part.after.as_deref()), part));
+            }
+            byte_count = batch.get_size();
+        });
+        self.validated_update_count += u64::from(update_count);
+        let mut parts = Vec::new();
+        for (validation, mut part) in validated {
+            if !validation.exceptions.is_empty() {
+                self.split_part(state, outbox, &mut part, validation.exceptions);
+            }
+            if validation.depends_on_batch {
+                parts.push(part);
+            } else {
+                self.claims.acknowledge_part(state, outbox, &mut self.open, part);
+            }
+        }
+        if let Some((stream, sequence)) = position {
+            self.writer_issuer.record_append(writer_ids, (stream, sequence), state.get_time());
+            self.pending.push(PendingBatch { stream, sequence, update_count, byte_count, parts });
+        }
+    }
+
+    fn split_part(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        part: &mut Part,
+        exceptions: Vec<(u32, Exception)>,
+    ) {
+        // `None` collects the deferred updates.
+        let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
+        let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
+        let (mut blocked_offsets, mut ruling_offsets) = (Vec::new(), Vec::new());
+        let (mut loading_offsets, mut repeated_offsets) = (Vec::new(), Vec::new());
+        let mut late_offsets_by_scope: [(Vec<u32>, Timestamp); 2] = Default::default();
+        for (offset, exception) in exceptions {
+            if exception != Exception::RepeatsRuling {
+                part.exclude_update(offset);
+            }
+            match exception {
+                Exception::Rejected(error) => {
+                    match error.code {
+                        ErrorCode::Overloaded => outbox.count_refusals(RefusalKind::MemoryLimit, 1),
+                        ErrorCode::Refused => outbox.count_refusals(RefusalKind::KeyspaceUnavailable, 1),
+                        _ => {}
+                    }
+                    self.open.reject_update(part, offset, error)
+                }
+                Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
+                Exception::AwaitsRuling => ruling_offsets.push(offset),
+                Exception::RepeatsRuling => self.open.record_ruling(part),
+                Exception::RepeatsIncrement => repeated_offsets.push(offset),
+                Exception::Blocked => blocked_offsets.push(offset),
+                Exception::Loading => loading_offsets.push(offset),
+                Exception::Late { close_timestamp, has_home_region } => {
+                    let scope = if has_home_region { Scope::Regional } else { Scope::Global };
+                    let (offsets, latest) = &mut late_offsets_by_scope[scope.get_index()];
+                    offsets.push(offset);
+                    *latest = close_timestamp.max(*latest);
+                }
+                Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
+                Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
+            }
+        }
+        let rulings = [Scope::Global, Scope::Regional].into_iter().zip(split_by_scope(state, part, ruling_offsets));
+        for (scope, offsets) in rulings.filter(|(_, offsets)| !offsets.is_empty()) {
+            self.open.record_ruling(part);
+            let mut selected = self.open.select_updates(part, &offsets);
+            allow_short_wait(state, &mut selected, scope, part.ruling_timeout);
+            self.rulings.add_part(self.open.begin_finality_wait(selected));
+        }
+        if !repeated_offsets.is_empty() {
+            self.repetitions.insert_part(state, self.open.select_updates(part, &repeated_offsets));
+        }
+        if !blocked_offsets.is_empty() {
+            let blocked = self.open.select_updates(part, &blocked_offsets);
+            self.open.block_part(blocked);
+        }
+        if !loading_offsets.is_empty() {
+            self.deferred.insert_loading_part(self.open.select_updates(part, &loading_offsets));
+        }
+        for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
+            if !offsets.is_empty() {
+                let mut selected = self.open.select_updates(part, &offsets);
+                allow_short_wait(state, &mut selected, scope, REQUEST_TIMEOUT);
+                let late = self.open.begin_finality_wait(selected);
+                match late.kind {
+                    RequestKind::Overdue => self.open.fail_part(state, outbox, &late, &NOT_FINAL),
+                    _ => self.deferred.insert_late_part(late, scope, close_timestamp),
+                }
+            }
+        }
+        for (owner, offsets) in offsets_by_owner {
+            match route_increments(state, owner, &self.open, part) {
+                IncrementRoute::Forward(target) => {
+                    let selected = self.open.select_updates(part, &offsets);
+                    self.forwarder.send_part(state, outbox, &self.open, selected, target);
+                }
+                IncrementRoute::Wait(error) => self.undecided.push((self.open.select_updates(part, &offsets), error)),
+                IncrementRoute::Fail(error) => {
+                    offsets.iter().for_each(|&offset| self.open.reject_update(part, offset, error.clone()))
+                }
+            }
+        }
+        for (home, offsets) in offsets_by_home {
+            let selected = self.open.select_updates(part, &offsets);
+            match home {
+                None => self.deferred.insert_unadmitted_part(state, selected),
+                Some(home) => self.forwarder.forward_part(state, outbox, &mut self.open, selected, home),
+            }
+        }
+    }
+
+    /// Fails the parts that have waited too long.
+    pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let now = state.get_time();
+        self.token_waits.take_expired_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
+        let is_admitted = Scope::BOTH.into_iter().all(|scope| state.get_replicator().is_admitted(scope));
+        self.behind_watermark_since =
+            state.get_replicator().is_behind_announced_watermark().then(|| self.behind_watermark_since.unwrap_or(now));
+        let (timeout, error) = if self.behind_watermark_since.is_some_and(|since| now >= since + WATERMARK_WAIT_TIMEOUT)
+        {
+            (
+                0,
+                CommandError::new(
+                    ErrorCode::Refused,
+                    "this replica is behind, and accepts no updates to sealable keys",
+                ),
+            )
+        } else if is_admitted || self.behind_watermark_since.is_some() {
+            (
+                REQUEST_TIMEOUT,
+                CommandError::new(ErrorCode::Unknown, "the update cannot be validated yet; retry the same update"),
+            )
+        } else {
+            (
+                ADMISSION_TIMEOUT,
+                CommandError::new(
+                    ErrorCode::Refused,
+                    "this replica does not yet accept updates to sealable keys, or one that finishes a race",
+                ),
+            )
+        };
+        for part in self.deferred.take_expired_polled_parts(now, timeout) {
+            if error.code == ErrorCode::Refused {
+                outbox.count_refusals(RefusalKind::NotAdmitted, part.count_updates());
+            }
+            self.open.fail_part(state, outbox, &part, &error);
+        }
+        while let Some(part) = self.deferred.pop_expired_late_part(now, REQUEST_TIMEOUT) {
+            self.open.fail_part(state, outbox, &part, &NOT_FINAL);
+        }
+        for part in self.repetitions.take_expired_parts(now) {
+            self.open.fail_part(state, outbox, &part, &COPIES_NOT_CONFIRMED);
+        }
+        let is_cut_off = !self.pending.is_empty() && !state.get_replicator().is_mirror_available();
+        for batch in &mut self.pending {
+            batch
+                .parts
+                .extract_if(.., |part| {
+                    now >= part.received_at + REQUEST_TIMEOUT || (is_cut_off && !part.is_privileged())
+                })
+                .for_each(|part| self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS));
+        }
+        self.pending.retain(|batch| !batch.parts.is_empty());
+        self.expire_undecided_parts(state, outbox);
+        self.shed_queued_parts(state, outbox);
+        self.forwarder.expire_parts(state, outbox, &mut self.open);
+        self.rulings.expire_parts(state, outbox, &mut self.open);
+        self.claims.expire_parts(state, outbox, &mut self.open);
+    }
+
+    fn expire_undecided_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let now = state.get_time();
+        for (part, error) in self.undecided.extract_if(.., |(part, _)| now >= part.received_at + OWNER_TIMEOUT) {
+            outbox.count_refusals(RefusalKind::WriterUnavailable, part.count_updates());
+            self.open.fail_part(state, outbox, &part, &error);
+        }
+    }
+
+    fn shed_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let now = state.get_time();
+        let timeout = if self.overload.is_queue_saturated(now) { self.overload_timeout } else { QUEUE_TIMEOUT };
+        let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
+        let is_expired = |part: &mut Part| {
+            now >= part.received_at
+                + if part.is_original() && !part.is_privileged() && !part.is_backdated {
+                    timeout
+                } else {
+                    REQUEST_TIMEOUT
+                }
+        };
+        while let Some(part) = self.dequeue_part(is_expired) {
+            outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
+            self.open.fail_part(state, outbox, &part, &error);
+        }
+    }
+}
