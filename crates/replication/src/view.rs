@@ -5,13 +5,13 @@ use latchdb_stream::{Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::broadcast::grid::{Grid, HUB_COUNT};
 use crate::clock::{MILLISECOND, Micros};
-use crate::deposit::HeldDeposits;
-use crate::detector::FailureDetector;
-use crate::grid::{Grid, HUB_COUNT};
-use crate::health::{Health, PeerStatus};
-use crate::overload::OverloadEstimate;
+use crate::failure_detection::detector::FailureDetector;
+use crate::failure_detection::health::{Health, PeerStatus};
+use crate::failure_detection::overload::OverloadEstimate;
 use crate::settings::ReplicationSettings;
+use crate::truncation::deposit::HeldDeposits;
 
 /// The mean interval between two frames that one replica sends. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;

@@ -5,7 +5,7 @@ use latchdb_stream::{Batch, Entry};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::health::{Health, PeerStatus};
+use crate::failure_detection::health::{Health, PeerStatus};
 use crate::message::{Hop, Message};
 
 /// How long a replica may apply without a break before it stops holding seals back.

@@ -4,8 +4,8 @@ use latchdb_command::{ReplicaId, Timestamp};
 
 use super::Replicator;
 use crate::clock::Micros;
-use crate::health::PeerStatus;
-use crate::readiness::ServiceLevel;
+use crate::failure_detection::health::PeerStatus;
+use crate::failure_detection::readiness::ServiceLevel;
 
 impl Replicator {
     /// Returns an upper bound on the timestamps of the applied batches, and of the updates that state deltas have brought.

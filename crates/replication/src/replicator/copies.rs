@@ -6,8 +6,8 @@ use latchdb_stream::{Ballot, CopiedLog, Descriptor, Holder, MissingCopy, Request
 
 use super::Replicator;
 use crate::clock::Micros;
+use crate::failure_detection::readiness::ServiceLevel;
 use crate::message::Message;
-use crate::readiness::ServiceLevel;
 
 impl Replicator {
     /// Returns whether the applied entries of this region, and of destroyed regions, are on disk in two failure groups.

@@ -6,9 +6,9 @@ use rand::RngExt;
 
 use super::Replicator;
 use crate::clock::Micros;
-use crate::deposit::{Deposit, ReturnedDeposits};
-use crate::health::RESPONSE_TIMEOUT;
+use crate::failure_detection::health::RESPONSE_TIMEOUT;
 use crate::message::Message;
+use crate::truncation::deposit::{Deposit, ReturnedDeposits};
 
 #[derive(Default)]
 pub(super) struct DepositState {

@@ -5,8 +5,8 @@ use latchdb_stream::{Batch, Close, CloseValue, Effect, Entry, Holder, HolderStat
 
 use super::Replicator;
 use super::witnesses::WITNESS_WIRE_VERSION;
-use crate::deposit::DEPOSIT_WIRE_VERSION;
 use crate::message::Message;
+use crate::truncation::deposit::DEPOSIT_WIRE_VERSION;
 
 /// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
 /// overload, and hide the backlog from admission control.

@@ -9,8 +9,8 @@ use rand::seq::IndexedRandom;
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::lost_streams::LostStreamFinder;
 use crate::message::Message;
+use crate::recovery::lost_streams::LostStreamFinder;
 use crate::view::Random;
 
 const DURABLE_LENGTH_QUERY_INTERVAL: Micros = 500 * MILLISECOND;
@@ -220,7 +220,7 @@ mod tests {
     use super::*;
     use crate::Output;
     use crate::clock::SECOND;
-    use crate::inbox::Pause;
+    use crate::fetch::inbox::Pause;
     use crate::replicator::testing::build_replicator;
 
     /// The request for a marker awaits a snapshot of region 1, which does not exist.

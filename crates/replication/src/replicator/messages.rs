@@ -4,13 +4,13 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder, StreamState};
 
 use super::Replicator;
-use crate::gossip::{build_gossip, build_gossip_reply};
-use crate::health::PeerStatus;
-use crate::member_monitor::list_unreachable_members;
+use crate::broadcast::router::SharedRouter;
+use crate::failure_detection::health::PeerStatus;
+use crate::failure_detection::member_monitor::list_unreachable_members;
+use crate::fetch::gossip::{build_gossip, build_gossip_reply};
+use crate::fetch::{CHUNK_BYTES, FetchRange, FetchReply};
 use crate::message::{Gossip, Hop, Message};
-use crate::refill::read_chunk;
-use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
-use crate::router::SharedRouter;
+use crate::recovery::refill::read_chunk;
 
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
@@ -457,7 +457,7 @@ mod tests {
     fn ignores_gossip_that_names_it_as_removed() {
         let (mut replicator, _) = build_holder();
         let removed = vec![ReplicaId(0)..ReplicaId(3)];
-        let gossip = Gossip { removed, ..*crate::gossip::build_gossip(&replicator.view) };
+        let gossip = Gossip { removed, ..*crate::fetch::gossip::build_gossip(&replicator.view) };
         replicator.handle_message(PEER, Message::Gossip(gossip.into()));
         assert_eq!(replicator.get_membership().list_removed(), []);
     }

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::Replicator;
 use crate::clock::{Micros, SECOND};
-use crate::health::RECOVERY_PERIOD;
+use crate::failure_detection::health::RECOVERY_PERIOD;
 use crate::message::Message;
 
 /// Separates the renewals of two failure groups, so that the streams of the first are closed before the second.

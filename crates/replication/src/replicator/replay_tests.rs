@@ -9,9 +9,9 @@ use super::Replicator;
 use super::testing::{build_batch, build_replicator};
 use crate::Output;
 use crate::clock::{MILLISECOND, SECOND};
+use crate::fetch::{CHUNK_BYTES, FetchRange, FetchReply};
 use crate::message::Message;
 use crate::outbox::Outbox;
-use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
 
 const BACKLOG_LENGTH: u64 = 10_000;
 

@@ -5,10 +5,10 @@ use latchdb_stream::{Descriptor, Record};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::health::RESPONSE_TIMEOUT;
+use crate::commit::mirrors::{can_mirror, select_mirrors};
+use crate::commit::role::is_working_origin;
+use crate::failure_detection::health::RESPONSE_TIMEOUT;
 use crate::message::Message;
-use crate::mirrors::{can_mirror, select_mirrors};
-use crate::role::is_working_origin;
 
 impl Replicator {
     /// Whether this replica has the role of an origin. A learner may have a stream for a moment, as the successor in a

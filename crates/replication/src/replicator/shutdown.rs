@@ -5,8 +5,8 @@ use latchdb_stream::{Descriptor, Holder};
 
 use super::Replicator;
 use crate::clock::Micros;
+use crate::commit::mirrors::can_mirror;
 use crate::message::Message;
-use crate::mirrors::can_mirror;
 
 impl Replicator {
     /// Stops accepting updates and new streams to mirror, and lets the mirrors close this replica's stream.

@@ -4,7 +4,7 @@ use latchdb_command::{RefusalKind, ReplicaId, Timestamp};
 use latchdb_stream::Scope;
 
 use super::{Refusal, Replicator};
-use crate::readiness::ServiceLevel;
+use crate::failure_detection::readiness::ServiceLevel;
 
 /// Why clients may be better off at another replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,10 +4,10 @@ use latchdb_command::{RegionSet, ReplicaId};
 use latchdb_stream::StreamState;
 
 use super::Replicator;
-use crate::gossip::PeerProgress;
-use crate::health::Health;
-use crate::inbox::Pause;
-use crate::lag::{LagRule, StateDeltaCost};
+use crate::failure_detection::health::Health;
+use crate::fetch::gossip::PeerProgress;
+use crate::fetch::inbox::Pause;
+use crate::fetch::lag::{LagRule, StateDeltaCost};
 
 impl Replicator {
     fn build_lag_rule(&self, cost: StateDeltaCost) -> LagRule<'_> {

@@ -5,7 +5,7 @@ use latchdb_stream::Voters;
 
 use super::Replicator;
 use crate::clock::{Micros, SECOND};
-use crate::readiness::ServiceLevel;
+use crate::failure_detection::readiness::ServiceLevel;
 
 /// A new tie loser takes two catalog changes, so it waits until the failure has lasted this long.
 const TIE_BREAKER_DELAY: Micros = SECOND;

@@ -13,10 +13,10 @@ use latchdb_stream::{
 };
 
 use super::Replicator;
-use crate::catch_up::PEER_TIMEOUT;
 use crate::clock::{Micros, SECOND};
-use crate::health::RESPONSE_TIMEOUT;
+use crate::failure_detection::health::RESPONSE_TIMEOUT;
 use crate::message::{Message, WitnessReply};
+use crate::truncation::catch_up::PEER_TIMEOUT;
 
 /// The wire version that introduces `Message::QueryWitness` and `Message::ReportWitness`.
 pub(super) const WITNESS_WIRE_VERSION: u16 = 6;

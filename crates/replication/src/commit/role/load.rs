@@ -4,7 +4,7 @@ use latchdb_command::ReplicaId;
 
 use super::{counts_toward_quota, get_role, is_working_origin};
 use crate::clock::{Micros, SECOND};
-use crate::health::RECOVERY_PERIOD;
+use crate::failure_detection::health::RECOVERY_PERIOD;
 use crate::view::ClusterView;
 
 /// Additional origins are given up once the others would have this share of the load at which they were busy.

@@ -3,7 +3,7 @@
 use latchdb_command::ReplicaId;
 use latchdb_stream::Holder;
 
-use crate::role::is_working_origin;
+use crate::commit::role::is_working_origin;
 use crate::view::ClusterView;
 
 /// Compares two pairs of mirrors. Greater is better.

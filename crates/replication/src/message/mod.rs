@@ -1,5 +1,7 @@
 //! Messages between replicas. Any of them may be lost, duplicated or reordered.
 
+mod entry_list;
+
 use std::ops::{Range, RangeInclusive};
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
@@ -9,11 +11,11 @@ use latchdb_stream::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::broadcast::grid::HUB_COUNT;
 use crate::clock::Micros;
-use crate::deposit::Deposit;
-use crate::detector::MemberReport;
-use crate::grid::HUB_COUNT;
-use crate::health::PeerStatus;
+use crate::failure_detection::detector::MemberReport;
+use crate::failure_detection::health::PeerStatus;
+use crate::truncation::deposit::Deposit;
 
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -111,7 +113,7 @@ pub enum Message {
     /// Committed entries. `commit` stands for batches that the receiver mirrors.
     Frame {
         hop: Hop,
-        #[serde(serialize_with = "crate::entry_list::serialize_headers")]
+        #[serde(serialize_with = "crate::message::entry_list::serialize_headers")]
         entries: Vec<Entry>,
         commit: Option<(StreamId, u64)>,
     },
@@ -136,7 +138,7 @@ pub enum Message {
     Fetched {
         stream: StreamId,
         first: u64,
-        #[serde(serialize_with = "crate::entry_list::serialize_headers")]
+        #[serde(serialize_with = "crate::message::entry_list::serialize_headers")]
         entries: Vec<Entry>,
         applied: u64,
         descriptor: Option<Descriptor>,

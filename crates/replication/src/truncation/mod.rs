@@ -3,6 +3,10 @@
 //! While its log is filling, a holder asks only the members with the oldest checkpoints for new ones. Every holder selects
 //! the same members, so the region checkpoints in rotation.
 
+pub(crate) mod catch_up;
+pub(crate) mod deposit;
+pub(crate) mod disk;
+
 use std::collections::BTreeMap;
 
 use latchdb_command::{Frontier, ReplicaId};
@@ -10,7 +14,7 @@ use latchdb_stream::{CheckpointRound, HeldStreams, Truncation, VoterHandover};
 use rand::RngExt;
 
 use crate::clock::{Micros, SECOND};
-use crate::forgetter::{Forgetter, MAX_STEP_STREAM_COUNT};
+use crate::close::forgetter::{Forgetter, MAX_STEP_STREAM_COUNT};
 use crate::message::Message;
 use crate::outbox::{Outbox, Output};
 use crate::view::{ClusterView, Random};

@@ -21,7 +21,7 @@ use latchdb_stream::{Holder, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Micros, SECOND};
-use crate::health::PeerStatus;
+use crate::failure_detection::health::PeerStatus;
 use crate::view::ClusterView;
 
 /// The wire version that introduces `Message::StoreDeposit` and `Message::ReturnDeposit`.

@@ -308,8 +308,8 @@ mod tests {
 
     use super::*;
     use crate::clock::{MILLISECOND, SECOND};
-    use crate::detector::ProbeTarget;
-    use crate::health::PeerStatus;
+    use crate::failure_detection::detector::ProbeTarget;
+    use crate::failure_detection::health::PeerStatus;
     use crate::replicator::testing::build_view;
 
     /// Answers a probe of replica 3, the first member of the second region.

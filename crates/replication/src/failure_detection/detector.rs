@@ -8,7 +8,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros};
-use crate::health::{PeerStatus, RESPONSE_TIMEOUT};
+use crate::failure_detection::health::{PeerStatus, RESPONSE_TIMEOUT};
 
 /// The time for a peer whose connection was reset to answer over a new one: three round trips on a loaded host.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;

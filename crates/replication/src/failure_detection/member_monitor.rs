@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use latchdb_command::ReplicaId;
 
 use crate::clock::Micros;
-use crate::health::RECOVERY_PERIOD;
+use crate::failure_detection::health::RECOVERY_PERIOD;
 use crate::view::ClusterView;
 
 /// A process that probes in the name of a member, while another one answers at that member's address.

@@ -8,9 +8,9 @@ use latchdb_stream::{
 };
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::health::{RESPONSE_TIMEOUT, SLOW_COMMIT};
+use crate::commit::origin::Origin;
+use crate::failure_detection::health::{RESPONSE_TIMEOUT, SLOW_COMMIT};
 use crate::message::Message;
-use crate::origin::Origin;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use self::load::LoadMonitor;
 use crate::clock::{MILLISECOND, Micros};
-use crate::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_sync_slow};
-use crate::health::Health;
+use crate::commit::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_sync_slow};
+use crate::failure_detection::health::Health;
 use crate::view::ClusterView;
 
 /// The part of a probe reply from which peers derive their own roles.

@@ -6,9 +6,9 @@
 
 use latchdb_stream::Entry;
 
+use crate::broadcast::frame_queue::FrameQueue;
+use crate::broadcast::grid::HUB_COUNT;
 use crate::clock::Micros;
-use crate::frame_queue::FrameQueue;
-use crate::grid::HUB_COUNT;
 
 /// This replica acts as either hub for whichever origin addresses it as that hub.
 #[derive(Default)]

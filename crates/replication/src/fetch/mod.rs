@@ -1,5 +1,10 @@
 //! Fetches missing entries from whichever replica has them.
 
+pub(crate) mod cache;
+pub(crate) mod gossip;
+pub(crate) mod growth;
+pub(crate) mod inbox;
+pub(crate) mod lag;
 mod lookahead;
 mod pace;
 mod range;
@@ -15,7 +20,7 @@ use self::pace::Pace;
 pub(crate) use self::range::{CHUNK_BYTES, FetchRange};
 use self::tree::ReplayTree;
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::inbox::Inbox;
+use crate::fetch::inbox::Inbox;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::ClusterView;

@@ -4,19 +4,25 @@
 //! Only origins and hubs wait for a tick. This module sends an origin's frames, and selects the routes on which `router`
 //! passes frames on. See `journal/two-hubs.md`.
 
+mod frame_queue;
+pub(crate) mod grid;
+mod hub;
+pub(crate) mod router;
+mod send_window;
+
 use std::collections::BTreeSet;
 
 use latchdb_command::{ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder};
 
+use crate::broadcast::frame_queue::FrameQueue;
+use crate::broadcast::grid::HUB_COUNT;
+use crate::broadcast::router::{Routes, SharedRouter};
+use crate::broadcast::send_window::SendWindow;
 use crate::clock::Micros;
-use crate::frame_queue::FrameQueue;
-use crate::grid::HUB_COUNT;
-use crate::health::{Health, RESPONSE_TIMEOUT};
+use crate::failure_detection::health::{Health, RESPONSE_TIMEOUT};
 use crate::message::{Hop, Message};
 use crate::outbox::Outbox;
-use crate::router::{Routes, SharedRouter};
-use crate::send_window::SendWindow;
 use crate::view::ClusterView;
 
 /// The number of contacts or relays that are probed in another region. Two remain after the loss of a failure group.

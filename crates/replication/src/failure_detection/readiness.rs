@@ -7,7 +7,7 @@ use latchdb_command::{RegionSet, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
-use crate::health::{RECOVERY_PERIOD, RESPONSE_TIMEOUT};
+use crate::failure_detection::health::{RECOVERY_PERIOD, RESPONSE_TIMEOUT};
 use crate::view::ClusterView;
 
 /// Impairments add up unless the intervals between them are this many times as long.

@@ -2,7 +2,7 @@
 //! messages, and not more.
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::health::{Health, PeerStatus, find_quantile};
+use crate::failure_detection::health::{Health, PeerStatus, find_quantile};
 
 /// A round trip within a region is shorter than this unless its messages wait in queues.
 const NORMAL_ROUND_TRIP: Micros = 20 * MILLISECOND;

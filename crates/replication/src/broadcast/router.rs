@@ -10,9 +10,9 @@ use bytes::Bytes;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Membership, StreamMap};
 
+use crate::broadcast::grid::HUB_COUNT;
+use crate::broadcast::hub::HubQueues;
 use crate::clock::Micros;
-use crate::grid::HUB_COUNT;
-use crate::hub::HubQueues;
 use crate::message::{Hop, Message};
 
 /// A message and its destinations.

@@ -1,7 +1,7 @@
 //! Decides when this replica is too slow to own or mirror a stream. Every seal waits for the slowest origin.
 
 use crate::clock::{Micros, SECOND};
-use crate::health::SLOW_COMMIT;
+use crate::failure_detection::health::SLOW_COMMIT;
 use crate::outbox::SyncTicket;
 
 /// A disk is slow if its syncs take `SLOW_COMMIT` plus this many times as long as those of the other origins. Equal disks

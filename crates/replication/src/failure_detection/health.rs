@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::readiness::ReadinessStatus;
-use crate::role::RoleStatus;
+use crate::commit::role::RoleStatus;
+use crate::failure_detection::readiness::ReadinessStatus;
 
 /// A round trip within a region takes this long only if its messages wait in queues. It is more than a hub's tick, so that
 /// the other hub's frames always come first.

@@ -8,7 +8,7 @@ use latchdb_command::{Frontier, RegionSet, ReplicaId};
 use latchdb_stream::may_report_checkpoint;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::gossip::build_gossip;
+use crate::fetch::gossip::build_gossip;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::ClusterView;

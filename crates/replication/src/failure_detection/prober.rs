@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use latchdb_command::ReplicaId;
 
 use crate::clock::{MILLISECOND, Micros};
-use crate::detector::ProbeTarget;
-use crate::role::is_working_origin;
+use crate::commit::role::is_working_origin;
+use crate::failure_detection::detector::ProbeTarget;
 use crate::view::ClusterView;
 
 /// Bounds the probes per second to the peers that share no stream with this replica.

@@ -10,7 +10,7 @@ use latchdb_command::StreamId;
 use latchdb_stream::Entry;
 
 use crate::clock::Micros;
-use crate::health::RESPONSE_TIMEOUT;
+use crate::failure_detection::health::RESPONSE_TIMEOUT;
 
 /// Far below the transport's queue limit.
 const MAX_REGION_WINDOW_BYTES: usize = 2 << 20;

@@ -11,9 +11,9 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::clock::{HybridClock, MILLISECOND, Micros, SECOND};
-use crate::health::{RESPONSE_TIMEOUT, SLOW_COMMIT, SLOW_ROUND_TRIP};
+use crate::commit::mirrors::{can_mirror, rate_mirrors, select_mirrors};
+use crate::failure_detection::health::{RESPONSE_TIMEOUT, SLOW_COMMIT, SLOW_ROUND_TRIP};
 use crate::message::Message;
-use crate::mirrors::{can_mirror, rate_mirrors, select_mirrors};
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 

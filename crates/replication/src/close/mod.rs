@@ -1,0 +1,4 @@
+//! Ends streams, and forgets those that have ended.
+
+pub(crate) mod closer;
+pub(crate) mod forgetter;

@@ -1,0 +1,8 @@
+//! Probes peers, and derives from their replies which replicas are live, healthy and ready.
+
+pub(crate) mod detector;
+pub(crate) mod health;
+pub(crate) mod member_monitor;
+pub(crate) mod overload;
+pub(crate) mod prober;
+pub(crate) mod readiness;
