@@ -7,9 +7,9 @@ use latchdb_command::Timestamp;
 use latchdb_lattice::{Lattice, LatticeType, Releaser, Value};
 use latchdb_schema::Trigger;
 
-use crate::cell::{Cell, RELEASE_COST};
-use crate::decision::RaceWait;
 use crate::feed::Events;
+use crate::finality::decision::RaceWait;
+use crate::keyspace::cell::{Cell, RELEASE_COST};
 use crate::keyspace::{Keyspace, Keyspaces, get_cell_index};
 use crate::table::{EntryId, KeyTable, Slab};
 use crate::{Epoch, STEP_BUDGET, Store};

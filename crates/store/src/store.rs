@@ -6,14 +6,14 @@ use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
 use crate::apply::Scratch;
 use crate::cold::ColdTier;
+use crate::deduplication::writers::Writers;
 use crate::feed::InactiveGroup;
-use crate::hold::{FinalityHold, LossWatermarks};
+use crate::finality::suspension::{FinalityHold, LossWatermarks};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
+use crate::query::watch::WatchId;
 use crate::query::{Rankings, UnindexedKeys};
-use crate::scan::FIRST_EPOCH;
-use crate::watch::WatchId;
-use crate::writers::Writers;
+use crate::snapshot::scan::FIRST_EPOCH;
 
 /// A local, increasing change stamp. Each key records the epoch of its last change.
 pub type Epoch = u32;

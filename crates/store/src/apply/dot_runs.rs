@@ -5,8 +5,8 @@ use std::ops::Range;
 use latchdb_command::{RegionId, Timestamp, WriterId};
 
 use crate::codec::payload::{LoggedDot, Registration, UpdateBatch};
+use crate::deduplication::writers::{Run, Writers};
 use crate::table::PrefetchQueue;
-use crate::writers::{Run, Writers};
 
 /// Increments of one payload and writer with consecutive sequences and consecutive indexes.
 #[derive(Clone, Copy)]

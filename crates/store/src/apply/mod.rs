@@ -6,6 +6,7 @@
 
 mod decode;
 mod dot_runs;
+mod preview;
 
 use arrayvec::ArrayVec;
 use latchdb_command::{Path, RegionId};
@@ -17,9 +18,9 @@ use self::decode::{CellRecord, CellRecords};
 use crate::codec::DecodeError;
 use crate::codec::payload::{Change, UpdateBatch};
 use crate::codec::sections::iter_sections;
+use crate::deduplication::writers::compute_fingerprint;
 use crate::keyspace::{Access, Layout, Target};
 use crate::table::PrefetchQueue;
-use crate::writers::compute_fingerprint;
 use crate::{GROUP_LENGTH, Store};
 
 /// How much of a payload is prefetched. The processor's own prefetcher takes over from there.

@@ -11,8 +11,8 @@ use latchdb_encoding::{Reader, put_varint};
 
 use super::DecodeError;
 use super::name::{NameDecoder, NameEncoder, NameSpan};
+use crate::table::table_id::TableId;
 use crate::table::{CACHE_LINE_BYTES, prefetch_address};
-use crate::table_id::TableId;
 
 pub(super) const CHUNK_VERSION: u8 = 1;
 const STAMPED_CHUNK_VERSION: u8 = 2;

@@ -8,7 +8,7 @@ use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_encoding::{Reader, put_bytes, put_varint};
 use wide::{i8x16, u8x16, u16x8};
 
-use crate::short_slice::copy_short_slice;
+use crate::table::short_slice::copy_short_slice;
 
 const ESCAPE: usize = 15;
 const UUID_SUFFIX: usize = 14;

@@ -150,7 +150,7 @@ mod tests {
 
     use super::*;
     use crate::codec::chunk::ChunkWriter;
-    use crate::table_id::TableId;
+    use crate::table::table_id::TableId;
 
     /// The names use every kind of suffix. Repeating the records makes the chunk compressible.
     fn generate_chunk() -> impl Strategy<Value = Vec<u8>> {

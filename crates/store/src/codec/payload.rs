@@ -12,9 +12,9 @@ use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameHead, NameSpan};
 use super::sections::encode_sections;
-use crate::decision::{Proposal, UnappliedGains};
+use crate::deduplication::writers::{MAX_WRITER_COUNT, UnappliedDots};
+use crate::finality::decision::{Proposal, UnappliedGains};
 use crate::keyspace::Keyspace;
-use crate::writers::{MAX_WRITER_COUNT, UnappliedDots};
 
 /// An increment whose dot directly follows that of the payload's previous increment.
 const INCREMENT: u8 = 0;

@@ -16,10 +16,10 @@ use latchdb_storage::ColdError;
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::{ColdLane, Series, Task};
-use crate::cell::Cell;
+use crate::finality::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
+use crate::keyspace::cell::Cell;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
-use crate::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
-use crate::scan::KeyHasher;
+use crate::snapshot::scan::KeyHasher;
 use crate::table::{Entry, EntryId};
 use crate::{Epoch, STEP_BUDGET, Store};
 

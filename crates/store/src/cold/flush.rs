@@ -7,10 +7,10 @@ use latchdb_schema::Trigger;
 use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
 
 use super::{ColdDisk, Record, Series};
-use crate::cell::Cell;
+use crate::finality::outcome::{is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::Summary;
-use crate::outcome::{is_firing_when_sealed, is_round_incomplete};
-use crate::scan::KeyHasher;
+use crate::keyspace::cell::Cell;
+use crate::snapshot::scan::KeyHasher;
 
 /// What memory has of a selected key.
 pub struct Victim {

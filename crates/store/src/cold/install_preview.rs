@@ -7,8 +7,8 @@
 use latchdb_command::{RegionSet, Timestamp};
 
 use crate::Store;
-use crate::cell::Cell;
 use crate::keyspace::Keyspace;
+use crate::keyspace::cell::Cell;
 use crate::store::compute_watermark;
 
 /// The finality at the position of a snapshot.

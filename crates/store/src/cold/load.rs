@@ -7,7 +7,7 @@ use latchdb_storage::ColdLookup;
 use super::eviction::ENTRY_BYTES;
 use super::{ColdLane, Series, Task};
 use crate::Store;
-use crate::cell::Cell;
+use crate::keyspace::cell::Cell;
 use crate::table::HashedName;
 
 /// Limits the jobs of each priority. One job reads one key while others are free, so that the reads overlap.

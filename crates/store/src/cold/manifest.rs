@@ -8,7 +8,7 @@ use latchdb_storage::{ColdError, ColdFile, ColdFileId};
 use serde::{Deserialize, Serialize};
 
 use crate::keyspace::Layout;
-use crate::scan::FIRST_EPOCH;
+use crate::snapshot::scan::FIRST_EPOCH;
 use crate::{Epoch, Store};
 
 /// Describes the newest records of a keyspace's files.

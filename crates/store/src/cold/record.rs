@@ -7,7 +7,7 @@ use latchdb_lattice::{Counter, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord};
 
-use crate::cell::Cell;
+use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Summary};
 
 /// A whole key. Its body is a list of `group_indexes`, followed by `payload`.

@@ -13,8 +13,8 @@ use latchdb_schema::Trigger;
 
 use super::{ColdScan, LoadPriority, Record, Series};
 use crate::Store;
+use crate::finality::outcome::is_firing_when_sealed;
 use crate::keyspace::Keyspace;
-use crate::outcome::is_firing_when_sealed;
 
 /// Limits the loads that the sweeps of a keyspace have requested. It is also the lowest limit of a group's pending events.
 const WINDOW_KEY_COUNT: usize = 1024;

@@ -14,10 +14,10 @@ use latchdb_lattice::{LatticeType, Set, Update};
 
 use super::InactiveGroup;
 use crate::Store;
-use crate::cell::Cell;
 use crate::codec::payload::{Change, UpdateBatch};
 use crate::codec::sections::iter_sections;
 use crate::cold::LoadPriority;
+use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Requirement, Target, is_firing_when_final};
 
 /// The unmarked values for one inactive group.

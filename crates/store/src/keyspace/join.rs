@@ -10,13 +10,13 @@ use latchdb_schema::Keyspace as Definition;
 
 use super::{Keyspace, Layout, Residency, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
-use crate::cell::Cell;
-use crate::decision::Decisions;
 use crate::feed::Feeds;
-use crate::scan::{FIRST_EPOCH, Scans};
-use crate::short_slice::copy_short_slice;
+use crate::finality::decision::Decisions;
+use crate::keyspace::cell::Cell;
+use crate::query::watch::{WatchId, Watches};
+use crate::snapshot::scan::{FIRST_EPOCH, Scans};
+use crate::table::short_slice::copy_short_slice;
 use crate::table::{Entry, EntryId, HashedName, PrefetchQueue};
-use crate::watch::{WatchId, Watches};
 
 /// Holds five columns of a typical counter, so that few entries are ever relocated.
 const INITIAL_COUNTER_BYTES: usize = 10;

@@ -6,7 +6,7 @@ use latchdb_lattice::AccessPlan;
 
 use super::{Keyspaces, Layout, get_cell_index};
 use crate::GROUP_LENGTH;
-use crate::cell::Cell;
+use crate::keyspace::cell::Cell;
 use crate::table::{PrefetchQueue, Target, find_candidates, find_ordered_candidates};
 
 /// The part of a cell that an operation reads.

@@ -1,5 +1,6 @@
 //! The keys of one keyspace, and how their values are stored.
 
+pub(crate) mod cell;
 mod directory;
 mod join;
 mod lookup;
@@ -19,12 +20,12 @@ use residency::ColdKeys;
 pub use residency::{Requirement, Residency, Summary};
 
 use crate::Epoch;
-use crate::cell::Cell;
 use crate::feed::Feeds;
-use crate::outcome::can_fire_for_round;
+use crate::finality::outcome::can_fire_for_round;
+use crate::keyspace::cell::Cell;
 pub use crate::table::Target;
+use crate::table::table_id::TableId;
 use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab};
-use crate::table_id::TableId;
 
 static ABSENT_CELL: Cell = Cell::new(Value::Bottom);
 

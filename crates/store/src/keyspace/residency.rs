@@ -11,10 +11,10 @@ use latchdb_schema::Trigger;
 use latchdb_storage::ColdFile;
 
 use super::{Keyspace, Observers, Target, get_cell_index};
-use crate::cell::Cell;
 use crate::cold::{CachedKeys, LoadPriority, LoadRequests, SeriesTotals};
-use crate::decision::Decisions;
-use crate::outcome::RoundOutcome;
+use crate::finality::decision::Decisions;
+use crate::finality::outcome::RoundOutcome;
+use crate::keyspace::cell::Cell;
 use crate::table::{Entry, HashedName, IndexAllocator, Slab};
 
 /// What a stub knows of its cold record.

@@ -4,10 +4,10 @@ use latchdb_lattice::{LatticeType, Value};
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Observers, Residency, Summary, Target, get_cell_index};
-use crate::cell::Cell;
 use crate::cold::{LoadPriority, decode_stub};
+use crate::keyspace::cell::Cell;
+use crate::query::watch::WatchId;
 use crate::table::{EntryId, HashedName, NameHasher};
-use crate::watch::WatchId;
 
 /// The cache of absent names is emptied at this size. It must hold those of one request.
 const MAX_ABSENT_NAME_BYTES: usize = 1 << 20;

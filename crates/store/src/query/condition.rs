@@ -6,8 +6,8 @@ use latchdb_schema::SealState;
 
 use super::{Evaluation, get_watch};
 use crate::keyspace::{Layout, Target, get_inline_number};
+use crate::query::watch::WatchId;
 use crate::store::convert_type_error;
-use crate::watch::WatchId;
 
 /// Ordered so that all-of is the minimum and any-of is the maximum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

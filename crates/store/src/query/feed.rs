@@ -9,7 +9,7 @@ use super::{ELEMENT_BYTES, Evaluation};
 use crate::Store;
 use crate::feed::{Cursor, PARTITION_COUNT, Shard};
 use crate::keyspace::{Keyspace, Keyspaces};
-use crate::watch::WatchId;
+use crate::query::watch::WatchId;
 
 /// Bounds the work of one page, whatever its `COUNT`.
 const MAX_PAGE_EVENTS: usize = 4096;

@@ -10,9 +10,9 @@ use latchdb_schema::SealState;
 
 use super::rounds::OnConflict;
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, MAX_REPLY_BYTES, get_watch};
-use crate::cell::Cell;
+use crate::finality::outcome::{RoundOutcome, build_incomplete_round_error, get_slots};
+use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Target};
-use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots};
 use crate::store::{build_key_error, convert_type_error};
 
 /// Applies to the members below the entries of one page, which are sorted for each query. An entry with more has a page

@@ -9,6 +9,7 @@ mod rankings;
 mod report;
 mod rounds;
 mod standings;
+pub(crate) mod watch;
 
 use arrayvec::ArrayVec;
 pub use feed_wait::FeedWait;
@@ -19,8 +20,8 @@ pub use standings::UnindexedKeys;
 
 use self::final_value::MapOrder;
 use crate::keyspace::{Access, Target};
-use crate::table_id::TableId;
-use crate::watch::WatchId;
+use crate::query::watch::WatchId;
+use crate::table::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
 
 /// The approximate size limit of all lists in the answers of one request.

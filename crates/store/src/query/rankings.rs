@@ -8,7 +8,7 @@ use latchdb_lattice::{LatticeType, RankSelection, Ranking, RankingBuilder, Value
 
 use crate::Store;
 use crate::keyspace::Target;
-use crate::watch::{WatchId, Watches};
+use crate::query::watch::{WatchId, Watches};
 
 /// Applies to finished rankings, and separately to those being built.
 const MAX_RANKINGS: usize = 1024;

@@ -8,10 +8,10 @@ use latchdb_schema::{SealState, Trigger};
 
 use super::cold::build_loading_error;
 use crate::Store;
-use crate::cell::Cell;
 use crate::feed::EventState;
+use crate::finality::outcome::{get_slots, iter_disputed_indexes};
+use crate::keyspace::cell::Cell;
 use crate::keyspace::{Requirement, Target};
-use crate::outcome::{get_slots, iter_disputed_indexes};
 
 /// Limits on the values in a report. `CONFLICTS` returns all those of a final round.
 const MAX_DISPUTE_COUNT: usize = 32;

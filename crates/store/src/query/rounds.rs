@@ -5,8 +5,8 @@ use latchdb_lattice::Slots;
 
 use super::final_value::{MapOrder, convert_page};
 use super::{ELEMENT_BYTES, Evaluation, get_watch};
+use crate::finality::outcome::{RoundOutcome, build_incomplete_round_error, get_slots, iter_disputed_indexes};
 use crate::keyspace::Target;
-use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots, iter_disputed_indexes};
 use crate::store::build_key_error;
 
 /// What a query answers for a round that is final in conflict.

@@ -11,7 +11,7 @@ use super::allocator::BLOCK_BYTES;
 use super::block::Block;
 use super::{EntryId, prefetch_address};
 use crate::Epoch;
-use crate::short_slice::{copy_short_slice, is_same_slice};
+use crate::table::short_slice::{copy_short_slice, is_same_slice};
 
 const UNIT_BYTES: usize = 8;
 const BLOCK_UNITS: usize = BLOCK_BYTES / UNIT_BYTES;

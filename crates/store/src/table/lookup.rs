@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 
 use super::index::Probe;
 use super::{EntryId, HashedName, KeyTable, PrefetchQueue, prefetch_address};
-use crate::short_slice::is_same_slice;
+use crate::table::short_slice::is_same_slice;
 use crate::{Epoch, GROUP_LENGTH};
 
 /// The distance between the targets that `find_ordered_candidates` looks up first.

@@ -11,7 +11,9 @@ mod index;
 mod index_allocator;
 mod lookup;
 mod prefetch;
+pub(crate) mod short_slice;
 mod slab;
+pub(crate) mod table_id;
 
 use std::ops::Range;
 
@@ -25,7 +27,7 @@ pub use prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_address};
 pub use slab::Slab;
 
 use crate::Epoch;
-use crate::short_slice::is_same_slice;
+use crate::table::short_slice::is_same_slice;
 
 /// The position of an entry. Scans visit entries in this order. It changes when a value outgrows its capacity, and
 /// in a compaction. That of a removed entry is reused.

@@ -1,0 +1,291 @@
+//! The origin's decision about the dot of an increment.
+//!
+//! Only its home region logs the increments of a keyspace that has one. For those, a writer of another region has an
+//! *alias*: a second writer, which the successor of the home region's genesis stream registers at its first use.
+//! A writer that is issued while that stream is stalled names another one, its `alias_stream`. The right to register the
+//! alias returns to the successor of the genesis stream once that has applied the `Close` of the named stream.
+
+use std::cell::Cell;
+
+use latchdb_command::{CommandError, Dot, ErrorCode, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
+
+use super::Writers;
+use super::other_regions::OtherRegions;
+use super::table::Writer;
+use super::window::DotState;
+use crate::codec::payload::{PayloadBuilder, Registration};
+use crate::keyspace::Keyspace;
+use crate::validation::{Exception, OriginContext};
+
+/// Set in the ID of an alias. No ID that a client sends has this bit.
+pub(super) const ALIAS_FLAG: u64 = 1 << 63;
+
+/// The streams of an origin's region, as far as it has applied them.
+pub trait StreamSuccession {
+    fn get_genesis_stream(&self) -> StreamId;
+    /// Follows the successors of applied `Close` entries from `stream` to a stream without one. Returns `None` if a
+    /// `Close` has no successor.
+    fn find_open_stream(&self, stream: StreamId) -> Option<StreamId>;
+    /// Whether the store lacks the bulk section of an applied batch, of any region, whose timestamp is at most `timestamp`.
+    fn has_queued_section(&self, _timestamp: Timestamp) -> bool {
+        false
+    }
+}
+
+/// A region with this genesis stream, in which no stream has closed.
+impl StreamSuccession for StreamId {
+    fn get_genesis_stream(&self) -> StreamId {
+        *self
+    }
+
+    fn find_open_stream(&self, stream: StreamId) -> Option<StreamId> {
+        Some(stream)
+    }
+}
+
+/// Who can decide about a dot that this origin cannot decide about now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WriterOwner {
+    /// This origin, once it has applied its batch that has the dot.
+    UnappliedBatch,
+    /// The origin of this stream, or that of its successor.
+    Stream(StreamId),
+    /// The writer is not known here. Either this replica has not applied the batch in which `issuer` issued it, or
+    /// the writer is invented or forgotten.
+    Unknown { issuer: ReplicaId },
+}
+
+/// Consecutive dots that are being added to the batch, and the unused ones that may follow them.
+struct OpenRun {
+    /// As the batch has it, so possibly of an alias.
+    first_dot: Dot,
+    /// As the client sends it.
+    next_dot: Dot,
+    last_unused: u64,
+    /// If set, the run is only for the keyspaces with a home region, or only for those without.
+    has_home_region: Option<bool>,
+    /// The run is only for the keyspaces with this `Keyspace::find_copy_timestamp`.
+    copy_timestamp: Option<Timestamp>,
+}
+
+/// Validates the dots of one request. It looks up only the first dot of a run.
+pub struct DotValidator<'a> {
+    writers: &'a Writers,
+    context: &'a OriginContext<'a>,
+    run: Option<OpenRun>,
+}
+
+#[cold]
+fn reject_dot(code: ErrorCode, dot: Dot, problem: &str) -> Exception {
+    CommandError::new(code, format!("sequence {} of writer_id {} {problem}", dot.sequence, dot.writer_id.0)).into()
+}
+
+fn reject_forgotten_dot(dot: Dot) -> Exception {
+    reject_dot(ErrorCode::Expired, dot, "is too old: this attempt did nothing, and an earlier one may have counted")
+}
+
+fn reject_duplicate_dot(dot: Dot) -> Exception {
+    let problem = "has counted, for an increment that is too old to compare with this one: this attempt did nothing";
+    reject_dot(ErrorCode::Duplicate, dot, problem)
+}
+
+fn reject_reused_dot(dot: Dot) -> Exception {
+    let problem = "has counted for another key, path or amount: use a new sequence for each increment";
+    reject_dot(ErrorCode::Malformed, dot, problem)
+}
+
+fn reject_foreign_dot(dot: Dot) -> Exception {
+    reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
+}
+
+fn reject_unjudged_dot(dot: Dot) -> Exception {
+    let problem = "may have counted in the source of a move, whose updates are still queued here: retry this increment";
+    reject_dot(ErrorCode::Refused, dot, problem)
+}
+
+impl<'a> DotValidator<'a> {
+    pub fn new(writers: &'a Writers, context: &'a OriginContext<'a>) -> DotValidator<'a> {
+        DotValidator { writers, context, run: None }
+    }
+
+    /// Returns the dot under which this origin may log the increment, or `None` if the same increment is applied.
+    /// If the caller logs it, it must call `consume_dot`.
+    #[inline(always)]
+    pub fn validate_dot(
+        &mut self,
+        dot: Dot,
+        keyspace: &Keyspace,
+        compute_fingerprint: impl FnOnce() -> u64,
+        builder: &mut PayloadBuilder,
+    ) -> Result<Option<Dot>, Exception> {
+        if let Some(run) = &self.run
+            && run.next_dot == dot
+            && dot.sequence <= run.last_unused
+            && run.has_home_region != Some(keyspace.home_region.is_none())
+            && run.copy_timestamp == keyspace.find_copy_timestamp()
+        {
+            return Ok(Some(Dot { writer_id: run.first_dot.writer_id, ..dot }));
+        }
+        self.finish_run(builder);
+        self.run = self.open_run(dot, keyspace, compute_fingerprint(), builder)?;
+        Ok(self.run.as_ref().map(|run| run.first_dot))
+    }
+
+    /// Records that the last result of `validate_dot` is in the batch.
+    #[inline(always)]
+    pub fn consume_dot(&mut self) {
+        self.run.as_mut().expect("validate_dot opened a run").next_dot.sequence += 1;
+    }
+
+    /// Call it after the last dot of the request.
+    pub fn finish_run(&mut self, builder: &mut PayloadBuilder) {
+        if let Some(run) = self.run.take().filter(|run| run.next_dot.sequence > run.first_dot.sequence) {
+            builder.get_unapplied_dots().insert_run(run.first_dot, run.next_dot.sequence - 1);
+        }
+    }
+
+    #[inline(never)]
+    fn open_run(
+        &self,
+        dot: Dot,
+        keyspace: &Keyspace,
+        fingerprint: u64,
+        builder: &mut PayloadBuilder,
+    ) -> Result<Option<OpenRun>, Exception> {
+        let has_home_region = keyspace.home_region.is_some();
+        let table = &self.writers.tables[usize::from(self.context.region.0)];
+        let (mut logged_dot, mut writer) = (dot, table.find_writer(dot.writer_id));
+        let is_issued_here = writer.is_some_and(|writer| writer.issued_at > 0);
+        if has_home_region && !is_issued_here {
+            logged_dot.writer_id = WriterId(dot.writer_id.0 | ALIAS_FLAG);
+            writer = table.find_writer(logged_dot.writer_id);
+        }
+        let issued_at = writer.map_or(0, |writer| writer.issued_at);
+        let last_unused = match writer.map(|writer| writer.window.find_dot(dot.sequence)) {
+            None => u64::MAX,
+            Some(DotState::Unused { last_unused }) => last_unused,
+            Some(DotState::Forgotten) => return Err(reject_forgotten_dot(dot)),
+            Some(DotState::Applied { fingerprint: None }) => return Err(reject_duplicate_dot(dot)),
+            Some(DotState::Applied { fingerprint: Some(applied) }) if applied == fingerprint => return Ok(None),
+            // An increment of the source has another fingerprint.
+            Some(DotState::Applied { .. }) if keyspace.may_have_copied_increments(issued_at) => {
+                return Err(reject_duplicate_dot(dot));
+            }
+            Some(DotState::Applied { .. }) => return Err(reject_reused_dot(dot)),
+        };
+        let last_absent = builder.get_unapplied_dots().find_last_absent(logged_dot);
+        let last_unused = last_unused.min(last_absent.ok_or(Exception::Undecided(WriterOwner::UnappliedBatch))?);
+        let registration = match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
+            Some((stream, cache)) => self.check_ownership(dot, stream, cache).map(|()| None)?,
+            None => {
+                let foreign_writer = self.find_foreign_writer(dot, has_home_region)?;
+                let issued_at = foreign_writer.issued_at;
+                if !table.is_complete_since(logged_dot.writer_id, issued_at) {
+                    return Err(reject_forgotten_dot(dot));
+                }
+                if let Some(alias_stream) = self.find_open_alias_stream(foreign_writer) {
+                    self.check_ownership(dot, alias_stream, &Cell::default())?;
+                } else {
+                    let cache = &table.genesis_successor;
+                    self.check_ownership(dot, cache.get().unwrap_or(self.context.streams.get_genesis_stream()), cache)?;
+                }
+                let (writer_id, stream) = (logged_dot.writer_id, self.context.stream);
+                Some(Registration { writer_id, stream, issued_at: Some(issued_at), alias_stream: None })
+            }
+        };
+        let issued_at = registration.and_then(|registration| registration.issued_at).unwrap_or(issued_at);
+        let last_unused = last_unused.min(if keyspace.may_have_copied_increments(issued_at) {
+            // The destination opens with finality, which does not wait for the bulk sections with the dots of the source.
+            if keyspace
+                .find_copy_timestamp()
+                .is_some_and(|timestamp| self.context.streams.has_queued_section(timestamp))
+            {
+                return Err(reject_unjudged_dot(dot));
+            }
+            match self.writers.find_source_dot(self.context.region, logged_dot, issued_at) {
+                DotState::Unused { last_unused } => last_unused,
+                DotState::Applied { .. } => return Err(reject_duplicate_dot(dot)),
+                DotState::Forgotten => return Err(reject_forgotten_dot(dot)),
+            }
+        } else {
+            self.find_last_unused_elsewhere(logged_dot).ok_or_else(|| reject_reused_dot(dot))?
+        });
+        registration.into_iter().for_each(|registration| builder.put_registration(registration));
+        let has_home_region = (!is_issued_here).then_some(has_home_region);
+        let copy_timestamp = keyspace.find_copy_timestamp();
+        Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region, copy_timestamp }))
+    }
+
+    /// Returns the sequence up to which no other region is known to have logged the dots from `dot` on, or `None` if one
+    /// has logged `dot`. Only the owner may ask: a compacted window also has the dots of this region.
+    fn find_last_unused_elsewhere(&self, dot: Dot) -> Option<u64> {
+        let mut windows = OtherRegions::new(&*self.writers.tables, self.context.region).iter_windows(dot.writer_id);
+        windows.try_fold(u64::MAX, |minimum, window| match window.find_dot(dot.sequence) {
+            DotState::Applied { .. } => None,
+            DotState::Unused { last_unused } => Some(minimum.min(last_unused)),
+            DotState::Forgotten => Some(dot.sequence),
+        })
+    }
+
+    /// Returns the `alias_stream` of `writer` if it is of this region, and may have entries that are not applied here.
+    fn find_open_alias_stream(&self, writer: &Writer) -> Option<StreamId> {
+        writer.alias_stream.filter(|&stream| {
+            self.context.replica_regions.get(usize::from(stream.get_origin().0)) == Some(&self.context.region)
+                && self.context.streams.find_open_stream(stream) == Some(stream)
+        })
+    }
+
+    /// Call it before an increment is forwarded to its home region, which cannot tell a writer of this region that it has
+    /// not applied yet from one that was never issued, and may not have applied another use of `dot` in this region.
+    pub fn check_forwarded_dot(&self, dot: Dot, keyspace: &Keyspace, fingerprint: u64) -> Result<(), Exception> {
+        let own_table = &self.writers.tables[usize::from(self.context.region.0)];
+        let writers =
+            [0, ALIAS_FLAG].into_iter().filter_map(|flag| own_table.find_writer(WriterId(dot.writer_id.0 | flag)));
+        // A dot without a fingerprint may be this increment, in a compacted window.
+        let is_reused = |state| matches!(state, DotState::Applied { fingerprint: Some(other) } if other != fingerprint);
+        let writers = writers.filter(|writer| !keyspace.may_have_copied_increments(writer.issued_at));
+        if writers.map(|writer| writer.window.find_dot(dot.sequence)).any(is_reused) {
+            return Err(reject_reused_dot(dot));
+        }
+        let issuer = dot.writer_id.get_issuer();
+        let is_in_region = |region: RegionId| {
+            let table = &self.writers.tables[usize::from(region.0)];
+            [0, ALIAS_FLAG].into_iter().any(|flag| table.find_writer(WriterId(dot.writer_id.0 | flag)).is_some())
+        };
+        let is_unknown = self.context.replica_regions.get(usize::from(issuer.0)) == Some(&self.context.region)
+            && !is_in_region(self.context.region)
+            && !RegionSet::ALL.iter().any(is_in_region)
+            && !self.writers.has_legacy_dot(dot);
+        if is_unknown { Err(Exception::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
+    }
+
+    /// Succeeds if the origin's stream is `stream` or has succeeded it. `cache` receives the stream that has.
+    fn check_ownership(&self, dot: Dot, stream: StreamId, cache: &Cell<Option<StreamId>>) -> Result<(), Exception> {
+        let owner = self.context.streams.find_open_stream(stream).ok_or_else(|| reject_forgotten_dot(dot))?;
+        cache.set(Some(owner));
+        if owner == self.context.stream { Ok(()) } else { Err(Exception::Undecided(WriterOwner::Stream(owner))) }
+    }
+
+    /// Returns the writer of `dot`, which is not registered in this region, if it may get an alias.
+    #[cold]
+    fn find_foreign_writer(&self, dot: Dot, has_home_region: bool) -> Result<&'a Writer, Exception> {
+        let own_region = self.context.region;
+        let find_in_region = |region: RegionId| {
+            let writer = self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id)?;
+            (region != own_region && writer.stream.get().is_some()).then_some((region, writer))
+        };
+        let issuer = dot.writer_id.get_issuer();
+        let issuer_region = self.context.replica_regions.get(usize::from(issuer.0));
+        match RegionSet::ALL.iter().find_map(find_in_region) {
+            Some((_, writer)) if has_home_region => Ok(writer),
+            // The client cannot know to which region a restore has moved its writer.
+            Some((region, writer)) if writer.issued_at == 0 => Err(Exception::Forward(region)),
+            Some(_) => Err(reject_foreign_dot(dot)),
+            None if self.writers.has_legacy_dot(dot) => Err(reject_duplicate_dot(dot)),
+            None if !has_home_region && issuer_region.is_some_and(|&region| region != own_region) => {
+                Err(reject_foreign_dot(dot))
+            }
+            None => Err(Exception::Undecided(WriterOwner::Unknown { issuer })),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Reads and installs many keys at once, for checkpoints, state deltas, backups, exports and moves.
+
+pub(crate) mod column_merge;
+pub(crate) mod export;
+mod install;
+pub(crate) mod key_move;
+pub(crate) mod parallel_install;
+mod restore;
+pub(crate) mod scan;

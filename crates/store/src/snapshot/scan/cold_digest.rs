@@ -1,0 +1,120 @@
+//! The part of a digest that is on disk.
+//!
+//! The sum over the newest records is maintained by evictions. So a digest reads only the records of keys that also
+//! have something in memory, and replaces their hashes with those of the joined values.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use latchdb_schema::Schema;
+use latchdb_storage::{ColdError, ColdLookup};
+
+use super::digest::KeyHasher;
+use crate::Epoch;
+use crate::cold::{ColdLane, Jobs, Series, Task};
+use crate::feed::Feeds;
+use crate::keyspace::cell::Cell;
+use crate::keyspace::{Keyspace, Keyspaces};
+
+/// A job reads its records in the order of the files, so a large one reads few blocks twice.
+const KEYS_PER_JOB: usize = 64 << 10;
+const BYTES_PER_JOB: usize = 8 << 20;
+const MAX_JOB_COUNT: usize = 2;
+
+/// What memory has of a key that may have a record.
+struct MemoryPart {
+    hash: u64,
+    name: Vec<u8>,
+    cell: Cell,
+    /// The scan adds these acknowledgements itself.
+    group_indexes: Vec<u32>,
+}
+
+fn compute_correction((series, hasher): &(Series, KeyHasher), mut parts: Vec<MemoryPart>) -> Result<u128, ColdError> {
+    parts.sort_unstable_by_key(|part| part.hash);
+    let (mut lookup, mut sum) = (ColdLookup::new(&series.files), 0u128);
+    for MemoryPart { hash, name, mut cell, group_indexes } in parts {
+        if let Some((mut record, stored_cell)) = series.find_key(&mut lookup, hash, &name)? {
+            record.group_indexes.retain(|index| group_indexes.contains(index));
+            sum = sum.wrapping_sub(hasher.hash_record(&record, &stored_cell));
+            cell.join_cell(stored_cell, &series.definition.lattice_type);
+        }
+        sum = sum.wrapping_add(hasher.hash_cell(&name, &cell));
+    }
+    Ok(sum)
+}
+
+struct KeyspaceParts {
+    series: Arc<(Series, KeyHasher)>,
+    parts: Vec<MemoryPart>,
+    heap_bytes: usize,
+}
+
+pub struct ColdDigest {
+    keyspaces: BTreeMap<u32, KeyspaceParts>,
+    /// The keyspace index, the name and the cell of the keys whose acknowledgements are not looked up yet.
+    new_keys: Vec<(u32, Vec<u8>, Cell)>,
+    /// A job that has found damage never finishes.
+    tasks: Vec<Task<u128>>,
+    sum: u128,
+}
+
+impl ColdDigest {
+    pub fn new(schema: &Schema, keyspaces: &Keyspaces) -> ColdDigest {
+        let mut digest = ColdDigest { keyspaces: BTreeMap::new(), new_keys: Vec::new(), tasks: Vec::new(), sum: 0 };
+        for keyspace in keyspaces.iter_with_cold_files() {
+            let series = Arc::new((Series::new(keyspace), KeyHasher::new(schema, keyspace)));
+            digest.keyspaces.insert(keyspace.index, KeyspaceParts { series, parts: Vec::new(), heap_bytes: 0 });
+            digest.sum = digest.sum.wrapping_add(keyspace.cold.totals.digest);
+        }
+        digest
+    }
+
+    /// Whether `keyspace` had files at the start of the scan.
+    pub fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
+        self.keyspaces.contains_key(&keyspace.index)
+    }
+
+    /// `cell` has what the record of the key may lack.
+    pub fn add_key(&mut self, keyspace: &Keyspace, name: &[u8], cell: Cell) {
+        self.new_keys.push((keyspace.index, name.to_vec(), cell));
+    }
+
+    /// Whether the scan can do nothing until a job has been executed.
+    pub fn is_waiting(&self, is_walk_finished: bool) -> bool {
+        self.tasks.len() >= if is_walk_finished { 1 } else { MAX_JOB_COUNT }
+            && !self.tasks.iter().any(Task::is_finished)
+    }
+
+    /// Call it after each step of a walk that began in `start_epoch`. Returns the sum once it is complete.
+    pub fn poll_sum(
+        &mut self,
+        (keyspaces, feeds, jobs): (&Keyspaces, &Feeds, &Jobs),
+        start_epoch: Epoch,
+        is_walk_finished: bool,
+    ) -> Option<u128> {
+        for (keyspace_index, name, cell) in self.new_keys.drain(..) {
+            let key = keyspaces.hash_name(&name);
+            let acknowledgements = keyspaces[keyspace_index as usize].iter_acknowledgements(key, feeds);
+            let group_indexes =
+                Vec::from_iter(acknowledgements.filter(|&(_, epoch)| epoch < start_epoch).map(|pair| pair.0));
+            if !(cell.is_bottom() && group_indexes.is_empty()) {
+                let pending = self.keyspaces.get_mut(&keyspace_index).expect("includes_keyspace precedes add_key");
+                pending.heap_bytes += cell.value.get_heap_size();
+                pending.parts.push(MemoryPart { hash: key.hash, name, cell, group_indexes });
+            }
+        }
+        for KeyspaceParts { series, parts, heap_bytes } in self.keyspaces.values_mut() {
+            if parts.len() >= if is_walk_finished { 1 } else { KEYS_PER_JOB } || *heap_bytes >= BYTES_PER_JOB {
+                let (series, parts) = (series.clone(), std::mem::take(parts));
+                self.tasks.push(jobs.spawn_job(ColdLane::Background, move || compute_correction(&series, parts)));
+                *heap_bytes = 0;
+            }
+        }
+        self.tasks.retain(|task| {
+            let correction = task.take_result().and_then(Result::ok);
+            correction.inspect(|&correction| self.sum = self.sum.wrapping_add(correction)).is_none()
+        });
+        (is_walk_finished && self.tasks.is_empty()).then_some(self.sum)
+    }
+}

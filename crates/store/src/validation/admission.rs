@@ -1,0 +1,193 @@
+//! Decides whether a valid update may enter the batch now, under the rules of sealing, memory and race order.
+
+use latchdb_command::{ErrorCode, Operation, Timestamp, Update};
+use latchdb_lattice::{self as lattice, Lattice, LatticeType};
+use latchdb_schema::SealState;
+
+use super::exception::{Exception, reject_update};
+use super::{MemoryPressure, Preparation};
+use crate::keyspace::cell::Cell;
+use crate::keyspace::{Keyspace, Target};
+
+impl Preparation<'_> {
+    pub(super) fn is_admitted(&self, keyspace: &Keyspace) -> bool {
+        if keyspace.home_region.is_some() {
+            self.context.is_admitted_regionally
+        } else {
+            self.context.is_admitted_globally
+        }
+    }
+
+    /// Admits an update that the state contains. It changes a key only if the original is lost, and seals must then
+    /// account for it.
+    #[cold]
+    pub(super) fn admit_repetition(&mut self, keyspace: &Keyspace) -> Result<(), Exception> {
+        if keyspace.definition.is_sealable {
+            if !self.is_admitted(keyspace) {
+                return Err(Exception::Deferred);
+            }
+            self.builder.mark_sealable();
+        }
+        Ok(())
+    }
+
+    /// Admits an update that the state does not contain. Reads its key only if a rule of `admit_update` can apply, so a new
+    /// rule there needs its condition here.
+    #[inline(always)]
+    pub(super) fn admit_new_update(
+        &mut self,
+        update: &Update<'_>,
+        lattice_update: &lattice::Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        // An increment of 0 changes no key.
+        let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
+        if is_changing_key
+            && (keyspace.definition.is_sealable
+                || keyspace.definition.is_retiring
+                || keyspace.is_seal_requested
+                || keyspace.definition.seal_state != SealState::Open
+                || self.context.memory_pressure != MemoryPressure::Normal)
+        {
+            self.admit_update(update, keyspace, &keyspace.read_key(target))?;
+        }
+        Ok(())
+    }
+
+    /// Applies the rules of sealing and the memory limit to an update that would change `cell`.
+    pub(super) fn admit_update(
+        &mut self,
+        update: &Update<'_>,
+        keyspace: &Keyspace,
+        cell: &Cell,
+    ) -> Result<(), Exception> {
+        let context = self.context;
+        if keyspace.is_final(cell) {
+            return Err(reject_late_update(update, keyspace, cell));
+        }
+        check_keyspace_writable(update, keyspace)?;
+        // The seal can wait for hours, and a whole keyspace's updates must not be deferred meanwhile.
+        if keyspace.definition.seal_state == SealState::Sealing
+            && !(context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
+        {
+            return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being sealed"));
+        }
+        let is_admitted = self.is_admitted(keyspace);
+        // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
+        if keyspace.definition.is_sealable
+            && (!is_admitted || cell.get_close_timestamp().is_some())
+            && !(is_admitted && context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
+        {
+            return Err(match cell.get_close_timestamp().filter(|_| is_admitted) {
+                Some(close_timestamp) => {
+                    Exception::Late { close_timestamp, has_home_region: keyspace.home_region.is_some() }
+                }
+                None => Exception::Deferred,
+            });
+        }
+        if self.is_growth_refused(keyspace) && is_allocating(update, keyspace.get_type(), cell) {
+            return Err(self.reject_growth(update));
+        }
+        if keyspace.definition.is_sealable {
+            self.builder.mark_sealable();
+        }
+        Ok(())
+    }
+
+    /// On success, the caller must add `update` to the batch, because its gain in a race may be recorded.
+    #[inline(always)]
+    pub(super) fn check_race_order(
+        &mut self,
+        update: &Update<'_>,
+        lattice_update: &lattice::Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        let is_counted = match keyspace.home_region {
+            Some(_) => self.context.is_counted_regionally,
+            None => self.context.is_counted_globally,
+        };
+        let is_behind_token = keyspace.triggers.iter().any(|trigger| trigger.winner_count.is_some())
+            && !(self.context.is_token_applied)(self.update_index, keyspace.home_region);
+        let can_order = is_counted && !is_behind_token;
+        if can_order && !self.store.has_race_backfills() {
+            return Ok(());
+        }
+        let gains = self.builder.get_unapplied_gains();
+        match self.store.admit_race_update(target, (update.path, lattice_update), can_order, gains) {
+            Err(Exception::Deferred) if is_behind_token => Err(reject_update(
+                ErrorCode::Refused,
+                update.key,
+                "would finish a race, and this replica is behind the session token: retry, or try another replica",
+            )),
+            result => result,
+        }
+    }
+
+    /// The rows of a baseline and their acknowledgements are refused together, although only some of them allocate.
+    #[inline(always)]
+    pub(super) fn check_baseline_memory(&self, update: &Update<'_>, keyspace: &Keyspace) -> Result<(), Exception> {
+        if self.context.is_baseline && !keyspace.triggers.is_empty() && self.is_growth_refused(keyspace) {
+            return Err(self.reject_growth(update));
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_growth_refused(&self, keyspace: &Keyspace) -> bool {
+        !self.context.is_privileged
+            && match self.context.memory_pressure {
+                MemoryPressure::Normal => false,
+                MemoryPressure::High => !keyspace.is_urgent(),
+                MemoryPressure::Exhausted => true,
+            }
+    }
+
+    #[cold]
+    pub(super) fn reject_growth(&self, update: &Update<'_>) -> Exception {
+        let cause = self.store.get_eviction_error().map(|error| format!(", and nothing can move to disk: {error}"));
+        let problem = format!("cannot grow: the memory limit is reached{}", cause.unwrap_or_default());
+        reject_update(ErrorCode::Overloaded, update.key, &problem)
+    }
+}
+
+#[inline]
+pub(super) fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(), Exception> {
+    if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
+        let problem = "can no longer change: its home region was declared destroyed";
+        return Err(reject_update(ErrorCode::Refused, update.key, problem));
+    }
+    if keyspace.definition.is_retiring {
+        return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
+    }
+    if keyspace.is_seal_requested && !matches!(update.operation, Operation::Rule(_)) {
+        return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace whose seal has been requested"));
+    }
+    Ok(())
+}
+
+#[cold]
+fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Exception {
+    let problem = match cell.value.get_path(keyspace.get_type(), update.path.iter()) {
+        lattice::Value::Tally(tally) if tally.is_frozen() => {
+            "was sealed by a release that dropped its event IDs: an earlier delivery of this event may have counted"
+        }
+        _ => "is sealed",
+    };
+    reject_update(ErrorCode::Sealed, update.key, problem)
+}
+
+/// Returns whether `update` creates a key, a member or an event, rather than changing a number that exists. An
+/// existing key counts as having two values in each slot, so that a started round can become final, and in conflict if
+/// a slot is disputed.
+fn is_allocating(update: &Update<'_>, lattice_type: &LatticeType, cell: &Cell) -> bool {
+    match update.operation {
+        Operation::Increment { .. } | Operation::Max(_) | Operation::Min(_) | Operation::Seal => {
+            cell.value.get_path(lattice_type, update.path.iter()).is_bottom()
+        }
+        Operation::Fill { index, .. } | Operation::ConcurrentFill { index, .. } => {
+            !matches!(&cell.value, lattice::Value::Slots(slots) if !slots.is_disputed(index))
+        }
+        _ => true,
+    }
+}

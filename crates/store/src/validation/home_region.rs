@@ -1,0 +1,48 @@
+//! Decides which region validates an update.
+
+use latchdb_command::{CommandError, ErrorCode, Operation, Update};
+
+use super::{Exception, Preparation};
+use crate::deduplication::writers::compute_fingerprint;
+use crate::keyspace::{Keyspace, Target};
+
+impl Preparation<'_> {
+    /// Whether the home region validates `update`. Waiting for a load here would separate it from the other updates of its key.
+    pub(super) fn is_forwarded(&self, update: &Update<'_>, keyspace: &Keyspace) -> bool {
+        keyspace.home_region.is_some_and(|region| region != self.context.region)
+            && !matches!(update.operation, Operation::FeedAck { .. })
+    }
+
+    #[inline(always)]
+    pub(super) fn check_home_region(&self, keyspace: &Keyspace) -> Result<(), Exception> {
+        match (&keyspace.definition.home_region, keyspace.home_region) {
+            (None, _) => Ok(()),
+            (_, Some(region)) if region == self.context.region => Ok(()),
+            (Some(name), Some(_)) if self.context.is_baseline => {
+                let message = format!("import keyspace {:?} in its home region {name:?}", keyspace.definition.name);
+                Err(CommandError::new_malformed(message).into())
+            }
+            (_, Some(region)) => Err(Exception::Forward(region)),
+            (Some(name), None) => {
+                Err(CommandError::new(ErrorCode::Refused, format!("home region {name:?} has no replicas")).into())
+            }
+        }
+    }
+
+    /// Like `check_home_region`, but forwards an increment only if its dot passes `check_forwarded_dot`.
+    #[inline(always)]
+    pub(super) fn route_update(
+        &self,
+        update: &Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        if let Err(exception) = self.check_home_region(keyspace) {
+            if let (Exception::Forward(_), Operation::Increment { amount, dot }) = (&exception, update.operation) {
+                self.dots.check_forwarded_dot(dot, keyspace, compute_fingerprint(target, update.path, amount))?;
+            }
+            return Err(exception);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! The origin's validation of updates, which decides what enters a batch.
+//!
+//! This module iterates over a request. `stages` has the order of the checks of one update, and the reasons for that order.
+
+mod acknowledgements;
+mod admission;
+mod cold_keys;
+mod context;
+mod exception;
+mod home_region;
+mod moves;
+mod request_order;
+mod rulings;
+mod seals;
+mod stages;
+mod urgency;
+
+use arrayvec::ArrayVec;
+use hashbrown::HashSet;
+use latchdb_command::{Operation, PackedUpdates, Update};
+
+pub use self::context::{MemoryPressure, OriginContext};
+pub use self::exception::Exception;
+use crate::codec::payload::PayloadBuilder;
+use crate::deduplication::writers::DotValidator;
+use crate::keyspace::{Access, Keyspace, Layout, Target};
+use crate::validation::request_order::RequestOrder;
+use crate::{GROUP_LENGTH, Store};
+
+/// The state of one `prepare_updates` call.
+struct Preparation<'a> {
+    store: &'a Store,
+    context: &'a OriginContext<'a>,
+    builder: &'a mut PayloadBuilder,
+    dots: DotValidator<'a>,
+    order: RequestOrder<'a>,
+    /// The index of the update that is being validated.
+    update_index: u32,
+    /// The keyspace index and the name of each key whose marks are in the batch. No division of a request separates the
+    /// fills of a round that has a `ConcurrentFill`, so a record for each of them and each group would have no bound.
+    marked_keys: HashSet<(u32, Vec<u8>)>,
+}
+
+impl Store {
+    /// Validates `updates` against the current state without changing it, and adds to `builder` those that the state
+    /// does not contain. Appends to `exceptions`, in item order, each update that is neither added nor contained.
+    /// Returns whether any update depends on that batch being committed.
+    pub fn prepare_updates(
+        &mut self,
+        updates: &PackedUpdates,
+        context: &OriginContext<'_>,
+        builder: &mut PayloadBuilder,
+        exceptions: &mut Vec<(u32, Exception)>,
+    ) -> bool {
+        self.advance_race_backfills();
+        let initial_size = builder.get_size();
+        let mut preparation = Preparation {
+            store: self,
+            context,
+            builder,
+            dots: DotValidator::new(&self.writers, context),
+            order: RequestOrder::new(updates),
+            update_index: 0,
+            marked_keys: HashSet::new(),
+        };
+        let mut remaining_updates = updates.iter();
+        for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
+            let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
+            let (mut targets, mut accesses) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
+            for update in remaining_updates.by_ref().take(GROUP_LENGTH) {
+                let target = self.keyspaces.locate_key(update.key, context.is_privileged);
+                // An increment is validated by its dot, so its key is read only under the rules of `admit_update`.
+                let read_target = target.filter(|target| {
+                    !matches!(update.operation, Operation::Increment { .. })
+                        || self.keyspaces[target.keyspace_index as usize].layout == Layout::Cell
+                });
+                if let Some(target) = read_target {
+                    targets.push(target);
+                    accesses.push(get_access(&update));
+                }
+                group.push((update, target, read_target.is_some()));
+            }
+            self.keyspaces.prefetch_targets(&mut targets, |index| accesses[index]);
+            let mut read_targets = targets.iter();
+            for (index, (update, target, is_read)) in (first_index..).zip(&group) {
+                let result = match if *is_read { read_targets.next() } else { target.as_ref() } {
+                    Some(target) => preparation.prepare_in_order(index, update, target),
+                    None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
+                };
+                if let Err(exception) = result {
+                    exceptions.push((index, exception));
+                }
+            }
+        }
+        preparation.dots.finish_run(preparation.builder);
+        preparation.builder.get_size() > initial_size
+    }
+}
+
+impl<'a> Preparation<'a> {
+    #[inline(always)]
+    fn prepare_in_order(&mut self, index: u32, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        self.update_index = index;
+        let mut result = match self.order.is_blocked(update, keyspace, target) {
+            true => Err(Exception::Blocked),
+            false
+                if keyspace.cold.has_files()
+                    && !self.is_closed_by_move(keyspace)
+                    && !self.is_forwarded(update, keyspace) =>
+            {
+                self.prepare_unless_cold(update, keyspace, target)
+            }
+            false => self.prepare_update(update, target),
+        };
+        self.order.record_result((index, update), keyspace, target, &mut result);
+        result
+    }
+
+    #[inline(always)]
+    fn put_marks_once(&mut self, keyspace: &Keyspace, name: &[u8]) {
+        if self.store.is_marking_keys(keyspace) && self.marked_keys.insert((keyspace.index, name.to_vec())) {
+            self.store.put_marks(keyspace.index, name, self.builder);
+        }
+    }
+}
+
+#[inline(always)]
+fn get_access<'a>(update: &Update<'a>) -> Access<'a> {
+    let root_access =
+        if let Operation::Add { member } = update.operation { Access::Member(member) } else { Access::Content };
+    Access::from_path(update.path, root_access)
+}
