@@ -25,7 +25,7 @@ The in-memory file system tears writes in 16-byte units and drops directory chan
 
 ## Pacing
 
-`cargo run --release -p latchdb-storage --example append_latency` appends 4 KiB every millisecond, open-loop, while two
+`cargo run --release -p latchdb-disk --example append_latency` appends 4 KiB every millisecond, open-loop, while two
 incompressible 1 GiB checkpoints are written. Measured on a shared 32-core virtual machine, ext4 mounted with `discard`.
 Each figure is one run; the variants ran one after another, not alternately.
 

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
+use latchdb_disk::create_backup_file;
 use latchdb_replica::BackupHeader;
-use latchdb_storage::create_backup_file;
 
 use crate::connection::ConnectionArguments;
 use crate::download::{CompletenessArguments, Download};

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use latchdb_disk::open_backup_file;
 use latchdb_replica::BackupHeader;
 use latchdb_server::InitOptions;
-use latchdb_storage::open_backup_file;
 
 use crate::download::describe_omission;
 use crate::init::{DeploymentArguments, create_deployment};

@@ -78,7 +78,7 @@ impl Default for Settings {
             eviction_threshold_bytes: None,
             checkpoint_interval_ms: 60_000,
             checkpoint_log_bytes: 256 << 20,
-            log_segment_bytes: latchdb_storage::LogOptions::default().segment_bytes,
+            log_segment_bytes: latchdb_disk::LogOptions::default().segment_bytes,
             update_queue_bytes: 32 << 20,
             overload_queue_timeout_ms: 50,
             max_waiting_requests: 2_000_000,

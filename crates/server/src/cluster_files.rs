@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
+use latchdb_disk::{FORMAT_VERSION, Owner};
 use latchdb_encoding::describe_json_error;
 use latchdb_replica::{Genesis, derive_owner};
-use latchdb_storage::{FORMAT_VERSION, Owner};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;

@@ -6,8 +6,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use latchdb_disk::{DiskFileSystem, FileSystem, create_durable_directory};
 use latchdb_encoding::{TextPosition, describe_text_error};
-use latchdb_storage::{DiskFileSystem, FileSystem, create_durable_directory};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant, SystemTime};
 
+use latchdb_disk::{DataDirectory, get_failed_sync_count, set_spare_descriptor_count};
 use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, Replica, StartError, StartOptions, describe_removal, write_removal_marker};
-use latchdb_storage::{DataDirectory, get_failed_sync_count, set_spare_descriptor_count};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::Signal;
 use tokio::task::JoinHandle;

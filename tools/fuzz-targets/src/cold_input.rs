@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use latchdb_storage::{
+use latchdb_disk::{
     ColdError, ColdFile, ColdFileId, ColdLookup, ColdMerger, ColdRecord, ColdWriter, FileSystem, MemoryFileSystem,
 };
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use latchdb_storage::{
+use latchdb_disk::{
     CheckpointError, CheckpointReader, CheckpointWriter, FileSystem, LOG_ID_FILE, Log, LogOptions, LogRecord,
     MemoryFileSystem, write_small_file,
 };

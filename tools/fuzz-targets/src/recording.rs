@@ -7,11 +7,11 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_command::{ClusterId, ReplicaId, Request};
+use latchdb_disk::{DataDirectory, MemoryFileSystem};
 use latchdb_replica::{
     CheckpointWorker, Genesis, Input, LogWorker, Micros, Output, Replica, ReplicationSettings, Settings, StartError,
     StartOptions, derive_owner,
 };
-use latchdb_storage::{DataDirectory, MemoryFileSystem};
 
 use crate::samples::{QUERIES, REGIONS, SCHEMA, UPDATES, pack_commands};
 

@@ -4,8 +4,8 @@ use std::error::Error;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
 use latchdb_command::{ClusterId, CommandError};
+use latchdb_disk::CheckpointWriter;
 use latchdb_replica::{BackupHeader, Genesis, initialize_data_directory};
-use latchdb_storage::CheckpointWriter;
 
 use crate::cluster::{Cluster, Node};
 use crate::time::Micros;

@@ -11,8 +11,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use latchdb_command::RegionSet;
+use latchdb_disk::open_backup_file;
 use latchdb_replica::BackupHeader;
-use latchdb_storage::open_backup_file;
 use latchdb_store::Store;
 
 use self::flatten::visit_rows;

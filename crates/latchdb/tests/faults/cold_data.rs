@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use latchdb_client::{Client, Operation, Path, Update, UpdateBatch};
 use latchdb_cluster::{Cluster, ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
-use latchdb_storage::COLD_FILE_PREFIX;
+use latchdb_disk::COLD_FILE_PREFIX;
 
 use crate::common::{BINARY, RespConnection, WAIT_MS, assert_contains, wait_for_exit};
 use crate::disk::wipe_disk;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use latchdb_checker::Check;
 use latchdb_cluster::wait_until;
-use latchdb_storage::LABEL_BYTES;
+use latchdb_disk::LABEL_BYTES;
 
 use crate::run::{Run, count_state_deltas};
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, Frontier, RegionId, Timestamp};
-use latchdb_repair::SnapshotPosition;
 use latchdb_schema::SchemaChange;
+use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};

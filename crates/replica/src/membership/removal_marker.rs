@@ -2,7 +2,7 @@
 
 use std::io;
 
-use latchdb_storage::{FileSystem, write_small_file};
+use latchdb_disk::{FileSystem, write_small_file};
 
 use crate::persistence::identity::read_value;
 use crate::wire::encoding::encode_value;

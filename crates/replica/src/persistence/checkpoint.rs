@@ -1,9 +1,9 @@
 //! Writes point-in-time checkpoints while updates continue.
 
 use latchdb_command::{Frontier, ReplicaId, Timestamp};
-use latchdb_repair::{DeltaExchange, SavedHistory, SnapshotPosition};
+use latchdb_disk::{CheckpointError, CheckpointReader};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_storage::{CheckpointError, CheckpointReader};
+use latchdb_state_transfer::{DeltaExchange, SavedHistory, SnapshotPosition};
 use latchdb_store::{ColdManifest, ScanId, SnapshotStep};
 use latchdb_stream::Batch;
 use rand_chacha::ChaCha8Rng;

@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use latchdb_command::{Frontier, StreamId};
+use latchdb_disk::{CheckpointWriter, DataDirectory, FileSystem, LOG_ID_FILE, Log, LogRecord};
 use latchdb_replication::SyncTicket;
-use latchdb_storage::{CheckpointWriter, DataDirectory, FileSystem, LOG_ID_FILE, Log, LogRecord};
 use latchdb_stream::{Batch, LogId, Record};
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use latchdb_storage::{DataDirectory, FileSystem};
+use latchdb_disk::{DataDirectory, FileSystem};
 use latchdb_store::{ColdJob, ColdLane};
 
 use crate::state::ReplicatedState;

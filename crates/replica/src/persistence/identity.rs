@@ -4,9 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use latchdb_command::ClusterId;
-use latchdb_storage::{
-    DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Owner, read_small_file, write_small_file,
-};
+use latchdb_disk::{DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Owner, read_small_file, write_small_file};
 use latchdb_stream::{LogId, ProcessTag};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

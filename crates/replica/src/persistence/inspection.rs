@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::Frontier;
-use latchdb_storage::{CheckpointReader, FileSystem, Log, LogOptions};
+use latchdb_disk::{CheckpointReader, FileSystem, Log, LogOptions};
 use latchdb_stream::{Record, StreamIdSet, StreamState};
 
 use crate::persistence::checkpoint::CheckpointHeader;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::StreamId;
-use latchdb_storage::Migration;
+use latchdb_disk::Migration;
 use latchdb_stream::{Close, Descriptor, Record};
 
 use crate::catalog::EncodedChange;

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use latchdb_command::ClusterId;
+use latchdb_disk::{DataDirectory, File, FileSystem};
 use latchdb_replication::{MILLISECOND, Micros};
-use latchdb_storage::{DataDirectory, File, FileSystem};
 use latchdb_store::{ColdJob, ColdLane};
 use latchdb_stream::Entry;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use latchdb_storage::{DataDirectory, LOG_ID_FILE};
+use latchdb_disk::{DataDirectory, LOG_ID_FILE};
 use latchdb_store::{ColdJob, ColdLane};
 
 use crate::persistence::identity::{LogIdFile, write_log_id};

@@ -4,13 +4,13 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use latchdb_command::{RegionSet, ReplicaId};
-use latchdb_repair::SavedHistory;
-use latchdb_replication::{Micros, ReplicatorOptions};
-use latchdb_storage::{
+use latchdb_disk::{
     CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Log,
     LogOptions, Migration, Owner, invalidate_log_id, list_quarantined_files, quarantine_checkpoint, quarantine_files,
     relabel_files, remove_other_cold_files, write_small_file,
 };
+use latchdb_replication::{Micros, ReplicatorOptions};
+use latchdb_state_transfer::SavedHistory;
 use latchdb_stream::{LogHistory, LogId, ProcessTag, Record};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
+use latchdb_disk::{DataDirectory, FileSystem, write_small_file};
 use latchdb_replication::{Micros, SECOND};
-use latchdb_storage::{DataDirectory, FileSystem, write_small_file};
 use latchdb_store::{ColdJob, ColdLane};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

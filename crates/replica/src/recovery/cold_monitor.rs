@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use latchdb_disk::DataDirectory;
 use latchdb_replication::{Micros, SECOND};
-use latchdb_storage::DataDirectory;
 use latchdb_store::{ColdDamage, ColdJob, ColdLane};
 
 use crate::monitoring::alarms::Alarms;

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::ReplicaId;
+use latchdb_disk::DataDirectory;
 use latchdb_replication::{Micros, SECOND};
-use latchdb_storage::DataDirectory;
 use latchdb_store::ColdJob;
 use latchdb_stream::LogId;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use latchdb_disk::{DataDirectory, FileSystem, list_quarantined_files};
 use latchdb_replication::Micros;
-use latchdb_storage::{DataDirectory, FileSystem, list_quarantined_files};
 use latchdb_store::{ColdJob, ColdLane};
 
 use crate::state::ReplicatedState;

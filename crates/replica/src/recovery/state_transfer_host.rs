@@ -1,8 +1,8 @@
-//! Gives the `repair` crate its view of a replica.
+//! Gives the `state-transfer` crate its view of a replica.
 
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
-use latchdb_repair::{DeltaMessage, Host, SnapshotPosition};
 use latchdb_replication::{Micros, Pause, Replicator};
+use latchdb_state_transfer::{DeltaMessage, Host, SnapshotPosition};
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, SnapshotStep, Store};
 
 use crate::outbox::Outbox;

@@ -1,7 +1,7 @@
 //! Moves the stream table, the store and the catalog forward together.
 
 use latchdb_command::{Frontier, RegionId, RegionSet, Timestamp};
-use latchdb_repair::SnapshotPosition;
+use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare};
 use latchdb_stream::{Scope, StreamTable};
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use latchdb_command::{RegionSet, Timestamp};
-use latchdb_repair::SnapshotPosition;
+use latchdb_disk::{ColdError, FileSystem};
 use latchdb_schema::SchemaChange;
-use latchdb_storage::{ColdError, FileSystem};
+use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{ColdJob, ColdManifest, Epoch, InstallPreview};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 

@@ -1,7 +1,7 @@
 //! Keeps the increments of both sides when a snapshot is merged with this state, after a loss of logs.
 
 use latchdb_command::{RegionId, RegionSet};
-use latchdb_repair::SnapshotPosition;
+use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{ColumnMerge, DecodeError, Store, UpdateBatch};
 use latchdb_stream::Batch;
 

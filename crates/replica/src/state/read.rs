@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken, StreamId};
-use latchdb_repair::SnapshotPosition;
 use latchdb_replication::Micros;
+use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, UpdateBatch, WatchId};
 
 use super::ReplicatedState;

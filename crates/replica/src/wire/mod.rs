@@ -8,8 +8,8 @@ pub(crate) mod version;
 
 use bytes::Bytes;
 use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, Timestamp, WriterId};
-use latchdb_repair::DeltaMessage;
 use latchdb_replication::{Lane, Message, Micros};
+use latchdb_state_transfer::DeltaMessage;
 use latchdb_stream::{Batch, Descriptor, Holder};
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,8 @@ use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 
+use latchdb_disk::{CheckpointWriter, FileSystem, open_backup_file};
 use latchdb_replica::{BackupHeader, Genesis};
-use latchdb_storage::{CheckpointWriter, FileSystem, open_backup_file};
 
 use crate::ServerError;
 

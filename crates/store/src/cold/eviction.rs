@@ -10,9 +10,9 @@
 use std::sync::Arc;
 
 use latchdb_command::Timestamp;
+use latchdb_disk::ColdError;
 use latchdb_lattice::LatticeType;
 use latchdb_schema::{SealState, Trigger};
-use latchdb_storage::ColdError;
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::{ColdLane, Series, Task};

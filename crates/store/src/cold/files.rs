@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use latchdb_command::Timestamp;
-use latchdb_storage::{ColdError, ColdFile, ColdMerger};
+use latchdb_disk::{ColdError, ColdFile, ColdMerger};
 
 use super::{ColdDisk, ColdLane, Task};
 use crate::Store;

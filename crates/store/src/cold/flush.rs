@@ -2,9 +2,9 @@
 //!
 //! It joins each key with its previous record. That removes the repeated events of a tally, and makes the new record whole.
 
+use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Trigger;
-use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
 
 use super::{ColdDisk, Record, Series};
 use crate::finality::outcome::{is_firing_when_sealed, is_round_incomplete};

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use latchdb_storage::{ColdError, ColdFile};
+use latchdb_disk::{ColdError, ColdFile};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColdLane {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use latchdb_storage::ColdLookup;
+use latchdb_disk::ColdLookup;
 
 use super::eviction::ENTRY_BYTES;
 use super::{ColdLane, Series, Task};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use latchdb_command::Timestamp;
-use latchdb_storage::{ColdError, ColdFile, ColdFileId};
+use latchdb_disk::{ColdError, ColdFile, ColdFileId};
 use serde::{Deserialize, Serialize};
 
 use crate::keyspace::Layout;

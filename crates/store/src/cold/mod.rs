@@ -43,7 +43,7 @@ use files::FileUpkeep;
 pub use install_preview::InstallPreview;
 use install_preview::Installation;
 pub use job::{ColdDamage, ColdJob, ColdLane, Jobs, Task};
-use latchdb_storage::{ColdFile, FileSystem};
+use latchdb_disk::{ColdFile, FileSystem};
 use load::Loads;
 pub use load::{LoadPriority, LoadRequests};
 use manifest::StampMap;

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord};
 use latchdb_encoding::{Reader, put_varint};
 use latchdb_lattice::{Counter, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
-use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord};
 
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Summary};

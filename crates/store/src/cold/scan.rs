@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::task::Poll;
 
-use latchdb_storage::{ColdError, ColdLookup};
+use latchdb_disk::{ColdError, ColdLookup};
 
 use super::{ColdLane, Jobs, Record, Series, Task};
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use latchdb_storage::{FileSystem, SpoolFile};
+use latchdb_disk::{FileSystem, SpoolFile};
 
 use super::{ColdLane, Task};
 use crate::Store;

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use latchdb_disk::ColdFile;
 use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
-use latchdb_storage::ColdFile;
 
 use super::{Keyspace, Observers, Target, get_cell_index};
 use crate::cold::{CachedKeys, LoadPriority, LoadRequests, SeriesTotals};

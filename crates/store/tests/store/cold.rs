@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionSet, Threshold};
-use latchdb_storage::{FileSystem, MemoryFileSystem};
+use latchdb_disk::{FileSystem, MemoryFileSystem};
 use latchdb_store::{
     ColdJob, ColdLane, Exception, FeedWait, MemoryPressure, QueryBudget, SnapshotShare, SnapshotStep, Store,
 };

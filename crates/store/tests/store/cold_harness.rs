@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use latchdb_command::RegionSet;
-use latchdb_storage::{ColdError, MemoryFileSystem, remove_other_cold_files};
+use latchdb_disk::{ColdError, MemoryFileSystem, remove_other_cold_files};
 use latchdb_store::{ColdJob, ColdLane, ColdManifest, Epoch};
 use proptest::sample::Index;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::{Operation, RegionId, RegionSet};
-use latchdb_storage::MemoryFileSystem;
+use latchdb_disk::MemoryFileSystem;
 use latchdb_store::{Epoch, Exception, ScanId, Store};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};

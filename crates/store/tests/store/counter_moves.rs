@@ -5,8 +5,8 @@ use std::sync::Arc;
 use latchdb_command::{
     Answer, Condition, Dot, ErrorCode, Operation, Path, Query, RegionId, RegionSet, ReplicaId, Threshold, WriterId,
 };
+use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_storage::MemoryFileSystem;
 use latchdb_store::{MoveCursor, OriginContext, PayloadBuilder};
 
 use crate::harness::{

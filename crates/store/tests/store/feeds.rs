@@ -362,7 +362,7 @@ fn cursor_of_a_new_group_skips_no_event_that_only_its_issuer_had_evicted() {
     };
     let [mut issuer, mut receiver] = [0, u64::from(u32::MAX)].map(|threshold_bytes| {
         let mut replica = Replica::new(0);
-        replica.enable_eviction(std::sync::Arc::new(latchdb_storage::MemoryFileSystem::new(0)), threshold_bytes, 1000);
+        replica.enable_eviction(std::sync::Arc::new(latchdb_disk::MemoryFileSystem::new(0)), threshold_bytes, 1000);
         replica.extend_schema(&build_schema("['payer']"), None);
         for number in [1, 2] {
             replica.commit_update(&format!("matches:{number}"), create_fill(0, "ada"), number);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, QueryPacker, Threshold};
+use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_storage::MemoryFileSystem;
 use latchdb_store::Exception;
 
 use crate::harness::{

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionId, RegionSet, StandingsQuery};
+use latchdb_disk::{FileSystem, MemoryFileSystem};
 use latchdb_schema::SchemaChange;
-use latchdb_storage::{FileSystem, MemoryFileSystem};
 use latchdb_store::{InstallPreview, MemoryPressure, MoveCursor, PayloadBuilder};
 use proptest::prelude::*;
 use proptest::sample::Index;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use latchdb_command::{ErrorCode, Operation, RegionId, RegionSet, Timestamp};
+use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_storage::MemoryFileSystem;
 use latchdb_store::{Exception, MoveCursor, PayloadBuilder};
 
 use crate::harness::{

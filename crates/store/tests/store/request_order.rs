@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, Update, UpdatePacker, WriterId};
-use latchdb_storage::MemoryFileSystem;
+use latchdb_disk::MemoryFileSystem;
 use latchdb_store::{Exception, OriginContext, PayloadBuilder, Store, WriterOwner};
 
 use crate::harness::{Replica, create_fill, create_increment, create_tally, create_update};

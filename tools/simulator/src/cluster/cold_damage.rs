@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use latchdb_disk::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES, MemoryFileSystem};
 use latchdb_replica::Replica;
-use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES, MemoryFileSystem};
 
 use super::{Cluster, NodeIndex};
 

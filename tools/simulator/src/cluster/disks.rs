@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::{MemberStatus, Redundancy};
-use latchdb_storage::MemoryFileSystem;
+use latchdb_disk::MemoryFileSystem;
 
 use super::{Cluster, NodeIndex, Notice};
 use crate::durability::{DiskContents, DiskLoss, check_copies, get_stream_region, has_removed, is_batch_stored_twice};

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
+use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::{Input, Replica, StartOptions};
-use latchdb_storage::MemoryFileSystem;
 
 use super::node::{Node, Process};
 use super::{Cluster, NodeIndex, Notice, ProcessEvent, Reply};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
+use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::{CheckpointCommand, CheckpointWorker, ColdJob, Input, LogCommand, LogWorker, Replica, RequestId};
-use latchdb_storage::MemoryFileSystem;
 
 use super::cold_damage::ColdDamage;
 use super::{NodeIndex, ProcessorUsage};

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use latchdb_command::{Frontier, StreamId};
+use latchdb_disk::{FileSystem, LABEL_BYTES, MemoryFileSystem};
 use latchdb_replica::{read_checkpointed_batch_counts, read_log_records};
-use latchdb_storage::{FileSystem, LABEL_BYTES, MemoryFileSystem};
 use latchdb_stream::Record;
 
 struct FileContents {

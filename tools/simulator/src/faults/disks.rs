@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use latchdb_disk::{COLD_FILE_PREFIX, FileSystem, MemoryFileSystem};
 use latchdb_replica::{Replica, initialize_data_directory};
-use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, MemoryFileSystem};
 
 use super::{Action, FaultInjector, FaultKind};
 use crate::cluster::{Cluster, NodeIndex};

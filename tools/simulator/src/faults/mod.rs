@@ -8,8 +8,8 @@ mod network;
 
 use std::collections::BTreeMap;
 
+use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Lane;
-use latchdb_storage::MemoryFileSystem;
 
 pub use kinds::{FAULT_KINDS, FaultKind};
 

@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{Answer, Condition, Operation, Path, Query, QueryPacker, Request, ResponseBody, Threshold};
+use latchdb_disk::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES};
 use latchdb_replica::Settings;
-use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES};
 
 use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, Reply, StopKind};

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
+use latchdb_disk::{FileSystem, LABEL_BYTES, Log, LogOptions, LogRecord, MemoryFileSystem, list_quarantined_files};
 use latchdb_replica::{Replica, Settings, describe_message};
-use latchdb_storage::{FileSystem, LABEL_BYTES, Log, LogOptions, LogRecord, MemoryFileSystem, list_quarantined_files};
 use latchdb_stream::LogId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

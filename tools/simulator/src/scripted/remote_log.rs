@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
+use latchdb_disk::FileSystem;
 use latchdb_replica::Settings;
-use latchdb_storage::FileSystem;
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, write_scores};

@@ -2,8 +2,8 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, ResponseBody};
+use latchdb_disk::FileSystem;
 use latchdb_replica::Settings;
-use latchdb_storage::FileSystem;
 
 use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};

@@ -8,8 +8,8 @@ use latchdb_command::{
     Answer, ClusterId, CommandError, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody,
     SessionToken, Update, UpdatePacker,
 };
+use latchdb_disk::FileSystem;
 use latchdb_replica::{Genesis, Replica, RequestId, Settings};
-use latchdb_storage::FileSystem;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{Cluster, NodeIndex, Notice, Reply, StopKind, list_two_way_links};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, RegionId, Ruling};
+use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Settings;
-use latchdb_storage::MemoryFileSystem;
 use latchdb_stream::Scope;
 
 use super::script::{Script, run_scripts};

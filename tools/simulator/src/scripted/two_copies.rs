@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, Redundancy};
 use latchdb_command::{Answer, Condition, Path, Query, ReplicaId, ResponseBody, Threshold};
+use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Settings;
-use latchdb_storage::MemoryFileSystem;
 use latchdb_stream::Descriptor;
 
 use super::counters::{commit_increment, create_counter_dot, submit_increment};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use latchdb_command::ReplicaId;
+use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Settings;
-use latchdb_storage::MemoryFileSystem;
 
 use super::lost_logs::check_hold_and_accept_loss;
 use super::script::{Script, run_scripts};

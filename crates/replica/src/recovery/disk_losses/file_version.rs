@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use latchdb_storage::DataDirectory;
+use latchdb_disk::DataDirectory;
 use latchdb_store::{CATALOG_KEYSPACE, ColdJob};
 use serde::{Deserialize, Serialize};
 

@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::{ReplicaId, StreamId};
+use latchdb_disk::DataDirectory;
 use latchdb_replication::{MILLISECOND, Micros};
-use latchdb_storage::DataDirectory;
 use latchdb_store::ColdJob;
 use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};

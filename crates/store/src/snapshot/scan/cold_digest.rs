@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use latchdb_disk::{ColdError, ColdLookup};
 use latchdb_schema::Schema;
-use latchdb_storage::{ColdError, ColdLookup};
 
 use super::digest::KeyHasher;
 use crate::Epoch;

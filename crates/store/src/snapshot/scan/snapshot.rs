@@ -3,9 +3,9 @@
 use std::task::Poll;
 
 use latchdb_command::{RegionId, RegionSet, Timestamp};
+use latchdb_disk::ColdError;
 use latchdb_encoding::put_signed;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
-use latchdb_storage::ColdError;
 
 use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;

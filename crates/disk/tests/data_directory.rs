@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use latchdb_storage::{
+use latchdb_disk::{
     CheckpointError, CheckpointReader, CheckpointWriter, DataDirectory, DiskFileSystem, FileSystem, IDENTITY_FILE,
     LABEL_BYTES, LOG_ID_FILE, Log, LogOptions, LogRecord, MemoryFileSystem, Migration, Owner, list_quarantined_files,
     read_small_file, write_small_file,

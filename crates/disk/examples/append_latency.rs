@@ -1,13 +1,13 @@
 //! Measures the latency of log appends, alone and while checkpoints are written.
 //!
-//! Usage: `cargo run --release -p latchdb-storage --example append_latency -- [PARENT_DIRECTORY]`
+//! Usage: `cargo run --release -p latchdb-disk --example append_latency -- [PARENT_DIRECTORY]`
 
 use std::io;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use latchdb_storage::{CheckpointWriter, DiskFileSystem, FileSystem, Log, LogOptions, LogRecord};
+use latchdb_disk::{CheckpointWriter, DiskFileSystem, FileSystem, Log, LogOptions, LogRecord};
 
 const RECORD_BYTES: usize = 4096;
 const APPEND_INTERVAL: Duration = Duration::from_millis(1);

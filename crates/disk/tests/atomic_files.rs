@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use latchdb_storage::{
+use latchdb_disk::{
     CheckpointError, CheckpointReader, CheckpointWriter, FileSystem, MemoryFileSystem, quarantine_checkpoint,
     read_small_file, write_small_file,
 };

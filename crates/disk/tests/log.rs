@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use latchdb_storage::{DiskFileSystem, FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem};
+use latchdb_disk::{DiskFileSystem, FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem};
 
 const OPTIONS: LogOptions = LogOptions { segment_bytes: 512 };
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use latchdb_storage::{
+use latchdb_disk::{
     ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, DiskFileSystem, FileSystem, MemoryFileSystem,
     remove_other_cold_files,
 };
