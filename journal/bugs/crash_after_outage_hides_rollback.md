@@ -1,6 +1,6 @@
 # A `Close` whose batches a rollback had lost stalled its region without an alarm
 
-**Found by** a script that was written for [a second final value](stop_before_renewal_hides_rollback.md). It showed none in five runs.
+**Found by** a script that was written for [a second final value](stop_before_rotation_hides_rollback.md). It showed none in five runs.
 
 **Symptom.** After two disks were rolled back, every replica refused sealable updates as `not_admitted`. Neither `accept-loss` nor a restart helped.
 

@@ -5,4 +5,4 @@
 - **Cause:** it had reported a pin that was only in its memory. By reading, it could then also adopt the result although its own counter column was greater.
 - **Fix:** a member answers a survey only once its checkpoint has its pins.
 - **Cost:** a merge that needs a pin waits for a checkpoint of that member.
-- **Test:** `pin_outlasts_a_crash_during_the_merge_that_relies_on_it`.
+- **Test:** `merge_dependency_outlasts_a_crash_during_the_merge_that_relies_on_it`.

@@ -1,6 +1,6 @@
 # A failed sync, or a copy from after a deposit, hid the rollback of two disks
 
-**Found by** an independent tester (a model). The case of the [deposit](rollback_after_deposit_seals_round_again.md) was a known issue.
+**Found by** an independent tester (a model). The case of the [deposit](rollback_after_shutdown_record_seals_round_again.md) was a known issue.
 
 **Symptom.** A round that was final as a, b became final as x, y after two disks were rolled back, with no alarm.
 
@@ -14,4 +14,4 @@ it, have worked for 1 s times the number of its failure group.
 
 **Limit.** Until then, such a copy counts as a snapshot of the last process.
 
-**Tests.** `double/failed_sync_hides_rollback`, `rollback_to_copies_from_between_a_deposit_and_the_next_start_raises_the_alarm`.
+**Tests.** `double/failed_sync_hides_rollback`, `rollback_to_copies_from_between_a_shutdown_record_and_the_next_start_raises_the_alarm`.

@@ -7,4 +7,4 @@
 - **Fix:** any stream with an update, or with a watermark beyond the genesis stream, proves the start, and every member then votes. The
   successor's ID keeps the history's ID, if a member still knows that. Without any proof, `latchdb bootstrap` starts the region.
 - **Cost:** none.
-- **Test:** `region_starts_again_if_only_its_lost_founders_had_the_genesis_close`.
+- **Test:** `region_starts_again_if_only_its_lost_initial_members_had_the_genesis_close`.

@@ -6,7 +6,7 @@
 - **Cause:** a restarted replica may have an old disk. It therefore voted on truncation only after it had caught up with both peers, and was no part
   of a quorum of two on the `Close` of the streams that its restart had ended.
 - **Fix for a graceful stop (version 5):** a process whose reachable peers are no majority leaves a *deposit* with all of them
-  (`crates/replication/src/truncation/deposit.rs`):
+  (`crates/replication/src/truncation/shutdown_record.rs`):
   - It stops reporting checkpoints, and deposits its frontier. A successor that has reached it votes like the old process.
   - It reserves an unused incarnation. Its peers replace their streams by ones that name it, and the process stays until the old ones are closed.
     The successor takes that incarnation, so those streams continue. It has lost no record of it, whatever its disk is.

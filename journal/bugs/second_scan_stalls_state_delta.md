@@ -6,4 +6,4 @@
   so its replacement had the same ID, and was a new scan. The receiver took the cached chunk, rightly dropped the chunks of the new scan, and
   requested them again until its timeout, for the source and then for the assistant.
 - **Fix:** a share fails as soon as a missing chunk arrives from another scan.
-- **Test:** `share_is_not_completed_by_a_second_scan`.
+- **Test:** `snapshot_shard_is_not_completed_by_a_second_scan`.

@@ -102,7 +102,8 @@ pub enum AdminResponse {
         /// What a replica needs besides the genesis in order to find the current members.
         catalog: Binary,
         /// The replicas that must vote to start a region which has not started yet.
-        founders: Vec<String>,
+        #[serde(rename = "founders")]
+        initial_members: Vec<String>,
     },
     BackupStarted {
         backup_id: u64,

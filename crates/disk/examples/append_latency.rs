@@ -21,7 +21,7 @@ fn write_checkpoints(file_system: Arc<dyn FileSystem>) -> io::Result<()> {
     for _ in 0..2 {
         let mut writer = CheckpointWriter::create(file_system.clone())?;
         (0..CHECKPOINT_BYTES / CHUNK_BYTES).try_for_each(|_| writer.write_chunk(&chunk))?;
-        writer.finish()?;
+        writer.finish_file()?;
     }
     Ok(())
 }

@@ -86,7 +86,7 @@ impl CheckpointWriter {
         Ok(())
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
+    pub fn finish_file(mut self) -> io::Result<()> {
         self.check_not_failed()?;
         self.encode_chunk(&[], END_MARKER_LENGTH);
         self.file.write_all_at(&self.buffer, self.length)?;

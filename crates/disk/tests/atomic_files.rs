@@ -15,7 +15,7 @@ type Chunks = Vec<Vec<u8>>;
 fn write_checkpoint(disk: &Arc<MemoryFileSystem>, chunks: &Chunks) -> io::Result<()> {
     let mut writer = CheckpointWriter::create(disk.clone())?;
     chunks.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
-    writer.finish()
+    writer.finish_file()
 }
 
 fn read_checkpoint(disk: &Arc<MemoryFileSystem>) -> Result<Option<Chunks>, CheckpointError> {
@@ -100,6 +100,6 @@ fn refuses_to_finish_a_checkpoint_after_a_failed_sync() {
     disk.set_sync_failing(true);
     writer.write_chunk(&create_incompressible_chunk(1 << 20)).unwrap_err();
     disk.set_sync_failing(false);
-    writer.finish().unwrap_err();
+    writer.finish_file().unwrap_err();
     assert_eq!(disk.list_files().unwrap(), Vec::<String>::new());
 }

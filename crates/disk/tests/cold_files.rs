@@ -26,7 +26,7 @@ fn write_file(
     for (hash, name) in &keys {
         writer.write_record(ColdRecord { hash: *hash, name, stamp: number, body: &name.repeat(100) })?;
     }
-    writer.finish().map(Arc::new)
+    writer.finish_file().map(Arc::new)
 }
 
 fn find_stamp(files: &[Arc<ColdFile>], key: u64) -> Result<Option<u64>, ColdError> {
@@ -41,7 +41,7 @@ fn newest_record_wins_before_and_after_a_merge() {
     let files = vec![write_file(&disk, 1, 0..600).unwrap(), write_file(&disk, 2, 401..1000).unwrap()];
     let mut merger = ColdMerger::create(disk.clone(), 3, files.clone()).unwrap();
     while !merger.copy_records(10_000).unwrap() {}
-    let id = merger.finish().unwrap().get_id();
+    let id = merger.finish_merge().unwrap().get_id();
     remove_other_cold_files(&*disk, &[3]).unwrap();
     assert_eq!(disk.list_files().unwrap(), ["cold-0000000000000003"]);
     let merged = [Arc::new(ColdFile::open(&*disk, id).unwrap())];

@@ -32,7 +32,7 @@ fn open_directory(disk: &Arc<MemoryFileSystem>, owner: &Owner) -> io::Result<Arc
 fn write_checkpoint(file_system: Arc<dyn FileSystem>) -> io::Result<()> {
     let mut writer = CheckpointWriter::create(file_system)?;
     writer.write_chunk(b"chunk")?;
-    writer.finish()
+    writer.finish_file()
 }
 
 /// Without a `DataDirectory`, the files have version 1.

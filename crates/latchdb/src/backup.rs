@@ -53,7 +53,7 @@ fn write_backup(arguments: &Arguments, path: &Path) -> anyhow::Result<String> {
     while let Some(chunk) = download.read_chunk()? {
         writer.write_chunk(&chunk)?;
     }
-    writer.finish()?;
+    writer.finish_file()?;
     output_file.publish_file()?;
     let size = HumanBytes(std::fs::metadata(path)?.len());
     Ok(format!("Wrote {key_count} keys from {source} to {} ({size}).", arguments.output_file.display()))

@@ -219,10 +219,10 @@ fn open_cluster_directory(connection: &Connection, path: &Path) -> anyhow::Resul
     Ok(directory)
 }
 
-/// Returns the join catalog, and the founders of the regions that have not started.
+/// Returns the join catalog, and the initial members of the regions that have not started.
 fn fetch_join_catalog(connection: &Connection) -> anyhow::Result<(Vec<u8>, Vec<String>)> {
     match connection.retry_request(&AdminRequest::GetJoinCatalog)? {
-        AdminResponse::JoinCatalog { catalog, founders } => Ok((catalog.0.into(), founders)),
+        AdminResponse::JoinCatalog { catalog, initial_members } => Ok((catalog.0.into(), initial_members)),
         response => Err(build_response_error(&response)),
     }
 }
@@ -242,14 +242,19 @@ fn remove_replicas(
     requests.iter().try_for_each(|request| apply_change(connection, request))?;
     let Some(directory) = directory else { return Ok(()) };
     let _lock = directory.lock_directory()?;
-    let (catalog, founders) = fetch_join_catalog(connection)?;
-    transfer_permits(connection, &directory, &founders)?;
+    let (catalog, initial_members) = fetch_join_catalog(connection)?;
+    transfer_permits(connection, &directory, &initial_members)?;
     write_join_catalog(&directory, &catalog)
 }
 
-fn transfer_permits(connection: &Connection, directory: &ClusterDirectory, founders: &[String]) -> anyhow::Result<()> {
+fn transfer_permits(
+    connection: &Connection,
+    directory: &ClusterDirectory,
+    initial_members: &[String],
+) -> anyhow::Result<()> {
     let members = connection.get_status()?.members;
-    Ok(directory.transfer_permits(&Vec::from_iter(members.iter().map(|member| member.name.as_str())), founders)?)
+    Ok(directory
+        .transfer_permits(&Vec::from_iter(members.iter().map(|member| member.name.as_str())), initial_members)?)
 }
 
 /// Waits until the replica has every change that `directory` records, whose members would otherwise count as removed.
@@ -303,18 +308,18 @@ fn set_addresses(connection: &Connection, change: &TopologyChange) -> anyhow::Re
 fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::Result<Vec<TopologyReplica>> {
     let (topology, directory, _lock) =
         apply_topology(connection, addition, |replicas| AdminRequest::AddReplicas { replicas })?;
-    let (catalog, founders) = fetch_join_catalog(connection)?;
+    let (catalog, initial_members) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
         let options = JoinOptions {
             join_catalog: catalog.clone(),
-            is_region_founder: founders.contains(&replica.name),
+            is_region_initial_member: initial_members.contains(&replica.name),
             backup_file: None,
             limits: topology.limits.clone(),
             settings: topology.settings.clone(),
         };
         directory.create_replica_directory(replica, &options)?;
     }
-    transfer_permits(connection, &directory, &founders)?;
+    transfer_permits(connection, &directory, &initial_members)?;
     print_start_steps(&addition.cluster_directory, topology.replicas.iter().map(|replica| &replica.name))?;
     write_join_catalog(&directory, &catalog)?;
     Ok(topology.replicas)

@@ -35,10 +35,10 @@ use crate::persistence::reserved_tag::ReservedTagWriter;
 use crate::persistence::startup::{StartOptions, load_state};
 use crate::queries::QueryPipeline;
 use crate::recovery::cold_monitor::ColdMonitor;
-use crate::recovery::digest_check::Auditor;
+use crate::recovery::digest_check::DigestChecker;
 use crate::recovery::disk_losses::{DiskLossTracker, build_copy_report};
 use crate::recovery::divergence::DivergenceMonitor;
-use crate::recovery::loss_alarm::{LossReporter, check_lost_logs, check_restore_hold, check_rollback};
+use crate::recovery::loss_alarm::{LossReporter, check_lost_logs, check_restore_suspension, check_rollback};
 use crate::recovery::quarantine_cleaner::QuarantineCleaner;
 use crate::recovery::state_transfer_host::RepairHost;
 use crate::settings::Settings;
@@ -79,7 +79,7 @@ pub struct Replica {
     genesis_confirmation: GenesisConfirmation,
     reserved_tag: ReservedTagWriter,
     deltas: DeltaExchange,
-    auditor: Auditor,
+    digest_checker: DigestChecker,
     arrivals: ArrivalTimes,
     postponed: PostponedMessages,
     next_timer_at: Micros,
@@ -125,7 +125,7 @@ impl Replica {
             genesis_confirmation: GenesisConfirmation::load(directory.clone())?,
             reserved_tag: ReservedTagWriter::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
-            auditor: Auditor::new(
+            digest_checker: DigestChecker::new(
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
             ),
@@ -276,7 +276,7 @@ impl Replica {
             state_deltas: deltas.installed_count,
             state_delta_bytes: deltas.downloaded_bytes,
             checkpoints: self.checkpointer.get_checkpoint_count(),
-            digest_mismatches: self.auditor.get_mismatch_count(),
+            digest_mismatches: self.digest_checker.get_mismatch_count(),
             log_bytes_written: self.log_bytes_written,
             cold_loads: cold.load_count,
             cold_flushed_bytes: cold.flushed_bytes,
@@ -354,9 +354,9 @@ impl Replica {
         let response = match request {
             AdminRequest::GetStatus { include_digest: false } => return self.send_status(id, None),
             AdminRequest::GetStatus { include_digest: true } => {
-                return match self.auditor.get_current_digest(state) {
+                return match self.digest_checker.get_current_digest(state) {
                     Some(digest) => self.send_status(id, Some(digest)),
-                    None => self.auditor.request_digest(state, id),
+                    None => self.digest_checker.request_digest(state, id),
                 };
             }
             AdminRequest::Explain { key } => {
@@ -555,7 +555,7 @@ impl Replica {
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
                 if !self.deltas.is_receiving() {
-                    self.auditor.check_report(state, outbox, alarms, source, position_hash, digest);
+                    self.digest_checker.check_report(state, outbox, alarms, source, position_hash, digest);
                 }
             }
         }
@@ -632,7 +632,7 @@ impl Replica {
         state.run_timers();
         self.checkpointer.run_turn(state, outbox);
         self.backups.run_turn(state, outbox);
-        if let Some((digest, requests)) = self.auditor.run_turn(state) {
+        if let Some((digest, requests)) = self.digest_checker.run_turn(state) {
             requests.into_iter().for_each(|id| self.send_status(id, digest));
         }
         self.outbox.collect_outputs(&mut self.state);
@@ -645,7 +645,7 @@ impl Replica {
         self.handle_catalog_changes();
         let Replica { state, outbox, alarms, .. } = self;
         self.next_timer_at = state.get_time() + self.settings.replication.timer_interval_ms * MILLISECOND;
-        self.updates.expire_parts(state, outbox);
+        self.updates.expire_sub_requests(state, outbox);
         self.queries.check_lagging_requests(state, outbox);
         self.operations.run_timers(state, outbox, &mut self.updates);
         self.removals.run_timers(state, outbox);
@@ -658,8 +658,8 @@ impl Replica {
         self.quarantine_cleaner.run_timers(state, self.checkpointer.get_checkpoint_count() > 0);
         check_region_start(state, alarms);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
-        self.auditor.run_timers(state, outbox, self.deltas.is_idle());
-        self.auditor.divergence.run_timers(state, alarms);
+        self.digest_checker.run_timers(state, outbox, self.deltas.is_idle());
+        self.digest_checker.divergence.run_timers(state, alarms);
         // A replica that has caught up may be the second copy of batches that its disk had lost.
         if state.get_replicator().is_serving() && !std::mem::replace(&mut self.was_serving, true) {
             tracing::info!("caught up");
@@ -674,7 +674,7 @@ impl Replica {
         self.loss_reporter.run_timers(state, outbox);
         check_lost_logs(state, alarms);
         check_rollback(state, alarms);
-        check_restore_hold(state, alarms);
+        check_restore_suspension(state, alarms);
         check_replication(state, alarms);
         if self.is_shutting_down
             && self.updates.is_idle()
@@ -705,7 +705,7 @@ impl Replica {
             self.genesis_confirmation.take_job(),
             self.reserved_tag.take_job(),
             self.remote_log.take_job(),
-            self.auditor.divergence.take_job(),
+            self.digest_checker.divergence.take_job(),
             self.removals.loss_tracker.take_job(),
         ];
         self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten())
@@ -720,8 +720,10 @@ impl Replica {
             self.checkpointer.get_deadline(),
             self.backups.get_deadline(),
             self.deltas.get_deadline(),
-            (self.state.has_joinable_sections() || self.has_store_maintenance || self.auditor.has_work(&self.state))
-                .then_some(0),
+            (self.state.has_joinable_sections()
+                || self.has_store_maintenance
+                || self.digest_checker.has_work(&self.state))
+            .then_some(0),
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.state.get_time())
     }

@@ -11,7 +11,7 @@ use crate::failure_detection::detector::FailureDetector;
 use crate::failure_detection::health::{Health, PeerStatus};
 use crate::failure_detection::overload::OverloadEstimate;
 use crate::settings::ReplicationSettings;
-use crate::truncation::deposit::HeldDeposits;
+use crate::truncation::shutdown_record::HeldShutdownRecords;
 
 /// The mean interval between two frames that one replica sends. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;
@@ -30,8 +30,8 @@ pub(crate) struct ClusterView {
     pub region: RegionId,
     /// What this replica reports about itself.
     pub status: PeerStatus,
-    /// The incarnations of this process before and after its last renewal.
-    pub last_renewal: Option<[u64; 2]>,
+    /// The incarnations of this process before and after its last rotation.
+    pub last_rotation: Option<[u64; 2]>,
     pub settings: ReplicationSettings,
     pub membership: Membership,
     /// Indexed by region.
@@ -42,7 +42,7 @@ pub(crate) struct ClusterView {
     /// The streams with a decided `Close` of which no reachable member has every batch.
     pub incomplete_streams: Vec<StreamId>,
     pub detector: FailureDetector,
-    pub deposits: HeldDeposits,
+    pub shutdown_records: HeldShutdownRecords,
     pub overload: OverloadEstimate,
 }
 
@@ -51,13 +51,13 @@ impl ClusterView {
         Holder { replica: self.replica, incarnation: self.status.incarnation }
     }
 
-    /// Returns the identity that a renewal has replaced, unless a failed write has since ended the new one.
+    /// Returns the identity that a rotation has replaced, unless a failed write has since ended the new one.
     pub fn find_previous_identity(&self) -> Option<Holder> {
-        let [previous, renewed] = self.last_renewal?;
+        let [previous, renewed] = self.last_rotation?;
         (renewed == self.status.incarnation).then_some(Holder { replica: self.replica, incarnation: previous })
     }
 
-    /// Whether `holder` is this process, now or before a renewal.
+    /// Whether `holder` is this process, now or before a rotation.
     pub fn is_own_process(&self, holder: Holder) -> bool {
         holder == self.get_identity() || Some(holder) == self.find_previous_identity()
     }

@@ -117,7 +117,7 @@ impl Server {
             genesis: genesis.clone(),
             name: config.name.clone(),
             join_catalog,
-            is_founder: permit.as_ref().is_some_and(Permit::is_original),
+            is_initial_member: permit.as_ref().is_some_and(Permit::is_original),
             settings: memory.fit_settings(config.settings.clone()),
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),

@@ -1,4 +1,4 @@
-//! Recognizes a share that would mostly repeat what its receiver has.
+//! Recognizes a snapshot shard that would mostly repeat what its receiver has.
 //!
 //! A replica that was rebuilt from an empty disk has stamped every key at its repair, and so has no useful base for a
 //! receiver that was cut off before that. Its peers have one.

@@ -1,4 +1,4 @@
-//! Collects the chunks of all shares of one snapshot.
+//! Collects the chunks of all snapshot shards of one snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,7 @@ use crate::base::is_base_wasteful;
 use crate::host::Host;
 use crate::installation::InstallQueue;
 use crate::message::{ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, ShardAssignment};
-use crate::share::{GROUP_BYTES, get_buffer_length};
+use crate::snapshot_shard::{GROUP_BYTES, get_buffer_length};
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// A slow owner causes no stall, since it keeps delivering. Once only one owner in this many has chunks outstanding, they
@@ -18,7 +18,8 @@ use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 const HEDGE_DIVISOR: usize = 8;
 /// Each stall tries another owner, so this many outlast the loss of a failure group.
 const MAX_STALL_COUNT: usize = 3;
-/// An assistant that is unreachable is replaced after this many stalls. A shorter outage costs less than a second scan.
+/// A secondary source that is unreachable is replaced after this many stalls. A shorter outage costs less than a second
+/// scan.
 const UNREACHABLE_STALL_COUNT: usize = 2;
 /// Each failed download doubles the timeout of the next and halves its range of indexes, this many times at most. A
 /// source with a very slow disk or a small buffer thus succeeds in the end.
@@ -29,17 +30,19 @@ const MAX_BYTES_PER_SUPPLIER: usize = 48 << 20;
 /// The last chunk of a group can exceed `GROUP_BYTES`.
 const EXPECTED_GROUP_BYTES: usize = GROUP_BYTES * 3 / 2;
 const MIN_INDEX_RANGE: usize = 4;
-/// A receiver that installs nothing for this long lets its shares expire, because a scan keeps its source from evicting.
+/// A receiver that installs nothing for this long lets its snapshot shards expire, because a scan keeps its source from
+/// evicting.
 const MAX_KEEPALIVE_DURATION: Micros = 60 * SECOND;
 
-/// The indexes to request, by supplier and share.
+/// The indexes to request, by supplier and snapshot shard.
 pub(crate) type ChunkRequests = BTreeMap<(ReplicaId, DeltaId), Vec<u32>>;
 
 #[derive(Default)]
-struct ShareProgress {
-    /// The index of its shard in `DeltaOffer::assistants`, or `None` for the share of the source.
+struct SnapshotShardProgress {
+    /// The index of its shard in `DeltaOffer::secondary_sources`, or `None` for the snapshot shard of the source.
     shard_index: Option<u32>,
-    /// 0 for a share of the offer. Otherwise, one more than the index of its replica in `DeltaOffer::list_sources`.
+    /// 0 for a snapshot shard of the offer. Otherwise, one more than the index of its replica in
+    /// `DeltaOffer::list_sources`.
     replacement_number: usize,
     progressed_at: Micros,
     stall_count: usize,
@@ -66,7 +69,7 @@ struct ShareProgress {
     withheld_groups: Vec<ChunkGroup>,
 }
 
-impl ShareProgress {
+impl SnapshotShardProgress {
     /// Returns `false` for a duplicate, and for a group of another scan than the earlier ones.
     fn accept_group(&mut self, index: u32, group: &ChunkGroup) -> bool {
         let scan_id = group.bounds.scan_id;
@@ -118,8 +121,8 @@ pub(crate) struct Download {
     pub install_queue: InstallQueue,
     /// The owners of stripes in this region. There are none if the source is in it.
     owners: Vec<ReplicaId>,
-    shares: BTreeMap<DeltaId, ShareProgress>,
-    /// The replicas whose shares have failed.
+    snapshot_shards: BTreeMap<DeltaId, SnapshotShardProgress>,
+    /// The replicas whose snapshot shards have failed.
     pub failed_sources: BTreeSet<ReplicaId>,
     /// Why the download cannot be completed.
     failure_reason: Option<&'static str>,
@@ -144,15 +147,15 @@ impl Download {
             owners.push(host.get_id());
         }
         let shard_indexes = [None].into_iter().chain((0..).map(Some));
-        let shares = offer.list_sources().zip(shard_indexes).map(|(source, shard_index)| {
+        let snapshot_shards = offer.list_sources().zip(shard_indexes).map(|(source, shard_index)| {
             let progressed_at = get_start_time(host, source);
-            (DeltaId { source, ..offer.id }, ShareProgress { shard_index, progressed_at, ..Default::default() })
+            (DeltaId { source, ..offer.id }, SnapshotShardProgress { shard_index, progressed_at, ..Default::default() })
         });
         Download {
             byte_count: 0,
             install_queue: InstallQueue::default(),
             owners,
-            shares: shares.collect(),
+            snapshot_shards: snapshot_shards.collect(),
             offer,
             failed_sources: BTreeSet::new(),
             failure_reason: None,
@@ -165,14 +168,16 @@ impl Download {
         }
     }
 
-    /// Whether chunks of the share `id` have yet to arrive.
+    /// Whether chunks of the snapshot shard `id` have yet to arrive.
     pub fn is_waiting_for(&self, id: DeltaId) -> bool {
-        self.failure_reason.is_none() && self.shares.get(&id).is_some_and(|share| !share.is_complete())
+        self.failure_reason.is_none()
+            && self.snapshot_shards.get(&id).is_some_and(|snapshot_shard| !snapshot_shard.is_complete())
     }
 
     /// Returns whether the download can wait, since it has not begun and this replica owns no stripe.
     pub fn postpone_start(&mut self, host: &impl Host) -> bool {
-        let can_wait = self.shares.values().all(|share| share.next_index == 0) && !self.owners.contains(&host.get_id());
+        let can_wait = self.snapshot_shards.values().all(|snapshot_shard| snapshot_shard.next_index == 0)
+            && !self.owners.contains(&host.get_id());
         if can_wait {
             self.restart_stall_timers(host.get_time());
         }
@@ -180,7 +185,9 @@ impl Download {
     }
 
     fn restart_stall_timers(&mut self, now: Micros) {
-        self.shares.values_mut().for_each(|share| share.progressed_at = share.progressed_at.max(now));
+        self.snapshot_shards
+            .values_mut()
+            .for_each(|snapshot_shard| snapshot_shard.progressed_at = snapshot_shard.progressed_at.max(now));
     }
 
     pub fn get_failure_reason(&self) -> Option<&'static str> {
@@ -191,69 +198,78 @@ impl Download {
         self.failure_reason = Some(reason);
     }
 
-    /// Returns the `replacement_number` and the ID of the share that can replace `id`. Every receiver computes the same.
+    /// Returns the `replacement_number` and the ID of the snapshot shard that can replace `id`. Every receiver computes
+    /// the same.
     fn find_replacement(&self, host: &impl Host, id: DeltaId) -> Option<(usize, DeltaId)> {
-        let (share, replicator) = (&self.shares[&id], host.get_replicator());
-        let shard_index = share.shard_index? as usize;
+        let (snapshot_shard, replicator) = (&self.snapshot_shards[&id], host.get_replicator());
+        let shard_index = snapshot_shard.shard_index? as usize;
         let (number, source) = (1..)
             .zip(self.offer.list_sources())
-            .skip(share.replacement_number)
+            .skip(snapshot_shard.replacement_number)
             .find(|pair| replicator.is_reachable(pair.1) != Some(false) && replicator.may_copy_from(pair.1))?;
-        let offset = number * self.offer.assistants.len() + shard_index;
+        let offset = number * self.offer.secondary_sources.len() + shard_index;
         Some((number, DeltaId { source, number: self.offer.id.number.wrapping_add(offset as u64) }))
     }
 
-    /// Whether `group` is the first of an assistant whose shard the source could send with far fewer keys.
-    pub fn is_share_wasteful(&self, host: &impl Host, id: DeltaId, group: &ChunkGroup) -> bool {
+    /// Whether `group` is the first of a secondary source whose shard the source could send with far fewer keys.
+    pub fn is_snapshot_shard_wasteful(&self, host: &impl Host, id: DeltaId, group: &ChunkGroup) -> bool {
         let is_wasteful = |base| is_base_wasteful(host, base, &self.offer.position);
-        self.shares.get(&id).is_some_and(|share| share.scan_id.is_none() && share.replacement_number == 0)
+        self.snapshot_shards
+            .get(&id)
+            .is_some_and(|snapshot_shard| snapshot_shard.scan_id.is_none() && snapshot_shard.replacement_number == 0)
             && is_wasteful(&group.bounds.base)
             && !is_wasteful(&self.offer.base)
             && self.find_replacement(host, id).is_some()
     }
 
-    /// Downloads the shard of `id` from another replica, and keeps the other shares. The counters of the source belong to
-    /// its one point in time, so the failure of that share is the failure of the download.
-    pub fn fail_share(&mut self, host: &impl Host, id: DeltaId, reason: &'static str) {
+    /// Downloads the shard of `id` from another replica, and keeps the other snapshot shards. The counters of the
+    /// source belong to its one point in time, so the failure of that snapshot shard is the failure of the download.
+    pub fn fail_snapshot_shard(&mut self, host: &impl Host, id: DeltaId, reason: &'static str) {
         self.failed_sources.insert(id.source);
         let Some((replacement_number, new_id)) = self.find_replacement(host, id) else {
             return self.set_failure_reason(reason);
         };
         let (failed, replacement) = (host.get_member_name(id.source), host.get_member_name(new_id.source));
-        tracing::info!(failed, replacement, reason, "replacing a share of a state delta");
-        let shard_index = self.shares.remove(&id).and_then(|share| share.shard_index);
+        tracing::info!(failed, replacement, reason, "replacing a snapshot shard of a state delta");
+        let shard_index = self.snapshot_shards.remove(&id).and_then(|snapshot_shard| snapshot_shard.shard_index);
         let progressed_at = get_start_time(host, new_id.source);
-        self.shares
-            .insert(new_id, ShareProgress { shard_index, replacement_number, progressed_at, ..Default::default() });
+        self.snapshot_shards.insert(
+            new_id,
+            SnapshotShardProgress { shard_index, replacement_number, progressed_at, ..Default::default() },
+        );
     }
 
-    fn fail_stalled_shares(&mut self, host: &impl Host) {
-        let is_expired = |id: DeltaId, share: &ShareProgress| {
+    fn fail_stalled_snapshot_shards(&mut self, host: &impl Host) {
+        let is_expired = |id: DeltaId, snapshot_shard: &SnapshotShardProgress| {
             let max_count = match host.get_replicator().is_reachable(id.source) {
                 Some(false) if self.find_replacement(host, id).is_some() => UNREACHABLE_STALL_COUNT,
                 Some(false) => MAX_STALL_COUNT + 1,
                 _ => (MAX_STALL_COUNT + 1) << self.backoff_exponent,
             };
-            share.stall_count + 1 >= max_count
+            snapshot_shard.stall_count + 1 >= max_count
         };
-        let stalled = self.shares.iter().filter(|(_, share)| share.is_stalled(host.get_time()));
-        for id in Vec::from_iter(stalled.filter(|(id, share)| is_expired(**id, share)).map(|(id, _)| *id)) {
-            self.fail_share(host, id, "timeout");
+        let stalled =
+            self.snapshot_shards.iter().filter(|(_, snapshot_shard)| snapshot_shard.is_stalled(host.get_time()));
+        for id in
+            Vec::from_iter(stalled.filter(|(id, snapshot_shard)| is_expired(**id, snapshot_shard)).map(|(id, _)| *id))
+        {
+            self.fail_snapshot_shard(host, id, "timeout");
         }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.shares.values().all(ShareProgress::is_complete)
+        self.snapshot_shards.values().all(SnapshotShardProgress::is_complete)
     }
 
     /// Whether every missing chunk is at its owner, so that the download would survive another partition.
     pub fn is_stored_in_region(&self) -> bool {
-        self.shares.values().all(|share| {
-            share.is_fully_requested() && share.outstanding.values().all(|owner| share.complete_owners.contains(owner))
+        self.snapshot_shards.values().all(|snapshot_shard| {
+            snapshot_shard.is_fully_requested()
+                && snapshot_shard.outstanding.values().all(|owner| snapshot_shard.complete_owners.contains(owner))
         })
     }
 
-    /// Keeps the shares from expiring while the installation leaves no room for chunks.
+    /// Keeps the snapshot shards from expiring while the installation leaves no room for chunks.
     fn plan_keepalives(&mut self, now: Micros, requests: &mut ChunkRequests) {
         // A source that needs room for another snapshot releases one that has been idle for two round trips.
         if now < self.source_keepalive_at + ROUND_TRIP || now >= self.unblocked_at + MAX_KEEPALIVE_DURATION {
@@ -264,23 +280,24 @@ impl Download {
         if now >= self.owner_keepalive_at + REPAIR_PERIOD / 4 {
             (self.owner_keepalive_at, owners) = (now, &self.owners);
         }
-        for (&id, _) in self.shares.iter().filter(|(_, share)| !share.is_complete()) {
+        for (&id, _) in self.snapshot_shards.iter().filter(|(_, snapshot_shard)| !snapshot_shard.is_complete()) {
             owners.iter().chain([&id.source]).for_each(|&supplier| _ = requests.entry((supplier, id)).or_default());
         }
     }
 
-    /// Returns how many indexes of one share may be outstanding, and within which range.
+    /// Returns how many indexes of one snapshot shard may be outstanding, and within which range.
     fn get_request_limits(&self, host: &impl Host, transfer_count: usize) -> (usize, usize) {
         let is_reachable = |owner: &&ReplicaId| host.get_replicator().is_reachable(**owner) == Some(true);
         let supplier_count = match self.owners.is_empty() {
-            true => self.shares.len(),
+            true => self.snapshot_shards.len(),
             false => self.owners.iter().filter(is_reachable).count().max(1),
         };
-        let (share_count, buffer_length) = (transfer_count * self.shares.len(), get_buffer_length(host));
-        let window = (WINDOW_PER_SUPPLIER * supplier_count).min(buffer_length).div_ceil(share_count);
+        let (snapshot_shard_count, buffer_length) =
+            (transfer_count * self.snapshot_shards.len(), get_buffer_length(host));
+        let window = (WINDOW_PER_SUPPLIER * supplier_count).min(buffer_length).div_ceil(snapshot_shard_count);
         // The indexes of a range are spread evenly over the suppliers, however slow one is. A late group must also still
         // be in the buffer of the source, even if another receiver is some way ahead.
-        let index_range = (MAX_BYTES_PER_SUPPLIER * supplier_count / self.max_group_bytes / share_count)
+        let index_range = (MAX_BYTES_PER_SUPPLIER * supplier_count / self.max_group_bytes / snapshot_shard_count)
             .min((buffer_length / 2) >> self.backoff_exponent);
         (window, index_range.max(MIN_INDEX_RANGE))
     }
@@ -294,49 +311,53 @@ impl Download {
             return self.plan_keepalives(now, requests);
         }
         self.unblocked_at = now;
-        for id in Vec::from_iter(self.shares.iter().filter(|(_, share)| share.has_second_scan).map(|(id, _)| *id)) {
-            self.fail_share(host, id, "a share was scanned twice");
+        for id in Vec::from_iter(
+            self.snapshot_shards.iter().filter(|(_, snapshot_shard)| snapshot_shard.has_second_scan).map(|(id, _)| *id),
+        ) {
+            self.fail_snapshot_shard(host, id, "a snapshot shard was scanned twice");
         }
-        self.fail_stalled_shares(host);
+        self.fail_stalled_snapshot_shards(host);
         if self.failure_reason.is_some() {
             return;
         }
         let is_hedge_due = self.poll_hedge(now);
         let (window, index_range) = self.get_request_limits(host, transfer_count);
-        for (&id, share) in &mut self.shares {
-            let is_stalled = share.is_stalled(now);
+        for (&id, snapshot_shard) in &mut self.snapshot_shards {
+            let is_stalled = snapshot_shard.is_stalled(now);
             if is_stalled {
-                (share.progressed_at, share.stall_count) = (now, share.stall_count + 1);
+                (snapshot_shard.progressed_at, snapshot_shard.stall_count) = (now, snapshot_shard.stall_count + 1);
             }
-            let may_lack_assignment = share.next_index == 0 || (is_stalled && share.scan_id.is_none());
-            if let Some(shard_index) = share.shard_index.filter(|_| share.replacement_number > 0 && may_lack_assignment)
+            let may_lack_assignment =
+                snapshot_shard.next_index == 0 || (is_stalled && snapshot_shard.scan_id.is_none());
+            if let Some(shard_index) =
+                snapshot_shard.shard_index.filter(|_| snapshot_shard.replacement_number > 0 && may_lack_assignment)
             {
                 let assignment = build_assignment(host, &self.offer, &self.owners, id, shard_index);
                 host.send_message(id.source, DeltaMessage::Assign(assignment));
             }
             let is_hedging = is_hedge_due && !is_stalled;
             let mut request_chunk = |index, supplier| requests.entry((supplier, id)).or_default().push(index);
-            share.retries.drain(..).for_each(|(index, supplier)| request_chunk(index, supplier));
-            for &index in share.outstanding.keys().take_while(|_| is_stalled || is_hedging) {
+            snapshot_shard.retries.drain(..).for_each(|(index, supplier)| request_chunk(index, supplier));
+            for &index in snapshot_shard.outstanding.keys().take_while(|_| is_stalled || is_hedging) {
                 // A chunk goes through another owner, unless the source may just not have produced it yet.
-                let is_produced = index <= share.chunk_count.unwrap_or(share.produced_count);
-                let attempt = if is_produced { share.stall_count + usize::from(is_hedging) } else { 0 };
+                let is_produced = index <= snapshot_shard.chunk_count.unwrap_or(snapshot_shard.produced_count);
+                let attempt = if is_produced { snapshot_shard.stall_count + usize::from(is_hedging) } else { 0 };
                 request_chunk(index, select_supplier(host, &self.owners, id, index, attempt));
             }
-            if let count @ 1.. = share.count_new_requests(window, index_range) {
-                let (first, end) = (share.next_index, share.next_index + count);
-                share.next_index = end.min(share.chunk_count.unwrap_or(end));
-                for index in first..share.next_index {
+            if let count @ 1.. = snapshot_shard.count_new_requests(window, index_range) {
+                let (first, end) = (snapshot_shard.next_index, snapshot_shard.next_index + count);
+                snapshot_shard.next_index = end.min(snapshot_shard.chunk_count.unwrap_or(end));
+                for index in first..snapshot_shard.next_index {
                     let supplier = select_supplier(host, &self.owners, id, index, 0);
-                    share.outstanding.insert(index, supplier);
+                    snapshot_shard.outstanding.insert(index, supplier);
                     request_chunk(index, supplier);
                 }
             }
-            if let Some(chunk_count) = share.chunk_count
-                && share.is_fully_requested()
-                && share.queried_owners.len() < self.owners.len()
+            if let Some(chunk_count) = snapshot_shard.chunk_count
+                && snapshot_shard.is_fully_requested()
+                && snapshot_shard.queried_owners.len() < self.owners.len()
             {
-                let unqueried = self.owners.iter().filter(|&&owner| share.queried_owners.insert(owner));
+                let unqueried = self.owners.iter().filter(|&&owner| snapshot_shard.queried_owners.insert(owner));
                 unqueried.for_each(|&owner| request_chunk(chunk_count, owner));
             }
         }
@@ -346,10 +367,11 @@ impl Download {
     fn poll_hedge(&mut self, now: Micros) -> bool {
         if self.hedge_at.is_none()
             && self.owners.len() > 1
-            && self.shares.values().all(ShareProgress::is_fully_requested)
+            && self.snapshot_shards.values().all(SnapshotShardProgress::is_fully_requested)
         {
             let (mut late_owners, limit) = (BTreeSet::new(), self.owners.len().div_ceil(HEDGE_DIVISOR));
-            let mut owners = self.shares.values().flat_map(|share| share.outstanding.values());
+            let mut owners =
+                self.snapshot_shards.values().flat_map(|snapshot_shard| snapshot_shard.outstanding.values());
             let are_few = owners.all(|owner| !late_owners.insert(owner) || late_owners.len() <= limit);
             self.hedge_at = are_few.then_some(now + ROUND_TRIP);
         }
@@ -362,58 +384,62 @@ impl Download {
 
     /// Returns the size of `group`, or 0 if it is a duplicate.
     pub fn handle_data(&mut self, now: Micros, id: DeltaId, index: u32, group: ChunkGroup) -> u64 {
-        let Some(share) = self.shares.get_mut(&id) else { return 0 };
-        if !share.accept_group(index, &group) {
+        let Some(snapshot_shard) = self.snapshot_shards.get_mut(&id) else { return 0 };
+        if !snapshot_shard.accept_group(index, &group) {
             return 0;
         }
         let byte_count = group.get_size() as u64;
-        (self.byte_count, share.progressed_at, share.stall_count) = (self.byte_count + byte_count, now, 0);
+        (self.byte_count, snapshot_shard.progressed_at, snapshot_shard.stall_count) =
+            (self.byte_count + byte_count, now, 0);
         self.max_group_bytes = (self.max_group_bytes / 8 * 7).max(byte_count as usize).max(EXPECTED_GROUP_BYTES);
         if group.is_last {
-            share.record_end(index + 1, &self.owners);
+            snapshot_shard.record_end(index + 1, &self.owners);
         }
         if group.section == SnapshotSection::Acknowledgements {
-            share.acknowledgement_count += 1;
+            snapshot_shard.acknowledgement_count += 1;
             self.install_queue.push_group(group);
         } else {
-            share.withheld_groups.push(group);
+            snapshot_shard.withheld_groups.push(group);
         }
-        let is_ready = |group: &mut ChunkGroup| share.acknowledgement_count >= group.acknowledgement_count;
-        share.withheld_groups.extract_if(.., is_ready).for_each(|group| self.install_queue.push_group(group));
+        let is_ready = |group: &mut ChunkGroup| snapshot_shard.acknowledgement_count >= group.acknowledgement_count;
+        snapshot_shard.withheld_groups.extract_if(.., is_ready).for_each(|group| self.install_queue.push_group(group));
         byte_count
     }
 
     /// Asks another owner for the group `index`. One that stood in for `supplier` may have it.
     pub fn handle_discard(&mut self, host: &impl Host, supplier: ReplicaId, id: DeltaId, index: u32) {
-        let Some(share) = self.shares.get_mut(&id).filter(|share| share.outstanding.contains_key(&index)) else {
+        let Some(snapshot_shard) =
+            self.snapshot_shards.get_mut(&id).filter(|snapshot_shard| snapshot_shard.outstanding.contains_key(&index))
+        else {
             return;
         };
-        if !share.discarded.insert((index, supplier)) {
+        if !snapshot_shard.discarded.insert((index, supplier)) {
             return;
         }
         let mut suppliers =
             (0..=MAX_STALL_COUNT).map(|attempt| select_supplier(host, &self.owners, id, index, attempt));
-        match suppliers.find(|&next| !share.discarded.contains(&(index, next))) {
-            Some(next) => share.retries.push((index, next)),
-            None => self.fail_share(host, id, "chunk discarded"),
+        match suppliers.find(|&next| !snapshot_shard.discarded.contains(&(index, next))) {
+            Some(next) => snapshot_shard.retries.push((index, next)),
+            None => self.fail_snapshot_shard(host, id, "chunk discarded"),
         }
     }
 
     /// `supplier` has no chunk from `chunk_count` on. If it is an owner, it holds the earlier ones that it was asked for.
     pub fn handle_end(&mut self, supplier: ReplicaId, id: DeltaId, chunk_count: u32) {
-        let Some(share) = self.shares.get_mut(&id) else { return };
-        share.record_end(chunk_count, &self.owners);
-        share.complete_owners.extend(Some(supplier).filter(|&supplier| supplier != id.source));
+        let Some(snapshot_shard) = self.snapshot_shards.get_mut(&id) else { return };
+        snapshot_shard.record_end(chunk_count, &self.owners);
+        snapshot_shard.complete_owners.extend(Some(supplier).filter(|&supplier| supplier != id.source));
     }
 }
 
-/// Returns the time from which a new share of `source` is expected to deliver.
+/// Returns the time from which a new snapshot shard of `source` is expected to deliver.
 fn get_start_time(host: &impl Host, source: ReplicaId) -> Micros {
     // The first chunk from another region may need a new connection in each direction.
     host.get_time() + if host.is_local(source) { 0 } else { RESPONSE_TIMEOUT }
 }
 
-/// Returns the assignment that starts the share `id`, which replaces the one of the assistant `shard_index`.
+/// Returns the assignment that starts the snapshot shard `id`, which replaces the one of the secondary source
+/// `shard_index`.
 fn build_assignment(
     host: &impl Host,
     offer: &DeltaOffer,
@@ -425,7 +451,7 @@ fn build_assignment(
     ShardAssignment {
         number: id.number,
         shard_index,
-        shard_count: offer.assistants.len() as u32,
+        shard_count: offer.secondary_sources.len() as u32,
         required: streams.map(|state| (state.descriptor.stream, state.sequence)).collect(),
         base: offer.get_shard_base(&host.get_table().get_full_frontier()),
         owners: owners.to_vec(),
@@ -438,7 +464,7 @@ fn select_supplier(host: &impl Host, owners: &[ReplicaId], id: DeltaId, index: u
     if owners.is_empty() {
         return id.source;
     }
-    // Short shares start at different owners.
+    // Short snapshot shards start at different owners.
     let (count, position) = (owners.len(), index as usize + usize::from(id.source.0));
     let substitute_offsets = (0..count - 1).map(|step| 1 + (position / count + step) % (count - 1));
     let candidates = [0].into_iter().chain(substitute_offsets).map(|offset| owners[(position + offset) % count]);
@@ -451,12 +477,12 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::message::ShareBounds;
+    use crate::message::SnapshotShardBounds;
 
     #[test]
-    fn share_is_not_completed_by_a_second_scan() {
+    fn snapshot_shard_is_not_completed_by_a_second_scan() {
         let create_group = |incarnation, is_last| ChunkGroup {
-            bounds: Arc::new(ShareBounds {
+            bounds: Arc::new(SnapshotShardBounds {
                 base: Default::default(),
                 visible: Default::default(),
                 scan_id: (incarnation, 300),
@@ -467,13 +493,13 @@ mod tests {
             chunks: Vec::new(),
         };
         let outstanding = (0..4).map(|index| (index, ReplicaId(0))).collect();
-        let mut share = ShareProgress { outstanding, next_index: 4, ..Default::default() };
-        assert!(share.accept_group(0, &create_group(1, false)));
-        assert!(!share.accept_group(0, &create_group(2, false)) && !share.has_second_scan);
-        assert!(!share.accept_group(1, &create_group(2, true)) && share.has_second_scan);
-        assert!(share.accept_group(2, &create_group(1, true)));
-        assert!(!share.is_complete());
-        assert!(share.accept_group(1, &create_group(1, false)));
-        assert!(share.is_complete());
+        let mut snapshot_shard = SnapshotShardProgress { outstanding, next_index: 4, ..Default::default() };
+        assert!(snapshot_shard.accept_group(0, &create_group(1, false)));
+        assert!(!snapshot_shard.accept_group(0, &create_group(2, false)) && !snapshot_shard.has_second_scan);
+        assert!(!snapshot_shard.accept_group(1, &create_group(2, true)) && snapshot_shard.has_second_scan);
+        assert!(snapshot_shard.accept_group(2, &create_group(1, true)));
+        assert!(!snapshot_shard.is_complete());
+        assert!(snapshot_shard.accept_group(1, &create_group(1, false)));
+        assert!(snapshot_shard.is_complete());
     }
 }

@@ -57,12 +57,12 @@ impl DeltaExchange {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.is_receiving() && !self.source.shares.is_scanning()
+        !self.is_receiving() && !self.source.snapshot_shards.is_scanning()
     }
 
     /// Whether a scan needs most of this replica's time.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
-        self.source.shares.has_urgent_scan(now)
+        self.source.snapshot_shards.has_urgent_scan(now)
     }
 
     pub fn get_expected_repair_bytes(&self) -> u64 {
@@ -92,7 +92,7 @@ impl DeltaExchange {
             {
                 self.receiver.handle_offer(host, addressee, *offer)
             }
-            DeltaMessage::Assign(assignment) => self.source.shares.handle_assignment(host, assignment),
+            DeltaMessage::Assign(assignment) => self.source.snapshot_shards.handle_assignment(host, assignment),
             // The sender may be a delegate, to which this replica has no connection for its requests.
             DeltaMessage::Keepalive { is_bulk: true } => {
                 host.send_message(sender, DeltaMessage::Keepalive { is_bulk: false })
@@ -100,7 +100,7 @@ impl DeltaExchange {
             DeltaMessage::Offer { .. } | DeltaMessage::Keepalive { .. } => {}
             DeltaMessage::Decline { addressee } => self.receiver.handle_decline(host, addressee),
             DeltaMessage::RequestChunks { id, indexes } if id.source == host.get_id() => {
-                self.source.shares.handle_chunk_request(host, sender, id, indexes)
+                self.source.snapshot_shards.handle_chunk_request(host, sender, id, indexes)
             }
             DeltaMessage::RequestChunks { id, indexes } => {
                 let replies = self.stripes.request_chunks(host, sender, id, indexes);
@@ -160,7 +160,7 @@ impl DeltaExchange {
         if self.receiver.has_installable_chunks() && !self.is_memory_short {
             Some(0)
         } else {
-            self.source.shares.get_deadline()
+            self.source.snapshot_shards.get_deadline()
         }
     }
 }

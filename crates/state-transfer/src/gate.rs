@@ -46,8 +46,8 @@ impl InstallGate {
         // may wait at a gate of its own.
         let replicator = host.get_replicator();
         let is_contended = has_open_request || replicator.get_inbox_bytes() >= replicator.get_delta_buffer_bytes();
-        let is_futile = is_contended || now >= progressed_at + FETCH_TIMEOUT;
-        if missing_count == 0 || (is_futile && members.iter().any(is_reachable)) {
+        let should_stop_waiting = is_contended || now >= progressed_at + FETCH_TIMEOUT;
+        if missing_count == 0 || (should_stop_waiting && members.iter().any(is_reachable)) {
             GateState::Open
         } else if now >= progressed_at + REPAIR_PERIOD {
             GateState::Expired
@@ -67,7 +67,7 @@ pub(crate) fn count_missing_entries<'a>(
     let table = host.get_table();
     let count_entries = |&(id, last): &(StreamId, u64)| {
         let applied = table.get_sequence(id);
-        if applied >= last || table.is_lost_position(id, last) || table.is_foreign_marker(id, last) {
+        if applied >= last || table.is_lost_position(id, last) || table.is_foreign_recovery_dependency(id, last) {
             return 0;
         }
         let Some(snapshot) = find_snapshot(host.get_membership().get_stream_region(id)) else { return last - applied };

@@ -35,7 +35,7 @@ pub struct SavedHistory(Vec<(Micros, Frontier)>);
 pub(crate) struct EpochHistory {
     samples: Vec<Sample>,
     sampled_version: u64,
-    marker_count: usize,
+    recovery_dependency_count: usize,
 }
 
 impl EpochHistory {
@@ -46,7 +46,7 @@ impl EpochHistory {
             taken_at: (now as i64).saturating_sub_unsigned(age),
             visible,
         });
-        EpochHistory { samples: samples.collect(), sampled_version: 0, marker_count: 0 }
+        EpochHistory { samples: samples.collect(), sampled_version: 0, recovery_dependency_count: 0 }
     }
 
     /// Returns the epochs for `Store::begin_stamped_snapshot`, and what to save with that snapshot.
@@ -58,9 +58,13 @@ impl EpochHistory {
 
     pub fn run_timers(&mut self, host: &mut impl Host) {
         let table = host.get_table();
-        let marker_count = table.list_active_streams().filter(|state| state.is_marker()).count();
-        if std::mem::replace(&mut self.marker_count, marker_count) != marker_count {
-            // A lossy `Close` can have the sequence of a lost batch, whose keys a delta with the marker must not omit.
+        let recovery_dependency_count =
+            table.list_active_streams().filter(|state| state.is_recovery_dependency()).count();
+        if std::mem::replace(&mut self.recovery_dependency_count, recovery_dependency_count)
+            != recovery_dependency_count
+        {
+            // A lossy `Close` can have the sequence of a lost batch, whose keys a delta with the recovery dependency
+            // must not omit.
             let is_lost = |&(stream, sequence): &_| table.is_lost_position(stream, sequence);
             self.samples.retain(|sample| !sample.visible.get_positions().iter().any(is_lost));
         }

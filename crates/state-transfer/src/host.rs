@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, SnapshotStep, Store};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
 use latchdb_stream::{Membership, StreamTable};
 
 use crate::message::DeltaMessage;
@@ -27,7 +27,7 @@ pub trait Host {
     fn join_queued_bulk(&mut self, regions: RegionSet) -> bool;
     fn get_snapshot_position(&self) -> SnapshotPosition;
     /// See `Store::begin_snapshot_sections`. Panics unless `can_take_snapshot`.
-    fn begin_snapshot(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)>;
+    fn begin_snapshot(&mut self, since: Epoch, snapshot_shard: SnapshotShard) -> Vec<(SnapshotSection, ScanId)>;
     fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep;
     fn cancel_scan(&mut self, scan: ScanId);
 

@@ -9,7 +9,7 @@ use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Count
 use crate::host::Host;
 use crate::message::ChunkGroup;
 use crate::overflow::{EXTENT_BYTES, Overflow};
-use crate::share::{CHUNKS_PER_TURN, GROUP_BYTES, get_buffer_length};
+use crate::snapshot_shard::{CHUNKS_PER_TURN, GROUP_BYTES, get_buffer_length};
 
 /// A section, and the keyspace of a chunk's first record.
 pub(crate) type QueueKey = (SnapshotSection, Option<u32>);
@@ -17,7 +17,7 @@ pub(crate) type QueueKey = (SnapshotSection, Option<u32>);
 /// Spooled chunks are read this far ahead of their installation.
 const READ_AHEAD_BYTES: usize = 4 * EXTENT_BYTES;
 
-/// The chunks that are not installed yet. No key enters it before the acknowledgements of its share.
+/// The chunks that are not installed yet. No key enters it before the acknowledgements of its snapshot shard.
 #[derive(Default)]
 pub(crate) struct InstallQueue {
     queues: BTreeMap<QueueKey, VecDeque<Bytes>>,

@@ -4,8 +4,8 @@
 //! since its frontier. It adopts counter columns, dots and stream positions for the regions in which the snapshot
 //! dominates, once it has every chunk. Keys without counters can be joined at any time, so it installs those meanwhile.
 //!
-//! For the same reason, the source scans only the counters. Each of its assistants scans a shard of the other keys, from
-//! a state that dominates the source's. What one replica scans is its share.
+//! For the same reason, the source scans only the counters. Each of its secondary sources scans a shard of the other
+//! keys, from a state that dominates the source's. What one replica scans is its snapshot shard.
 //!
 //! Regions that no one source is current in get concurrent transfers.
 //!
@@ -26,7 +26,7 @@ mod overflow;
 mod position;
 mod receiver;
 mod selection;
-mod share;
+mod snapshot_shard;
 mod source;
 mod stripe;
 mod timing;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::position::SnapshotPosition;
 
-/// Names one replica's share of a snapshot.
+/// Names one replica's snapshot shard of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeltaId {
     pub(crate) source: ReplicaId,
@@ -29,7 +29,8 @@ pub struct DeltaRequest {
     /// The members of the requester's region that should own stripes.
     pub(crate) owners: Vec<ReplicaId>,
     /// The replicas that may assist the source or replace it as its delegate. None has failed in an earlier download.
-    pub(crate) assistant_candidates: Vec<ReplicaId>,
+    #[serde(rename = "assistant_candidates")]
+    pub(crate) secondary_source_candidates: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,14 +44,15 @@ pub struct DeltaOffer {
     /// The owners in the first request from each region. A chunk for which two members chose different owners would
     /// cross twice.
     pub(crate) owners: Vec<ReplicaId>,
-    pub(crate) assistants: Vec<ReplicaId>,
-    /// The regions in which every share dominates `position`. No other may be adopted.
+    #[serde(rename = "assistants")]
+    pub(crate) secondary_sources: Vec<ReplicaId>,
+    /// The regions in which every snapshot shard dominates `position`. No other may be adopted.
     pub(crate) complete_regions: RegionSet,
 }
 
 impl DeltaOffer {
     pub(crate) fn list_sources(&self) -> impl Iterator<Item = ReplicaId> {
-        [self.id.source].into_iter().chain(self.assistants.iter().copied())
+        [self.id.source].into_iter().chain(self.secondary_sources.iter().copied())
     }
 
     /// Returns the `ShardAssignment::base` for a receiver at `full_frontier`.
@@ -58,7 +60,7 @@ impl DeltaOffer {
         if self.base.is_empty() {
             return Frontier::default();
         }
-        // The base of the offer omits retired streams, which an assistant's samples may still list.
+        // The base of the offer omits retired streams, which a secondary source's samples may still list.
         let mut base = full_frontier.clone();
         base.retain(|stream, _| self.base.get_sequence(stream) == 0);
         base.join(&self.base);
@@ -66,10 +68,11 @@ impl DeltaOffer {
     }
 }
 
-/// Asks for one shard of the keys without counters. The source sends it, and so does a receiver whose assistant has failed.
+/// Asks for one shard of the keys without counters. The source sends it, and so does a receiver whose secondary source
+/// has failed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardAssignment {
-    /// The number in the `DeltaId` of the share.
+    /// The number in the `DeltaId` of the snapshot shard.
     pub(crate) number: u64,
     pub(crate) shard_index: u32,
     pub(crate) shard_count: u32,
@@ -81,9 +84,10 @@ pub struct ShardAssignment {
     pub(crate) owners: Vec<ReplicaId>,
 }
 
-/// A share omits keys that have not changed since its source's state was within `base`, and has nothing beyond `visible`.
+/// A snapshot shard omits keys that have not changed since its source's state was within `base`, and has nothing beyond
+/// `visible`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ShareBounds {
+pub struct SnapshotShardBounds {
     pub(crate) base: Frontier,
     pub(crate) visible: Frontier,
     /// The incarnation and the `ScanId`. A repeated assignment can start a second scan, whose groups do not fit the first's.
@@ -93,10 +97,10 @@ pub struct ShareBounds {
 /// The unit of a transfer, which an index names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChunkGroup {
-    pub(crate) bounds: Arc<ShareBounds>,
+    pub(crate) bounds: Arc<SnapshotShardBounds>,
     pub(crate) section: SnapshotSection,
     pub(crate) is_last: bool,
-    /// The number of groups of acknowledgements in the share, up to this one.
+    /// The number of groups of acknowledgements in the snapshot shard, up to this one.
     pub(crate) acknowledgement_count: u32,
     /// The store's chunks, each with its first keyspace.
     pub(crate) chunks: Vec<(Option<u32>, Bytes)>,
@@ -144,7 +148,8 @@ pub enum DeltaMessage {
         addressee: ReplicaId,
     },
     Assign(ShardAssignment),
-    /// Sent to the source, or to the owner of a stripe. Without `indexes`, it only keeps the share from expiring.
+    /// Sent to the source, or to the owner of a stripe. Without `indexes`, it only keeps the snapshot shard from
+    /// expiring.
     RequestChunks {
         id: DeltaId,
         indexes: Vec<u32>,

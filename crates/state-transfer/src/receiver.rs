@@ -107,7 +107,7 @@ pub(crate) struct DeltaReceiver {
     attempts: [RegionAttempts; RegionId::LIMIT],
     /// When the last delta was installed, and its size.
     last_installation: Option<(Micros, u64)>,
-    /// The downloads that have failed since this replica was last current, and the replicas whose shares did.
+    /// The downloads that have failed since this replica was last current, and the replicas whose snapshot shards did.
     failed_download_count: u32,
     failed_sources: BTreeSet<ReplicaId>,
     /// When an offer with a wasteful base was first rejected. They are accepted `EVENT_SPREAD` later, since all may be so.
@@ -251,14 +251,14 @@ impl DeltaReceiver {
     fn send_request(
         &mut self,
         host: &mut impl Host,
-        (source, assistant_candidates): (ReplicaId, Vec<ReplicaId>),
+        (source, secondary_source_candidates): (ReplicaId, Vec<ReplicaId>),
         lagging: RegionSet,
         region: RegionId,
         frontier: Frontier,
     ) {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
         let owners = select_owners(host, lagging);
-        let request = DeltaRequest { frontier, region, regions: lagging, owners, assistant_candidates };
+        let request = DeltaRequest { frontier, region, regions: lagging, owners, secondary_source_candidates };
         let forgotten_sets = Vec::from_iter(host.get_table().list_forgotten_sets().cloned());
         let message = match forgotten_sets.is_empty() || host.get_wire_version() < FORGOTTEN_STREAMS_WIRE_VERSION {
             true => DeltaMessage::Request(request),
@@ -315,9 +315,13 @@ impl DeltaReceiver {
         let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());
         let dominating = host.get_replicator().find_dominating_regions(&offer.position.streams);
         let available = dominating.intersection(offer.complete_regions).difference(downloading);
-        // A request for an absent region is one for the markers of its source, whose keys an assistant may lack.
-        let answered =
-            if offer.assistants.is_empty() { available } else { available.difference(host.get_absent_regions()) };
+        // A request for an absent region is one for the recovery dependencies of its source, whose keys a secondary
+        // source may lack.
+        let answered = if offer.secondary_sources.is_empty() {
+            available
+        } else {
+            available.difference(host.get_absent_regions())
+        };
         let requested = self.collect_regions(|transfer| {
             matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && answered.contains(region))
         });
@@ -341,7 +345,7 @@ impl DeltaReceiver {
         let absent = host.get_absent_regions().intersection(available).difference(self.collect_regions(|_| true));
         tracing::info!(
             source = host.get_member_name(offer.id.source),
-            assistant_count = offer.assistants.len(),
+            secondary_source_count = offer.secondary_sources.len(),
             regions = lagging.difference(absent).0,
             wait_ms = (host.get_time() - requested_at.unwrap_or(host.get_time())) / MILLISECOND,
             "downloading a state delta"
@@ -380,14 +384,14 @@ impl DeltaReceiver {
         let transfer = &mut self.transfers[position];
         let Phase::Downloading(download) = &mut transfer.phase else { return };
         match content {
-            ChunkContent::Gone => return download.fail_share(host, id, "snapshot released"),
+            ChunkContent::Gone => return download.fail_snapshot_shard(host, id, "snapshot released"),
             ChunkContent::Discarded => return download.handle_discard(host, supplier, id, index),
             ChunkContent::End { chunk_count } => download.handle_end(supplier, id, chunk_count),
             ChunkContent::Data(group) if !host.has_base(&group.bounds.base) => {
-                return download.fail_share(host, id, "a share omits keys that this replica lacks");
+                return download.fail_snapshot_shard(host, id, "a snapshot shard omits keys that this replica lacks");
             }
-            ChunkContent::Data(group) if download.is_share_wasteful(host, id, &group) => {
-                return download.fail_share(host, id, "a share repeats most of the state");
+            ChunkContent::Data(group) if download.is_snapshot_shard_wasteful(host, id, &group) => {
+                return download.fail_snapshot_shard(host, id, "a snapshot shard repeats most of the state");
             }
             ChunkContent::Data(group) => {
                 self.counters.downloaded_bytes += download.handle_data(host.get_time(), id, index, group)

@@ -15,12 +15,12 @@ const SHARED_SOURCE_COUNT: usize = 2;
 /// In a small region, every connection to the source is needed for its bandwidth.
 const MIN_OWNER_COUNT: usize = 8;
 /// Counters are about a fifth of a large delta, so with this many, all shares have about the same size.
-pub(crate) const MAX_ASSISTANT_COUNT: usize = 4;
+pub(crate) const MAX_SECONDARY_SOURCE_COUNT: usize = 4;
 /// The shared sources, and then any peer that is ahead.
 pub(crate) const ATTEMPTS_PER_REGION: usize = SHARED_SOURCE_COUNT + 1;
 
 /// Prefers a peer in this region that is nearly current in `region`, then the sources that the whole region shares.
-/// Returns the source, and the candidates for its assistants. One of `failed_sources` is the last choice.
+/// Returns the source, and the candidates for its secondary sources. One of `failed_sources` is the last choice.
 pub(crate) fn select_source(
     host: &impl Host,
     random: &mut ChaCha8Rng,
@@ -119,8 +119,8 @@ pub(crate) fn select_delegate(host: &impl Host, addressee: ReplicaId, candidates
 }
 
 /// Returns the first few of `candidates` that are healthy, and as fit as `source`. A region that serves `receiver_count`
-/// regions at once divides its assistants among them, so that enough members remain as owners.
-pub(crate) fn select_assistants(
+/// regions at once divides its secondary sources among them, so that enough members remain as owners.
+pub(crate) fn select_secondary_sources(
     host: &impl Host,
     source: ReplicaId,
     candidates: &[ReplicaId],
@@ -130,7 +130,7 @@ pub(crate) fn select_assistants(
     let members = host.get_local_members().iter().copied().filter(|member| candidates.contains(member));
     members
         .filter(|&member| member != source && rank_source(host, member) <= worst_rank)
-        .take(MAX_ASSISTANT_COUNT / receiver_count.max(1))
+        .take(MAX_SECONDARY_SOURCE_COUNT / receiver_count.max(1))
         .collect()
 }
 
@@ -140,7 +140,7 @@ pub(crate) fn predict_sources(host: &impl Host, region: RegionId, receiver_count
     let Some(addressee) = find_shared_source(membership, own_region, region, 0) else { return Vec::new() };
     let servers = list_servers(membership, own_region, region);
     let source = select_delegate(host, addressee, &servers);
-    [vec![source], select_assistants(host, source, &servers, receiver_count)].concat()
+    [vec![source], select_secondary_sources(host, source, &servers, receiver_count)].concat()
 }
 
 /// Returns the owners for a delta of the regions `lagging`. An owner sends as much as it receives, so they omit slow

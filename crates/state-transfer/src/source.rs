@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::Micros;
-use latchdb_store::SnapshotShare;
+use latchdb_store::SnapshotShard;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, ShardAssignment};
-use crate::selection::{select_assistants, select_delegate};
-use crate::share::ShareServer;
+use crate::selection::{select_delegate, select_secondary_sources};
+use crate::snapshot_shard::SnapshotShardServer;
 use crate::timing::{EVENT_SPREAD, REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
@@ -37,7 +37,7 @@ impl Snapshot {
             && self.applied.dominates(required)
             && self.offer.position.streams.iter().any(is_newer)
             && self.offer.complete_regions.contains(request.region)
-            && (self.offer.assistants.is_empty() || !request.assistant_candidates.is_empty())
+            && (self.offer.secondary_sources.is_empty() || !request.secondary_source_candidates.is_empty())
     }
 
     /// The first requester of another region starts the download for all its members.
@@ -67,7 +67,7 @@ struct WaitingRequest {
 
 pub(crate) struct DeltaSource {
     pub history: EpochHistory,
-    pub shares: ShareServer,
+    pub snapshot_shards: SnapshotShardServer,
     /// By requester.
     requests: BTreeMap<ReplicaId, WaitingRequest>,
     /// The replica that serves each remote region, and until when. It must not change while the region's requests arrive.
@@ -78,14 +78,15 @@ pub(crate) struct DeltaSource {
 
 impl DeltaSource {
     pub fn new(history: EpochHistory, random: ChaCha8Rng) -> DeltaSource {
-        let (shares, requests, delegates, snapshots) = Default::default();
-        DeltaSource { history, shares, requests, delegates, snapshots, random }
+        let (snapshot_shards, requests, delegates, snapshots) = Default::default();
+        DeltaSource { history, snapshot_shards, requests, delegates, snapshots, random }
     }
 
     pub fn handle_request(&mut self, host: &mut impl Host, requester: ReplicaId, request: DeltaRequest) {
         if !host.is_local(requester) {
             self.delegates.retain(|_, delegate| host.get_time() < delegate.1);
-            let (region, candidates) = (host.get_membership().get_region(requester), &request.assistant_candidates);
+            let (region, candidates) =
+                (host.get_membership().get_region(requester), &request.secondary_source_candidates);
             let entry = self.delegates.entry(region);
             let (delegate, _) = *entry
                 .or_insert_with(|| (select_delegate(host, host.get_id(), candidates), host.get_time() + EVENT_SPREAD));
@@ -114,7 +115,7 @@ impl DeltaSource {
             let (addressee, is_remote) = (waiting.addressee, !host.is_local(requester));
             if let Some(index) = self.find_snapshot(host, is_remote, &waiting.request) {
                 self.snapshots[index].send_offer(host, requester, &waiting);
-                self.shares.record_offer(host.get_time(), self.snapshots[index].offer.id, is_remote);
+                self.snapshot_shards.record_offer(host.get_time(), self.snapshots[index].offer.id, is_remote);
             } else if host.get_time() + ROUND_TRIP >= waiting.received_at + RESPONSE_TIMEOUT {
                 host.send_message(requester, DeltaMessage::Decline { addressee });
             } else {
@@ -126,7 +127,7 @@ impl DeltaSource {
     /// Returns the index of a snapshot that can answer `request`, and takes one if necessary.
     fn find_snapshot(&mut self, host: &mut impl Host, is_remote: bool, request: &DeltaRequest) -> Option<usize> {
         let mut required = select_regions(host, request.frontier.clone(), RegionSet::from_iter([request.region]));
-        required.retain(|stream, sequence| !host.get_table().is_foreign_marker(stream, sequence));
+        required.retain(|stream, sequence| !host.get_table().is_foreign_recovery_dependency(stream, sequence));
         if !host.get_table().dominates(&required) {
             return None;
         }
@@ -137,7 +138,7 @@ impl DeltaSource {
         let is_shareable = |snapshot: &Snapshot| {
             host.get_time() < snapshot.created_at + sharing_period
                 && snapshot.can_answer(request, &required)
-                && self.shares.has_all_groups(snapshot.offer.id)
+                && self.snapshot_shards.has_all_groups(snapshot.offer.id)
         };
         if let Some(index) = self.snapshots.iter().position(is_shareable) {
             return Some(index);
@@ -163,10 +164,11 @@ impl DeltaSource {
         // The regions whose batches the requester has were on its side, and need a delta too.
         let receiver_count =
             host.get_membership().list_regions().filter(|&region| !request.regions.contains(region)).count();
-        let assistants = select_assistants(host, host.get_id(), &request.assistant_candidates, receiver_count);
-        let (share, complete_regions) = match assistants.is_empty() {
-            true => (SnapshotShare::Everything, RegionSet::ALL),
-            false => (SnapshotShare::Counters, request.regions.union(host.get_absent_regions())),
+        let secondary_sources =
+            select_secondary_sources(host, host.get_id(), &request.secondary_source_candidates, receiver_count);
+        let (snapshot_shard, complete_regions) = match secondary_sources.is_empty() {
+            true => (SnapshotShard::Everything, RegionSet::ALL),
+            false => (SnapshotShard::Counters, request.regions.union(host.get_absent_regions())),
         };
         let offer = DeltaOffer {
             id: DeltaId { source: host.get_id(), number: self.random.random() },
@@ -174,10 +176,10 @@ impl DeltaSource {
             position: host.get_snapshot_position(),
             regions: request.regions,
             owners: Vec::new(),
-            assistants,
+            secondary_sources,
             complete_regions,
         };
-        self.shares.begin_scan(host, offer.id, (epoch, base), share);
+        self.snapshot_shards.begin_scan(host, offer.id, (epoch, base), snapshot_shard);
         assign_shards(host, &offer, &request.frontier, if is_remote { &request.owners } else { &[] });
         self.snapshots.push(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
@@ -188,15 +190,15 @@ impl DeltaSource {
     }
 
     fn release_snapshots(&mut self, host: &mut impl Host, idle_timeout: Micros) {
-        self.shares.release_idle_shares(host, idle_timeout);
-        self.snapshots.retain(|snapshot| self.shares.has_share(snapshot.offer.id));
+        self.snapshot_shards.release_idle_snapshot_shards(host, idle_timeout);
+        self.snapshots.retain(|snapshot| self.snapshot_shards.has_snapshot_shard(snapshot.offer.id));
     }
 
     pub fn run_turn(&mut self, host: &mut impl Host) {
-        if self.shares.count_snapshots() < MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count() {
-            self.shares.begin_assigned_scan(host, &self.history);
+        if self.snapshot_shards.count_snapshots() < MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count() {
+            self.snapshot_shards.begin_assigned_scan(host, &self.history);
         }
-        self.shares.produce_chunks(host);
+        self.snapshot_shards.produce_chunks(host);
     }
 
     pub fn run_timers(&mut self, host: &mut impl Host) {
@@ -214,15 +216,15 @@ fn select_regions(host: &impl Host, mut frontier: Frontier, regions: RegionSet) 
 fn assign_shards(host: &mut impl Host, offer: &DeltaOffer, requester_frontier: &Frontier, owners: &[ReplicaId]) {
     let required = select_regions(host, host.get_table().get_frontier(), offer.complete_regions);
     let base = offer.get_shard_base(requester_frontier);
-    for (shard_index, &assistant) in (0..).zip(&offer.assistants) {
+    for (shard_index, &secondary_source) in (0..).zip(&offer.secondary_sources) {
         let assignment = ShardAssignment {
             number: offer.id.number,
             shard_index,
-            shard_count: offer.assistants.len() as u32,
+            shard_count: offer.secondary_sources.len() as u32,
             required: required.clone(),
             base: base.clone(),
             owners: owners.to_vec(),
         };
-        host.send_message(assistant, DeltaMessage::Assign(assignment));
+        host.send_message(secondary_source, DeltaMessage::Assign(assignment));
     }
 }

@@ -7,7 +7,7 @@ use latchdb_replication::Micros;
 
 use crate::host::Host;
 use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage};
-use crate::share::get_buffer_length;
+use crate::snapshot_shard::get_buffer_length;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT};
 
 /// A message with its destinations, among which this replica may be.

@@ -8,7 +8,7 @@ use crate::apply::Scratch;
 use crate::cold::ColdTier;
 use crate::deduplication::writers::Writers;
 use crate::feed::InactiveGroup;
-use crate::finality::suspension::{FinalityHold, LossWatermarks};
+use crate::finality::suspension::{FinalitySuspension, LossWatermarks};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::watch::WatchId;
@@ -58,7 +58,7 @@ pub struct Store {
     pub(crate) catalog_watermark: Timestamp,
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
-    pub(crate) hold: Option<FinalityHold>,
+    pub(crate) hold: Option<FinalitySuspension>,
     pub(crate) loss_watermarks: Option<LossWatermarks>,
     /// See `confirm_restored_keys`.
     pub(crate) restored_timestamp: Timestamp,
@@ -82,7 +82,7 @@ pub(crate) fn compute_watermark(
     keyspace: &Keyspace,
     (global, regional): (Timestamp, &[Timestamp]),
     restored_timestamp: Timestamp,
-    hold: Option<&FinalityHold>,
+    hold: Option<&FinalitySuspension>,
 ) -> Option<Timestamp> {
     // The copy is in globally counted streams, so it is applied once their watermark has passed it.
     if keyspace.definition.moved_from.is_some_and(|source| global.max(restored_timestamp) < source.copy_timestamp) {
@@ -164,9 +164,9 @@ impl Store {
         self.assign_watermarks_from(first_index);
     }
 
-    /// Gives each keyspace the finality watermark of its scope, unless a move or a hold limits it.
+    /// Gives each keyspace the finality watermark of its scope, unless a move or a suspension limits it.
     pub(crate) fn assign_watermarks(&mut self) {
-        self.release_hold_if_final();
+        self.release_suspension_if_final();
         self.assign_watermarks_from(0);
     }
 

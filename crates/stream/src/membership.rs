@@ -21,7 +21,7 @@ struct Region {
     /// Members that are not removed, in order of creation.
     members: Vec<ReplicaId>,
     /// The first member of each failure group.
-    founders: Vec<ReplicaId>,
+    initial_members: Vec<ReplicaId>,
     failure_groups: Vec<String>,
     /// `None` before wire version 5, in which `members` are the voters.
     voters: Option<Voters>,
@@ -45,7 +45,7 @@ impl Membership {
         let entry = &mut self.regions[usize::from(region.0)];
         let failure_group = entry.failure_groups.iter().position(|name| name == failure_group).unwrap_or_else(|| {
             entry.failure_groups.push(failure_group.to_owned());
-            entry.founders.push(replica);
+            entry.initial_members.push(replica);
             entry.failure_groups.len() - 1
         });
         entry.members.push(replica);
@@ -174,14 +174,14 @@ impl Membership {
     }
 
     /// Returns the first member that each failure group of `region` had, removed or not.
-    pub fn get_founders(&self, region: RegionId) -> &[ReplicaId] {
-        &self.regions[usize::from(region.0)].founders
+    pub fn get_initial_members(&self, region: RegionId) -> &[ReplicaId] {
+        &self.regions[usize::from(region.0)].initial_members
     }
 
     pub fn get_genesis_descriptor(&self, region: RegionId) -> Descriptor {
-        let founders = self.get_founders(region);
-        let holders = [0, 1, 2].map(|index| Holder { replica: founders[index], incarnation: 0 });
-        Descriptor { stream: StreamId::new(founders[0], 0), generation: 0, holders }
+        let initial_members = self.get_initial_members(region);
+        let holders = [0, 1, 2].map(|index| Holder { replica: initial_members[index], incarnation: 0 });
+        Descriptor { stream: StreamId::new(initial_members[0], 0), generation: 0, holders }
     }
 
     /// Whether the members of `region` that satisfy `is_included` intersect every other such set, including those from

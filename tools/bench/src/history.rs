@@ -99,7 +99,7 @@ impl History {
     pub fn finish_file(&self) -> anyhow::Result<()> {
         let Some(mut output) = self.lock_output() else { return Ok(()) };
         let writer = std::mem::replace(&mut output.writer, Err(std::io::Error::other("the history is finished")));
-        writer.and_then(HistoryWriter::finish).map(drop).context("cannot write --history")
+        writer.and_then(HistoryWriter::finish_history).map(drop).context("cannot write --history")
     }
 
     fn is_sampled(&self, key: &[u8]) -> bool {

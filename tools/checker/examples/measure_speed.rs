@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let elapsed = if let Some(path) = arguments.next().map(PathBuf::from) {
         let mut writer = HistoryWriter::create(&path, &Header::new(SCHEMA, 0))?;
         events.into_iter().try_for_each(|event| writer.write_event(&event))?;
-        writer.finish()?;
+        writer.finish_history()?;
         let start = Instant::now();
         assert!(check_files(&[path])?.is_valid());
         start.elapsed()

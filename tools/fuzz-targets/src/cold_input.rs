@@ -24,7 +24,7 @@ fn exercise_file(contents: &[u8], id: ColdFileId) -> Result<(), ColdError> {
     }
     let mut merger = ColdMerger::create(disk, 1, files)?;
     while !merger.copy_records(1000)? {}
-    merger.finish().map(drop)
+    merger.finish_merge().map(drop)
 }
 
 pub(crate) fn check_cold_file(input: &[u8]) -> bool {
@@ -44,6 +44,6 @@ pub(crate) fn build_cold_seeds() -> Vec<Vec<u8>> {
         let record = ColdRecord { hash: u64::from(index) << 61, name: &[index], stamp: 1, body: &[index; 3000] };
         writer.write_record(record).unwrap();
     }
-    let index_offset = writer.finish().unwrap().get_id().index_offset as u16;
+    let index_offset = writer.finish_file().unwrap().get_id().index_offset as u16;
     vec![[&index_offset.to_le_bytes()[..], &disk.open_file(FILE_NAME).unwrap().unwrap().read_all().unwrap()].concat()]
 }

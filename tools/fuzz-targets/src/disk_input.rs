@@ -59,7 +59,7 @@ fn read_log(disk: Arc<dyn FileSystem>) -> (Vec<Bytes>, bool) {
 fn write_checkpoint(disk: Arc<dyn FileSystem>, chunks: &[&[u8]]) {
     let mut writer = CheckpointWriter::create(disk).unwrap();
     chunks.iter().for_each(|chunk| writer.write_chunk(chunk).unwrap());
-    writer.finish().unwrap();
+    writer.finish_file().unwrap();
 }
 
 fn read_checkpoint(disk: Arc<dyn FileSystem>) -> Result<Vec<Vec<u8>>, CheckpointError> {

@@ -76,7 +76,7 @@ impl Process {
             genesis: build_genesis(),
             name: describe_member(index).name,
             join_catalog: Vec::new(),
-            is_founder: true,
+            is_initial_member: true,
             settings: Settings { checkpoint_interval_ms: 500, replication, ..Settings::default() },
             seed: [index as u8; 32],
             wall_clock: 1 << 20,

@@ -20,7 +20,7 @@ fn create_store() -> Store {
     store.set_own_region(RegionId(0));
     let mut builder = PayloadBuilder::default();
     builder.register_writer(WriterId(1), STREAM);
-    assert!(try_join_payload(&mut store, &builder.finish()));
+    assert!(try_join_payload(&mut store, &builder.take_payload()));
     store
 }
 
@@ -54,7 +54,7 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
     let mut builder = PayloadBuilder::default();
     store.prepare_updates(updates, &context, &mut builder, &mut Vec::new());
     store.prepare_claims(|_| true, &mut builder);
-    builder.finish()
+    builder.take_payload()
 }
 
 pub(crate) fn try_join_payload(store: &mut Store, payload: &[u8]) -> bool {

@@ -81,14 +81,14 @@ struct LossHold(Variant);
 impl LossHold {
     fn is_key_final(&self, state: &State, origin: usize) -> bool {
         let have_survivors_shown = |is_past| (0..LOST_ORIGIN).all(|stream| state.has_shown(origin, stream, is_past));
-        let is_hold_ended = match self.0 {
+        let is_suspension_ended = match self.0 {
             Variant::NoHold => true,
             Variant::HoldEndsAtAcceptance => state.count_applied(origin, Payload::Acceptance) > 0,
             _ => have_survivors_shown(|batch| batch.is_past_acceptance),
         };
         have_survivors_shown(|batch| batch.is_past_close)
             && (state.has_shown(origin, LOST_ORIGIN, |batch| batch.is_past_close)
-                || state.origins[origin].has_applied_close && is_hold_ended)
+                || state.origins[origin].has_applied_close && is_suspension_ended)
     }
 
     fn is_key_reopened(&self, state: &State, origin: usize) -> bool {

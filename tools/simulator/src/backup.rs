@@ -68,6 +68,6 @@ impl Backup {
         for chunk in &self.chunks {
             store.convert_chunk(&chunk.0, &regions)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
         }
-        Ok(writer.finish()?)
+        Ok(writer.finish_file()?)
     }
 }

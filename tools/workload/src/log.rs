@@ -53,6 +53,6 @@ impl HistoryLog {
     pub fn close_file(&self) -> io::Result<()> {
         let writer =
             std::mem::replace(&mut *lock_mutex(&self.writer), Err(io::Error::other("the history file is closed")));
-        writer?.finish().map(drop)
+        writer?.finish_history().map(drop)
     }
 }

@@ -62,7 +62,7 @@ impl ColdMerger {
     }
 
     /// Call it once `copy_records` has returned `true`.
-    pub fn finish(self) -> Result<ColdFile, ColdError> {
-        self.writer.finish()
+    pub fn finish_merge(self) -> Result<ColdFile, ColdError> {
+        self.writer.finish_file()
     }
 }

@@ -55,12 +55,12 @@ impl ColdWriter {
     }
 
     /// On success, the file and its name survive a power loss.
-    pub fn finish(mut self) -> Result<ColdFile, ColdError> {
+    pub fn finish_file(mut self) -> Result<ColdFile, ColdError> {
         self.write_block()?;
         let (salt, index_offset) = (self.chunks.get_salt(), self.chunks.get_next_offset());
         self.index.blocks.shrink_to_fit();
         self.index.write_chunks(&mut self.chunks)?;
-        self.chunks.finish()?;
+        self.chunks.finish_file()?;
         let id = ColdFileId { number: self.number, salt, index_offset };
         Ok(ColdFile {
             id,

@@ -116,13 +116,13 @@ impl Mapping {
             [] => Err(anyhow!("has no column {name:?}, only {columns:?}")),
             _ => Err(anyhow!("has the column {name:?} twice")),
         };
-        let resolve_part = |part: &Part<String>| match part {
+        let resolve_sub_request = |part: &Part<String>| match part {
             Part::Text(text) => Ok(Part::Text(text.clone())),
             Part::Column(name) => find_column(name).map(Part::Column),
         };
         let mut assignments = Vec::new();
         for (field, template) in self.iter_assignments() {
-            assignments.push((*field, template.iter().map(resolve_part).collect::<Result<Vec<_>, _>>()?));
+            assignments.push((*field, template.iter().map(resolve_sub_request).collect::<Result<Vec<_>, _>>()?));
         }
         let (mut path_index, mut hidden_state_index) = (None, None);
         let tally_total_index = columns.iter().position(|name| name == TALLY_TOTAL_COLUMN);

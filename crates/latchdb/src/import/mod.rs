@@ -146,7 +146,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         })
         .and_then(|_| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
         .and_then(|()| rulings.visit_updates(&schema, |line_number, update| upload.push_row(line_number, update)))
-        .and_then(|()| upload.finish())
+        .and_then(|()| upload.finish_upload())
         .context("the import is incomplete, and is safe to repeat")?;
     ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");
     println!("Imported {row_count} rows.");

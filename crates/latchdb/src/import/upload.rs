@@ -125,7 +125,7 @@ impl<'a> Upload<'a> {
     }
 
     /// Returns the number of rows that the cluster has rejected for good, such as those of sealed keys.
-    pub fn finish(&mut self) -> anyhow::Result<u64> {
+    pub fn finish_upload(&mut self) -> anyhow::Result<u64> {
         if !self.batch.line_numbers.is_empty() {
             self.flush_batch()?;
         }

@@ -24,7 +24,7 @@ async fn assert_conflicts(connection: &RespConnection) {
     }
 }
 
-async fn has_hold_alarm(cluster: &Cluster, name: &str) -> bool {
+async fn has_suspension_alarm(cluster: &Cluster, name: &str) -> bool {
     cluster.get_status(name, false).await.unwrap().alarms.iter().any(|alarm| alarm.contains("accept-loss"))
 }
 
@@ -70,7 +70,7 @@ async fn restored_cluster_holds_finality_and_accepts_replays_until_loss_is_accep
         assert_eq!(connection.read_feed("round_sealed", "brackets", 0).await, []);
         assert_eq!(connection.run_command::<Vec<String>>("FINAL local:final").await, ["eu"]);
         assert_eq!(connection.get_error_code("TALLY scores:final late").await.unwrap(), "SEALED");
-        assert!(has_hold_alarm(&restored, &connection.replica_name).await);
+        assert!(has_suspension_alarm(&restored, &connection.replica_name).await);
     }
     assert_contains(&run_operator_command(&restored, "eu-1", "explain rounds:closed").await.unwrap(), "accept-loss");
     let rows = run_operator_command(&restored, "eu-1", "export --keyspace scores").await.unwrap();
@@ -88,7 +88,8 @@ async fn restored_cluster_holds_finality_and_accepts_replays_until_loss_is_accep
         assert_conflicts(&connection).await;
         assert_eq!(connection.run_command::<i64>(&format!("FINAL scores:closed WAIT {WAIT_MS}")).await, 1);
         let name = &connection.replica_name;
-        wait_until("the alarm ends", async || (!has_hold_alarm(&restored, name).await).then_some(()).ok_or(name)).await;
+        wait_until("the alarm ends", async || (!has_suspension_alarm(&restored, name).await).then_some(()).ok_or(name))
+            .await;
     }
 }
 

@@ -116,7 +116,7 @@ impl BackupHeader {
 
     /// Makes those keys final that were final at the source, and gives the winners of races their positions.
     pub fn apply_finality(&self, store: &mut Store) {
-        store.hold_finality(self.catalog.len() as u32 + 1, self.watermarks.clone());
+        store.suspend_finality(self.catalog.len() as u32 + 1, self.watermarks.clone());
         store.advance_finality(self.max_timestamp, &[self.max_timestamp; RegionId::LIMIT]);
         while store.run_maintenance() {}
     }
@@ -142,7 +142,7 @@ impl BackupHeader {
 
     /// Returns the highest finality watermark of each keyspace until `accept-loss`. The restored cluster completes each
     /// unfinished move, and the keys that were final in its source must be final in its destination.
-    fn list_hold_limits(&self) -> Result<Vec<Timestamp>, StartError> {
+    fn list_suspension_limits(&self) -> Result<Vec<Timestamp>, StartError> {
         let store = self.create_store()?;
         let limits = store.get_schema().get_keyspaces().iter().map(|keyspace| {
             let source = keyspace.moved_from.filter(|_| keyspace.is_receiving_keys());
@@ -180,7 +180,7 @@ impl BackupHeader {
             change => change,
         };
         // This also overrules an undecided proposal for its version, which could add members of the old cluster.
-        let hold = CatalogChange::HoldFinality { watermarks: self.list_hold_limits()? };
+        let hold = CatalogChange::HoldFinality { watermarks: self.list_suspension_limits()? };
         let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest);
         let additions = [hold, activation, CatalogChange::SetHoldEnd(Timestamp::MAX)];
         Ok(encode_value(&CheckpointHeader {

@@ -47,7 +47,7 @@ pub(crate) enum CatalogChange {
         frontier: Frontier,
     },
     AddReplicas(Vec<MemberDefinition>),
-    /// The first change of a restored cluster. See `Store::hold_finality`.
+    /// The first change of a restored cluster. See `Store::suspend_finality`.
     HoldFinality {
         watermarks: Vec<Timestamp>,
     },
@@ -67,7 +67,7 @@ pub(crate) enum CatalogChange {
         voters: Vec<ReplicaId>,
     },
     FinishVoterChange(RegionId),
-    /// See `Store::set_hold_end`.
+    /// See `Store::set_suspension_end`.
     SetHoldEnd(Timestamp),
     /// Follows the activation of `VOTERS_WIRE_VERSION`. Every member knew before it that these replicas are removed, so they
     /// had no share in any majority.
@@ -467,9 +467,9 @@ impl Catalog {
             }
             CatalogChange::HoldFinality { watermarks } => {
                 self.is_restored = true;
-                store.hold_finality(self.get_version() + 1, watermarks.clone())
+                store.suspend_finality(self.get_version() + 1, watermarks.clone())
             }
-            CatalogChange::SetHoldEnd(timestamp) => store.set_hold_end(*timestamp),
+            CatalogChange::SetHoldEnd(timestamp) => store.set_suspension_end(*timestamp),
             CatalogChange::ActivateWireVersion(version) => {
                 self.activated_wire_version = self.activated_wire_version.max(*version);
                 if *version >= KEYED_EVENT_HASH_WIRE_VERSION {

@@ -13,7 +13,7 @@ const MISSING_RESTORED_DATA: &str = "this region has not started, because this r
     reaches no replica that has it. Put the `data` directory that `latchdb restore` wrote at its data_directory";
 
 /// Returns the members that can propose the `Close` of `genesis`: its holders, or once all are removed, their successors.
-pub(crate) fn list_region_starters(state: &ReplicatedState, genesis: &Descriptor) -> Vec<ReplicaId> {
+pub(crate) fn list_region_genesis_proposers(state: &ReplicatedState, genesis: &Descriptor) -> Vec<ReplicaId> {
     let membership = state.get_membership();
     let mut holders = Vec::from_iter(genesis.holders.map(|holder| holder.replica));
     holders.retain(|&holder| membership.is_member(holder));
@@ -26,7 +26,8 @@ fn lacks_restored_data(state: &ReplicatedState) -> bool {
 }
 
 fn describe_needed_votes(state: &ReplicatedState, genesis: &Descriptor) -> String {
-    let names = Vec::from_iter(list_region_starters(state, genesis).into_iter().map(|id| state.get_member_name(id)));
+    let names =
+        Vec::from_iter(list_region_genesis_proposers(state, genesis).into_iter().map(|id| state.get_member_name(id)));
     format!("the region needs the votes of {}", names.join(", "))
 }
 
@@ -43,16 +44,16 @@ pub(crate) fn start_region(state: &mut ReplicatedState) -> Result<AdminResponse,
 
 /// Returns why this replica, which could start its region, does not. A start that is merely in progress has no reason.
 fn find_start_obstacle(state: &ReplicatedState, genesis: &Descriptor) -> Option<String> {
-    let (replicator, starters) = (state.get_replicator(), list_region_starters(state, genesis));
-    if replicator.find_refusal() != Some(Refusal::RegionNotStarted) || !starters.contains(&state.get_id()) {
+    let (replicator, genesis_proposers) = (state.get_replicator(), list_region_genesis_proposers(state, genesis));
+    if replicator.find_refusal() != Some(Refusal::RegionNotStarted) || !genesis_proposers.contains(&state.get_id()) {
         None
     } else if lacks_restored_data(state) {
         Some(MISSING_RESTORED_DATA.to_owned())
     } else if !replicator.get_held_streams().is_acceptor(genesis, false) {
         Some(Refusal::RegionNotStarted.to_string())
     } else {
-        let is_unreachable = |&starter: &ReplicaId| replicator.is_reachable(starter) == Some(false);
-        (replicator.has_probed_peers() && starters.iter().any(is_unreachable))
+        let is_unreachable = |&genesis_proposer: &ReplicaId| replicator.is_reachable(genesis_proposer) == Some(false);
+        (replicator.has_probed_peers() && genesis_proposers.iter().any(is_unreachable))
             .then(|| format!("this region has not started: {}", describe_needed_votes(state, genesis)))
     }
 }

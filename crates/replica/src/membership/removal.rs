@@ -183,7 +183,7 @@ impl Removals {
         self.loss_tracker.run_timers(state, outbox);
         self.pending.retain_mut(|removal| {
             removal.losses.extend(self.loss_tracker.list_losses());
-            let (previous_phase, result) = (removal.phase, removal.advance(state, &mut self.random));
+            let (previous_phase, result) = (removal.phase, removal.advance_removal(state, &mut self.random));
             if (previous_phase, removal.phase) == (Phase::FirstCheck, Phase::SecondCheck) {
                 self.checked_replicas.extend(&removal.replicas);
             }
@@ -234,7 +234,7 @@ fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
 
 impl PendingRemoval {
     /// Fails with what the removal waits for.
-    fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+    fn advance_removal(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
         let version = state.get_catalog().get_version();
         let unchanged = self.undecided_since.filter(|&(previous_version, _)| previous_version == version);
         self.undecided_since = state.has_catalog_proposal().then(|| unchanged.unwrap_or((version, state.get_time())));

@@ -75,7 +75,7 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
     } else if let Some(name) = replicator.find_holder_of_unapplied_stream().map(|member| state.get_member_name(member))
     {
         Some(format!("the log of {name} has a stream that is not closed yet, and may be on no other disk"))
-    } else if let Some(name) = replicator.find_renewing_peer().map(|peer| state.get_member_name(peer)) {
+    } else if let Some(name) = replicator.find_rotating_peer().map(|peer| state.get_member_name(peer)) {
         Some(format!("{name} has yet to replace its streams, which could not reveal a rollback of its disk"))
     } else {
         (!replicator.is_majority_without_self())
@@ -193,7 +193,7 @@ pub(crate) fn explain_key(
 ) -> Result<Explanation, CommandError> {
     let report = state.get_store().describe_key(&key)?;
     let is_held = matches!(report.state, KeyState::Closed { close_timestamp, home_region }
-        if state.get_store().get_hold_release_key().is_some()
+        if state.get_store().get_suspension_release_key().is_some()
             || !state.list_blocking_losses(close_timestamp, home_region).is_empty());
     let (key_state, missing_slots, waiting_for) = match report.state {
         KeyState::NotSealable => ("not_sealable", Vec::new(), Vec::new()),

@@ -117,7 +117,7 @@ pub(crate) struct Checkpointer {
     /// Whether truncation or durability has asked for a checkpoint since the last complete one.
     is_awaited: bool,
     /// Whether finality was held when a checkpoint could last have started.
-    has_seen_hold: bool,
+    has_seen_suspension: bool,
     /// Whether an installation has cancelled a checkpoint since the last complete one.
     was_cancelled: bool,
     started_count: u64,
@@ -140,7 +140,7 @@ impl Checkpointer {
             log_growth: 0,
             checkpointed_flush_bytes: 0,
             is_awaited: false,
-            has_seen_hold: false,
+            has_seen_suspension: false,
             was_cancelled: false,
             started_count: 0,
             checkpoint_count: 0,
@@ -204,9 +204,9 @@ impl Checkpointer {
         {
             return;
         }
-        // The end of a hold rests on batches of other regions, which a restart during their outage would forget.
-        let is_held = state.get_store().get_hold_release_key().is_some();
-        if std::mem::replace(&mut self.has_seen_hold, is_held) && !is_held {
+        // The end of a suspension rests on batches of other regions, which a restart during their outage would forget.
+        let is_held = state.get_store().get_suspension_release_key().is_some();
+        if std::mem::replace(&mut self.has_seen_suspension, is_held) && !is_held {
             (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
         }
         if self.due_at.is_none() {

@@ -277,7 +277,7 @@ impl CheckpointWorker {
                 writer.write_chunk(&chunk)?;
                 Some(writer)
             }
-            CheckpointAction::Finish => writer?.finish().map(|()| None)?,
+            CheckpointAction::Finish => writer?.finish_file().map(|()| None)?,
         };
         Ok(())
     }

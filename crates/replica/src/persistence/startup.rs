@@ -40,7 +40,7 @@ pub struct StartOptions {
     pub join_catalog: Vec<u8>,
     /// Allows this process to vote on the genesis stream of its region. Set it only for a replica that was created together
     /// with its region, and never again once a process of it has seen that region start.
-    pub is_founder: bool,
+    pub is_initial_member: bool,
     pub settings: Settings,
     /// Fresh entropy for every process start.
     pub seed: [u8; 32],
@@ -257,7 +257,7 @@ pub(crate) fn load_state(
     let create_loader = |is_damaged: bool| Loader {
         options,
         directory: Some(directory.clone()),
-        may_vote_on_genesis: options.is_founder && !is_damaged,
+        may_vote_on_genesis: options.is_initial_member && !is_damaged,
         log_id: stored_log_id.filter(|_| !is_damaged).unwrap_or(new_log_id),
         catalog: catalog.clone(),
         now,

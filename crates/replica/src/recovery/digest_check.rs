@@ -26,7 +26,7 @@ struct DigestScan {
     requests: Vec<RequestId>,
 }
 
-pub(crate) struct Auditor {
+pub(crate) struct DigestChecker {
     running: Option<DigestScan>,
     /// Status requests that need a scan that starts after them.
     queued_requests: Vec<RequestId>,
@@ -40,9 +40,9 @@ pub(crate) struct Auditor {
     random: ChaCha8Rng,
 }
 
-impl Auditor {
-    pub fn new(divergence: DivergenceMonitor, random: ChaCha8Rng) -> Auditor {
-        Auditor {
+impl DigestChecker {
+    pub fn new(divergence: DivergenceMonitor, random: ChaCha8Rng) -> DigestChecker {
+        DigestChecker {
             running: None,
             queued_requests: Vec::new(),
             digest: None,

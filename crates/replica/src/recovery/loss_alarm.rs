@@ -59,11 +59,11 @@ pub(crate) fn check_rollback(state: &ReplicatedState, alarms: &mut Alarms) {
     }
 }
 
-pub(crate) fn check_restore_hold(state: &ReplicatedState, alarms: &mut Alarms) {
+pub(crate) fn check_restore_suspension(state: &ReplicatedState, alarms: &mut Alarms) {
     const RESTORE_ALARM: &str = "restore_not_accepted";
     let description = "this cluster was restored, so updates since its backup may be lost. No further key becomes final: \
                        send those updates again, and then run `latchdb replica accept-loss`";
-    match state.get_store().get_hold_release_key() {
+    match state.get_store().get_suspension_release_key() {
         Some(_) => alarms.raise_alarm(RESTORE_ALARM, description.to_owned()),
         None => alarms.clear_alarm(RESTORE_ALARM),
     }

@@ -3,7 +3,7 @@
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
 use latchdb_state_transfer::{DeltaMessage, Host, SnapshotPosition};
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, SnapshotStep, Store};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -63,8 +63,8 @@ impl Host for RepairHost<'_> {
         self.state.get_snapshot_position()
     }
 
-    fn begin_snapshot(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
-        self.state.begin_snapshot_sections(since, share)
+    fn begin_snapshot(&mut self, since: Epoch, snapshot_shard: SnapshotShard) -> Vec<(SnapshotSection, ScanId)> {
+        self.state.begin_snapshot_sections(since, snapshot_shard)
     }
 
     fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {

@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, RegionSet, Timestamp};
 use latchdb_state_transfer::SnapshotPosition;
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard};
 use latchdb_stream::{Scope, StreamTable};
 
 use super::ReplicatedState;
@@ -28,8 +28,12 @@ impl ReplicatedState {
     }
 
     /// See `Store::begin_snapshot_sections`.
-    pub fn begin_snapshot_sections(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
-        self.get_installed_store().begin_snapshot_sections(since, share)
+    pub fn begin_snapshot_sections(
+        &mut self,
+        since: Epoch,
+        snapshot_shard: SnapshotShard,
+    ) -> Vec<(SnapshotSection, ScanId)> {
+        self.get_installed_store().begin_snapshot_sections(since, snapshot_shard)
     }
 
     pub fn get_snapshot_position(&self) -> SnapshotPosition {
@@ -120,7 +124,7 @@ impl ReplicatedState {
 
     /// The restored keys count as the batch of each genesis stream. That of the first region also has the counters.
     pub(super) fn find_restored_timestamp(&self, table: &StreamTable) -> Option<Timestamp> {
-        self.store.get_hold_release_key().and(self.find_backup_timestamp(table))
+        self.store.get_suspension_release_key().and(self.find_backup_timestamp(table))
     }
 
     /// Like `find_restored_timestamp`, but also after the loss is accepted.

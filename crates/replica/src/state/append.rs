@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, UpdateTokens, WriterId};
 use latchdb_replication::{Micros, Replicator, SECOND};
-use latchdb_store::{Exception, MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession};
+use latchdb_store::{MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession, ValidationOutcome};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
@@ -39,13 +39,13 @@ pub(crate) struct UpdatePermissions {
     pub is_privileged: bool,
     pub is_baseline: bool,
     pub is_import: bool,
-    /// See `Part::has_confirmed_copies`.
+    /// See `SubRequest::has_confirmed_copies`.
     pub has_confirmed_copies: bool,
 }
 
 pub(crate) struct Validation {
     /// The offset of each update that was neither added to the batch nor dropped as redundant.
-    pub exceptions: Vec<(u32, Exception)>,
+    pub exceptions: Vec<(u32, ValidationOutcome)>,
     /// Whether the other updates may be acknowledged only once the batch is applied.
     pub depends_on_batch: bool,
 }
@@ -132,8 +132,8 @@ impl OpenBatch<'_> {
         let mut exceptions = Vec::new();
         let depends_on_batch = self.store.prepare_updates(updates, &context, self.payload, &mut exceptions);
         for (_, exception) in exceptions.iter_mut().filter(|_| is_behind_sender) {
-            if matches!(exception, Exception::Rejected(error) if error.code == ErrorCode::Lagging) {
-                *exception = Exception::Deferred;
+            if matches!(exception, ValidationOutcome::Rejected(error) if error.code == ErrorCode::Lagging) {
+                *exception = ValidationOutcome::Deferred;
             }
         }
         self.is_needed |= depends_on_batch;
@@ -215,7 +215,8 @@ impl ReplicatedState {
 
     fn append_payload(&mut self) -> (StreamId, u64) {
         let has_sealable_update = self.payload.has_sealable_update();
-        let (stream, sequence) = self.replicator.append_batch(Bytes::from(self.payload.finish()), has_sealable_update);
+        let (stream, sequence) =
+            self.replicator.append_batch(Bytes::from(self.payload.take_payload()), has_sealable_update);
         self.payload.get_unapplied_dots().record_append(stream, sequence);
         self.payload.get_unapplied_gains().record_append(stream, sequence);
         (stream, sequence)

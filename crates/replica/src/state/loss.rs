@@ -3,12 +3,12 @@
 //! Such a stream keeps limiting the finality watermarks as if it were still open. The acceptance is an ordinary update
 //! to a catalog key of that stream.
 //!
-//! From wire version 5 on, a key that has closed above that limit accepts replayed updates, and the hold ends like a seal.
+//! From wire version 5 on, a key that has closed above that limit accepts replayed updates, and the suspension ends like a seal.
 //! An origin that has applied the acceptance reopens no key. Once the acceptance is final, every origin has stopped, and
 //! all that they accepted is applied here. That includes their repetitions of lost updates.
 //!
 //! A region with one failure group accepts no replay before it has new members. A second key of each stream therefore ends
-//! the hold in the same way, but only for the catalog keyspace, whose keys are never reopened.
+//! the suspension in the same way, but only for the catalog keyspace, whose keys are never reopened.
 
 use std::collections::BTreeMap;
 
@@ -27,8 +27,8 @@ pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 /// What `DiskLossTracker` knows of two peers that may have had a stream which no other replica knows.
 #[derive(Default)]
 pub(crate) struct PairStatus {
-    /// The substitute of a pair whose logs are both gone, until it is closed.
-    pub substitute: Option<StreamId>,
+    /// The loss record of a pair whose logs are both gone, until it is closed.
+    pub loss_record: Option<StreamId>,
     /// The last known processes of the pairs that were unreachable, and have not reported two copies since.
     pub exposed_pairs: Vec<[Holder; 2]>,
     /// The catalog key that outdates the earlier copies of `peer_logs`, until it is filled.
@@ -64,7 +64,7 @@ impl ReplicatedState {
 
     /// Whether a stream may be about to close with a loss.
     pub fn is_loss_suspected(&self) -> bool {
-        self.pair_status.substitute.is_some() || self.has_unclosed_loss()
+        self.pair_status.loss_record.is_some() || self.has_unclosed_loss()
     }
 
     pub fn get_pair_status(&self) -> &PairStatus {
@@ -145,7 +145,7 @@ impl ReplicatedState {
     }
 
     /// Keeps those of `releases` that are final while the other `streams` limit finality, and returns that global watermark.
-    /// Each of `releases` is the timestamp of a key that ends the hold of its stream.
+    /// Each of `releases` is the timestamp of a key that ends the suspension of its stream.
     fn retain_final_releases(&self, streams: &[StreamId], releases: &mut BTreeMap<StreamId, Timestamp>) -> Timestamp {
         // A stream that stays unaccepted may have lost a replayed update from before another acceptance.
         let mut watermark = self.get_table().get_finality_watermark(Scope::Global, self.region);

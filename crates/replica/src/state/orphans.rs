@@ -1,6 +1,6 @@
 //! Keeps the state a function of the frontier when a state delta has brought keys of batches that are then lost.
 //!
-//! No key can be taken back, so this replica adds a marker to its table, and every peer joins those keys.
+//! No key can be taken back, so this replica adds a recovery dependency to its table, and every peer joins those keys.
 
 use latchdb_command::{Frontier, RegionSet};
 use latchdb_stream::Close;
@@ -9,7 +9,7 @@ use super::ReplicatedState;
 
 #[derive(Default)]
 pub(super) struct OrphanState {
-    /// The regions in which `unapplied_positions` has grown since this replica's last marker.
+    /// The regions in which `unapplied_positions` has grown since this replica's last recovery dependency.
     unmarked_regions: RegionSet,
     /// Those in which batches were lost meanwhile.
     orphaned_regions: RegionSet,
@@ -44,7 +44,7 @@ impl ReplicatedState {
             self.orphans.orphaned_regions.union(regions.intersection(self.orphans.unmarked_regions));
     }
 
-    /// Drops the positions that are applied, or lost and covered by a marker.
+    /// Drops the positions that are applied, or lost and covered by a recovery dependency.
     pub(super) fn prune_unapplied_positions(&mut self) {
         let (table, membership) = (self.replicator.get_table(), self.replicator.get_membership());
         let orphaned_regions = self.orphans.orphaned_regions;
@@ -57,11 +57,12 @@ impl ReplicatedState {
         self.replicator.set_unmarked_regions(self.orphans.unmarked_regions);
     }
 
-    /// Adds the markers that are due, and names the streams whose loss would stall this replica.
+    /// Adds the recovery dependencies that are due, and names the streams whose loss would stall this replica.
     pub fn run_loss_timers(&mut self) {
-        let due_regions = self.orphans.orphaned_regions.union(self.replicator.find_regions_with_due_marker());
-        if !due_regions.is_empty() && self.replicator.can_add_marker() && !self.is_installing {
-            due_regions.iter().for_each(|region| self.replicator.add_marker(region));
+        let due_regions =
+            self.orphans.orphaned_regions.union(self.replicator.find_regions_with_due_recovery_dependency());
+        if !due_regions.is_empty() && self.replicator.can_add_recovery_dependency() && !self.is_installing {
+            due_regions.iter().for_each(|region| self.replicator.add_recovery_dependency(region));
             self.orphans.unmarked_regions = self.orphans.unmarked_regions.difference(due_regions);
             self.orphans.orphaned_regions = RegionSet::EMPTY;
             self.propagate_frontier();

@@ -8,7 +8,7 @@ use latchdb_schema::{Keyspace, Schema};
 use super::{MAX_BATCH_UPDATE_COUNT, UpdatePipeline};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::updates::open_requests::{Part, RequestKind};
+use crate::updates::open_requests::{RequestKind, SubRequest};
 
 /// An update costs 1, 1 more for this many triggers of its keyspace, and 1 more for each record that it adds for a group.
 const TRIGGERS_PER_COST_UNIT: usize = 4;
@@ -22,23 +22,25 @@ fn compute_update_cost(schema: &Schema, keyspace: &Keyspace, kind: RequestKind) 
     1 + (keyspace.trigger_indexes.len() / TRIGGERS_PER_COST_UNIT) as u32 + record_count
 }
 
-/// Returns the number of leading updates of `part` that fit one batch, and their cost.
-fn measure_prefix(schema: &Schema, part: &Part) -> (u32, u32) {
+/// Returns the number of leading updates of `sub_request` that fit one batch, and their cost.
+fn measure_prefix(schema: &Schema, sub_request: &SubRequest) -> (u32, u32) {
     let (mut update_count, mut cost) = (0, 0);
     let mut costs_by_keyspace = BTreeMap::new();
-    for update in part.updates.iter() {
+    for update in sub_request.updates.iter() {
         if cost >= MAX_BATCH_UPDATE_COUNT {
             break;
         }
         cost += schema.find_keyspace(get_keyspace(update.key)).map_or(1, |keyspace| {
-            *costs_by_keyspace.entry(keyspace.index).or_insert_with(|| compute_update_cost(schema, keyspace, part.kind))
+            *costs_by_keyspace
+                .entry(keyspace.index)
+                .or_insert_with(|| compute_update_cost(schema, keyspace, sub_request.kind))
         });
         update_count += 1;
     }
     (update_count, cost)
 }
 
-/// The offsets of the updates of a divided part.
+/// The offsets of the updates of a divided sub-request.
 #[derive(Default)]
 struct Division {
     /// For the next batch.
@@ -82,48 +84,49 @@ fn divide_updates(schema: &Schema, updates: &PackedUpdates, prefix_count: u32) -
 }
 
 impl UpdatePipeline {
-    /// Returns the number of queued parts for the next batch, after dividing one that exceeds a batch by itself.
+    /// Returns the number of queued sub-requests for the next batch, after dividing one that exceeds a batch by itself.
     pub(super) fn limit_next_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> usize {
         let store = state.get_store();
         let max_ordinary_cost =
             1 + store.get_max_trigger_count() / TRIGGERS_PER_COST_UNIT + store.list_marking_groups().len();
         let group_count = store.get_schema().get_groups().len();
-        let get_max_update_cost =
-            |part: &Part| max_ordinary_cost + if part.kind == RequestKind::Baseline { group_count } else { 0 };
+        let get_max_update_cost = |sub_request: &SubRequest| {
+            max_ordinary_cost + if sub_request.kind == RequestKind::Baseline { group_count } else { 0 }
+        };
         // The usual queue fits a batch whatever its keyspaces are, so its updates are not decoded.
-        let add_part = |cost: usize, part: &Part| {
-            Some(cost + part.updates.get_count() as usize * get_max_update_cost(part))
+        let add_sub_request = |cost: usize, sub_request: &SubRequest| {
+            Some(cost + sub_request.updates.get_count() as usize * get_max_update_cost(sub_request))
                 .filter(|&cost| cost <= MAX_BATCH_UPDATE_COUNT as usize)
         };
-        if self.queue.iter().try_fold(0, add_part).is_some() {
+        if self.queue.iter().try_fold(0, add_sub_request).is_some() {
             return self.queue.len();
         }
-        let (mut part_count, mut batch_cost) = (0, 0);
+        let (mut sub_request_count, mut batch_cost) = (0, 0);
         while batch_cost < MAX_BATCH_UPDATE_COUNT
-            && let Some(part) = self.queue.get(part_count)
+            && let Some(sub_request) = self.queue.get(sub_request_count)
         {
-            let uniform_count = part.updates.get_count().min(MAX_BATCH_UPDATE_COUNT);
-            let (update_count, cost) = match get_max_update_cost(part) > 1 {
-                true => measure_prefix(state.get_store().get_schema(), part),
+            let uniform_count = sub_request.updates.get_count().min(MAX_BATCH_UPDATE_COUNT);
+            let (update_count, cost) = match get_max_update_cost(sub_request) > 1 {
+                true => measure_prefix(state.get_store().get_schema(), sub_request),
                 false => (uniform_count, uniform_count),
             };
-            let excess_count = part.updates.get_count() - update_count;
-            if excess_count > 0 && part_count > 0 {
+            let excess_count = sub_request.updates.get_count() - update_count;
+            if excess_count > 0 && sub_request_count > 0 {
                 break;
             }
-            // The last part of any batch can double its cost, so a smaller excess is not worth a copy.
-            let max_excess_cost = excess_count as usize * get_max_update_cost(part);
+            // The last sub-request of any batch can double its cost, so a smaller excess is not worth a copy.
+            let max_excess_cost = excess_count as usize * get_max_update_cost(sub_request);
             if max_excess_cost >= MAX_BATCH_UPDATE_COUNT as usize {
-                self.divide_first_part(state, outbox, update_count);
+                self.divide_first_sub_request(state, outbox, update_count);
             }
             batch_cost += cost;
-            part_count += 1;
+            sub_request_count += 1;
         }
-        part_count
+        sub_request_count
     }
 
     /// The updates after the first `prefix_count` move to the end of the queue, or are blocked if their order matters.
-    fn divide_first_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, prefix_count: u32) {
+    fn divide_first_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, prefix_count: u32) {
         let division = divide_updates(state.get_store().get_schema(), &self.queue[0].updates, prefix_count);
         let first = self.open.select_updates(&self.queue[0], &division.first);
         self.queue_bytes += first.updates.as_bytes().len();
@@ -136,8 +139,8 @@ impl UpdatePipeline {
         }
         if !division.blocked.is_empty() {
             let blocked = self.open.select_updates(&whole, &division.blocked);
-            self.open.block_part(blocked);
+            self.open.block_sub_request(blocked);
         }
-        self.open.resolve_part(state, outbox, &whole, []);
+        self.open.resolve_sub_request(state, outbox, &whole, []);
     }
 }

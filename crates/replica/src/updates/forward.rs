@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::updates::open_requests::{OpenRequests, Part};
+use crate::updates::open_requests::{OpenRequests, SubRequest};
 use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
 
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
@@ -23,19 +23,19 @@ pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
     message: Cow::Borrowed("the update was forwarded and has not been confirmed; retry the same update"),
 };
 
-/// A part that its target has answered. It is resolved once its batches are applied here too, so that the
+/// A sub-request that its target has answered. It is resolved once its batches are applied here too, so that the
 /// client's next query at this replica sees it.
-struct AnsweredPart {
-    sent: SentPart,
+struct AnsweredSubRequest {
+    sent: SentSubRequest,
     failures: Vec<(u32, CommandError)>,
     frontier: Frontier,
 }
 
-struct SentPart {
-    part: Part,
+struct SentSubRequest {
+    sub_request: SubRequest,
     target: ReplicaId,
     incarnation: Option<u64>,
-    /// The result of `count_losses` when the part was sent.
+    /// The result of `count_losses` when the sub-request was sent.
     loss_count: usize,
 }
 
@@ -46,8 +46,8 @@ fn count_losses(state: &ReplicatedState) -> usize {
 }
 
 pub(crate) struct Forwarder {
-    sent: BTreeMap<u64, SentPart>,
-    answered: Vec<AnsweredPart>,
+    sent: BTreeMap<u64, SentSubRequest>,
+    answered: Vec<AnsweredSubRequest>,
     last_id: u64,
     /// The size of the updates in `sent`.
     sent_bytes: usize,
@@ -72,12 +72,12 @@ impl Forwarder {
         self.sent_bytes
     }
 
-    pub fn forward_part(
+    pub fn forward_sub_request(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
         open: &mut OpenRequests,
-        part: Part,
+        sub_request: SubRequest,
         home: RegionId,
     ) {
         let mut members = state.list_reachable_members(home);
@@ -88,25 +88,30 @@ impl Forwarder {
                 "the keyspace's home region {:?} is unreachable",
                 state.get_catalog().get_regions()[usize::from(home.0)]
             );
-            return open.fail_part(state, outbox, &part, &CommandError::new(ErrorCode::WrongRegion, message));
+            return open.fail_sub_request(
+                state,
+                outbox,
+                &sub_request,
+                &CommandError::new(ErrorCode::WrongRegion, message),
+            );
         };
-        self.send_part(state, outbox, open, part, target);
+        self.send_sub_request(state, outbox, open, sub_request, target);
     }
 
-    pub fn send_part(
+    pub fn send_sub_request(
         &mut self,
         state: &ReplicatedState,
         outbox: &mut Outbox,
         open: &OpenRequests,
-        part: Part,
+        sub_request: SubRequest,
         target: ReplicaId,
     ) {
         self.last_id += 1;
-        let hop_count = open.get_hop_count(&part).saturating_add(1);
+        let hop_count = open.get_hop_count(&sub_request).saturating_add(1);
         let incarnation = state.get_replicator().find_incarnation(target);
-        let updates = part.updates.as_bytes().clone();
+        let updates = sub_request.updates.as_bytes().clone();
         let mut after = state.get_table().get_frontier();
-        part.after.iter().for_each(|frontier| after.join(frontier));
+        sub_request.after.iter().for_each(|frontier| after.join(frontier));
         if !state.is_local(target) {
             let membership = state.get_membership();
             after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
@@ -117,13 +122,13 @@ impl Forwarder {
             issuer: state.get_issuer(),
             id: self.last_id,
             hop_count,
-            kind: part.kind,
+            kind: sub_request.kind,
             after,
             updates,
         };
-        outbox.send_message(state, target, build_forward_message(state, &part, request));
+        outbox.send_message(state, target, build_forward_message(state, &sub_request, request));
         let loss_count = count_losses(state);
-        self.sent.insert(self.last_id, SentPart { part, target, incarnation, loss_count });
+        self.sent.insert(self.last_id, SentSubRequest { sub_request, target, incarnation, loss_count });
     }
 
     /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
@@ -142,15 +147,15 @@ impl Forwarder {
 
     pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
         if let Some(sent) = self.sent.remove(&id) {
-            let part = &sent.part;
-            self.sent_bytes -= part.updates.as_bytes().len();
-            failures.retain(|failure| failure.0 < part.updates.get_count());
+            let sub_request = &sent.sub_request;
+            self.sent_bytes -= sub_request.updates.as_bytes().len();
+            failures.retain(|failure| failure.0 < sub_request.updates.get_count());
             failures.dedup_by_key(|failure| failure.0);
             // `SEALED` reveals that the key is final, so the session's next query must not read it as pending.
-            let reveals_state = failures.len() < part.updates.get_count() as usize
+            let reveals_state = failures.len() < sub_request.updates.get_count() as usize
                 || failures.iter().any(|failure| failure.1.code.reveals_state());
             let frontier = if reveals_state { frontier } else { Frontier::default() };
-            self.answered.push(AnsweredPart { sent, failures, frontier });
+            self.answered.push(AnsweredSubRequest { sent, failures, frontier });
         }
     }
 
@@ -160,50 +165,51 @@ impl Forwarder {
         {
             if answered.sent.loss_count == count_losses(state) {
                 state.claim_frontier(&answered.frontier);
-                open.record_forwarded_part(&answered.sent.part);
-                open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
+                open.record_forwarded_sub_request(&answered.sent.sub_request);
+                open.resolve_sub_request(state, outbox, &answered.sent.sub_request, answered.failures);
             } else {
-                open.fail_part(state, outbox, &answered.sent.part, &NOT_CONFIRMED);
+                open.fail_sub_request(state, outbox, &answered.sent.sub_request, &NOT_CONFIRMED);
             }
         }
     }
 
-    pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+    pub fn expire_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let (now, replicator) = (state.get_time(), state.get_replicator());
         // The sooner a client retries after the failure of an origin, the sooner it reaches another.
-        let has_failed = |&SentPart { ref part, target, incarnation, .. }: &SentPart| {
-            is_expired(part, now)
+        let has_failed = |&SentSubRequest { ref sub_request, target, incarnation, .. }: &SentSubRequest| {
+            is_expired(sub_request, now)
                 || state.is_local(target)
                     && (replicator.is_reachable(target) == Some(false)
                         || replicator.has_lost_streams(target)
                         || replicator.find_incarnation(target) != incarnation)
         };
         let mut failed =
-            Vec::from_iter(self.sent.extract_if(.., |_, sent| has_failed(sent)).map(|(_, sent)| sent.part));
-        self.sent_bytes -= failed.iter().map(|part| part.updates.as_bytes().len()).sum::<usize>();
+            Vec::from_iter(self.sent.extract_if(.., |_, sent| has_failed(sent)).map(|(_, sent)| sent.sub_request));
+        self.sent_bytes -= failed.iter().map(|sub_request| sub_request.updates.as_bytes().len()).sum::<usize>();
         let unapplied = self.answered.extract_if(.., |answered| has_failed(&answered.sent));
-        failed.extend(unapplied.map(|answered| answered.sent.part));
-        failed.iter().for_each(|part| open.fail_part(state, outbox, part, &NOT_CONFIRMED));
+        failed.extend(unapplied.map(|answered| answered.sent.sub_request));
+        failed.iter().for_each(|sub_request| open.fail_sub_request(state, outbox, sub_request, &NOT_CONFIRMED));
     }
 }
 
-/// Adds the tokens of `part` to `request` if its receiver may know an open race.
-fn build_forward_message(state: &ReplicatedState, part: &Part, request: ForwardedRequest) -> PeerMessage {
+/// Adds the tokens of `sub_request` to `request` if its receiver may know an open race.
+fn build_forward_message(state: &ReplicatedState, sub_request: &SubRequest, request: ForwardedRequest) -> PeerMessage {
     let has_newer_catalog =
-        || part.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
-    if part.tokens.is_empty()
+        || sub_request.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
+    if sub_request.tokens.is_empty()
         || state.get_wire_version() < RACE_ORDER_WIRE_VERSION
         || !(state.get_store().has_undecided_races() || has_newer_catalog())
     {
         return PeerMessage::Forward(request);
     }
-    let token_timeout = part.token_deadline.saturating_sub(state.get_time());
-    PeerMessage::ForwardWithTokens { request, tokens: part.tokens.encode().into(), token_timeout }
+    let token_timeout = sub_request.token_deadline.saturating_sub(state.get_time());
+    PeerMessage::ForwardWithTokens { request, tokens: sub_request.tokens.encode().into(), token_timeout }
 }
 
-fn is_expired(part: &Part, now: Micros) -> bool {
-    let has_ruling = || part.updates.iter().any(|update| matches!(update.operation, Operation::Rule(_)));
-    now >= part.received_at + part.ruling_timeout || (now >= part.received_at + REQUEST_TIMEOUT && !has_ruling())
+fn is_expired(sub_request: &SubRequest, now: Micros) -> bool {
+    let has_ruling = || sub_request.updates.iter().any(|update| matches!(update.operation, Operation::Rule(_)));
+    now >= sub_request.received_at + sub_request.ruling_timeout
+        || (now >= sub_request.received_at + REQUEST_TIMEOUT && !has_ruling())
 }
 
 #[cfg(test)]

@@ -23,13 +23,13 @@ use latchdb_command::{
     UpdateTokens, get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
-use latchdb_store::{Exception, MemoryPressure, WriterOwner};
+use latchdb_store::{MemoryPressure, ValidationOutcome, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::awaited_claims::AwaitedClaims;
-use self::deferred::DeferredParts;
+use self::deferred::DeferredSubRequests;
 use self::overdue::allow_short_wait;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
 use self::token_waits::TokenWaits;
@@ -44,7 +44,7 @@ use crate::state::{ReplicatedState, UpdatePermissions};
 use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::awaited_rulings::AwaitedRulings;
 use crate::updates::forward::{Forwarder, NOT_CONFIRMED};
-use crate::updates::open_requests::{OpenRequests, Part, RequestKind, Requester};
+use crate::updates::open_requests::{OpenRequests, RequestKind, Requester, SubRequest};
 use crate::updates::shedding::OverloadDetector;
 use crate::wire::{ForwardedRequest, PeerMessage};
 
@@ -71,13 +71,13 @@ const NOT_ON_TWO_DISKS: CommandError = CommandError {
     message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
 };
 
-/// The parts in a batch that is not yet applied.
+/// The sub-requests in a batch that is not yet applied.
 struct PendingBatch {
     stream: StreamId,
     sequence: u64,
     update_count: u32,
     byte_count: usize,
-    parts: Vec<Part>,
+    sub_requests: Vec<SubRequest>,
 }
 
 pub(crate) struct UpdatePipeline {
@@ -85,16 +85,16 @@ pub(crate) struct UpdatePipeline {
     pub forwarder: Forwarder,
     pub writer_issuer: WriterIssuer,
     token_waits: TokenWaits,
-    queue: VecDeque<Part>,
+    queue: VecDeque<SubRequest>,
     queue_bytes: usize,
     overload: OverloadDetector,
     pending: Vec<PendingBatch>,
-    deferred: DeferredParts,
+    deferred: DeferredSubRequests,
     rulings: AwaitedRulings,
     repetitions: RepeatedIncrements,
     claims: AwaitedClaims,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
-    undecided: Vec<(Part, CommandError)>,
+    undecided: Vec<(SubRequest, CommandError)>,
     /// The time of the next retry of `deferred`, and the `compute_retry_version` of the last.
     next_retry_at: Micros,
     behind_watermark_since: Option<Micros>,
@@ -119,10 +119,11 @@ fn compute_retry_version(state: &ReplicatedState) -> u64 {
     state.get_table().get_version() + state.get_store().get_load_count() + polling_time
 }
 
-/// Divides the sorted `offsets` of `part` by whether their keyspace has a home region, whose finality is independent.
-fn split_by_scope(state: &ReplicatedState, part: &Part, offsets: Vec<u32>) -> [Vec<u32>; 2] {
+/// Divides the sorted `offsets` of `sub_request` by whether their keyspace has a home region, whose finality is
+/// independent.
+fn split_by_scope(state: &ReplicatedState, sub_request: &SubRequest, offsets: Vec<u32>) -> [Vec<u32>; 2] {
     let (mut offsets, mut offsets_by_scope) = (offsets.into_iter(), [Vec::new(), Vec::new()]);
-    let mut updates = part.updates.iter().zip(0..);
+    let mut updates = sub_request.updates.iter().zip(0..);
     while let Some(offset) = offsets.next()
         && let Some((update, _)) = updates.find(|item| item.1 == offset)
     {
@@ -141,7 +142,7 @@ impl UpdatePipeline {
             queue_bytes: 0,
             overload: OverloadDetector::default(),
             pending: Vec::new(),
-            deferred: DeferredParts::default(),
+            deferred: DeferredSubRequests::default(),
             rulings: AwaitedRulings::default(),
             repetitions: RepeatedIncrements::default(),
             claims: AwaitedClaims::default(),
@@ -169,8 +170,8 @@ impl UpdatePipeline {
         requester: Requester,
         updates: PackedUpdates,
     ) {
-        let part = self.open.open_request(requester, updates, state.get_time());
-        self.admit_part(state, outbox, part);
+        let sub_request = self.open.open_request(requester, updates, state.get_time());
+        self.admit_sub_request(state, outbox, sub_request);
     }
 
     pub fn submit_request_with_context(
@@ -184,11 +185,12 @@ impl UpdatePipeline {
         let is_overdue = context.is_overdue && state.get_wire_version() >= 5;
         let requester = if is_overdue { Requester::OverdueClient(id) } else { Requester::Client(id) };
         let counted_delay = context.delay.min(REQUEST_TIMEOUT).saturating_sub(MAX_UNCOUNTED_DELAY);
-        let mut part = self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
-        part.tokens = context.tokens;
-        part.is_backdated = counted_delay > 0;
-        part.ruling_timeout -= context.delay.min(MAX_UNCOUNTED_DELAY);
-        self.admit_part(state, outbox, part);
+        let mut sub_request =
+            self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
+        sub_request.tokens = context.tokens;
+        sub_request.is_backdated = counted_delay > 0;
+        sub_request.ruling_timeout -= context.delay.min(MAX_UNCOUNTED_DELAY);
+        self.admit_sub_request(state, outbox, sub_request);
     }
 
     pub fn submit_forwarded_request(
@@ -212,88 +214,97 @@ impl UpdatePipeline {
             return;
         }
         let requester = Requester::Peer { source, issuer, id, hop_count, kind };
-        let mut part = self.open.open_request(requester, updates, state.get_time());
-        part.after = Some(Arc::new(after));
-        (part.tokens, part.token_deadline) = (tokens, part.received_at + token_timeout.min(TOKEN_TIMEOUT));
-        self.admit_part(state, outbox, part);
+        let mut sub_request = self.open.open_request(requester, updates, state.get_time());
+        sub_request.after = Some(Arc::new(after));
+        (sub_request.tokens, sub_request.token_deadline) =
+            (tokens, sub_request.received_at + token_timeout.min(TOKEN_TIMEOUT));
+        self.admit_sub_request(state, outbox, sub_request);
     }
 
-    fn admit_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
+    fn admit_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
         if self.queue_bytes + self.forwarder.get_sent_bytes() > self.max_queue_bytes {
-            outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
-            self.open.fail_part(
+            outbox.count_refusals(RefusalKind::UpdateQueue, sub_request.count_updates());
+            self.open.fail_sub_request(
                 state,
                 outbox,
-                &part,
+                &sub_request,
                 &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
             );
         } else if state.get_replicator().is_region_backlogged() {
-            self.shed_part(state, outbox, part);
+            self.shed_sub_request(state, outbox, sub_request);
         } else {
-            self.enqueue_after_tokens(state, part);
+            self.enqueue_after_tokens(state, sub_request);
         }
     }
 
-    fn enqueue_after_tokens(&mut self, state: &ReplicatedState, part: Part) {
+    fn enqueue_after_tokens(&mut self, state: &ReplicatedState, sub_request: SubRequest) {
         if self.token_waits.get_byte_count() > self.max_queue_bytes {
-            self.enqueue_part(part);
-        } else if let Some(part) = self.token_waits.admit_part(state, part) {
-            self.enqueue_part(part);
+            self.enqueue_sub_request(sub_request);
+        } else if let Some(sub_request) = self.token_waits.admit_sub_request(state, sub_request) {
+            self.enqueue_sub_request(sub_request);
         }
     }
 
-    /// Refuses the updates of `part`, except for the urgent ones while only bulk sections are behind.
-    fn shed_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, mut part: Part) {
+    /// Refuses the updates of `sub_request`, except for the urgent ones while only bulk sections are behind.
+    fn shed_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, mut sub_request: SubRequest) {
         let is_urgent_admitted = !state.get_replicator().is_inbox_backlogged();
         let offsets =
-            if is_urgent_admitted { state.get_store().list_urgent_offsets(&part.updates) } else { Vec::new() };
+            if is_urgent_admitted { state.get_store().list_urgent_offsets(&sub_request.updates) } else { Vec::new() };
         if !offsets.is_empty() {
-            let urgent = self.open.select_updates(&part, &offsets);
+            let urgent = self.open.select_updates(&sub_request, &offsets);
             self.enqueue_after_tokens(state, urgent);
-            offsets.into_iter().for_each(|offset| part.exclude_update(offset));
+            offsets.into_iter().for_each(|offset| sub_request.exclude_update(offset));
         }
         let error =
             CommandError::new(ErrorCode::Overloaded, "this replica or its region is behind on applying updates");
-        outbox.count_refusals(RefusalKind::Backlogged, part.count_updates());
-        self.open.fail_part(state, outbox, &part, &error);
+        outbox.count_refusals(RefusalKind::Backlogged, sub_request.count_updates());
+        self.open.fail_sub_request(state, outbox, &sub_request, &error);
     }
 
-    fn enqueue_part(&mut self, mut part: Part) {
-        self.open.end_finality_wait(&mut part);
-        self.queue_bytes += part.updates.as_bytes().len();
-        // The queue expires from its front, so a part that is retried goes ahead of younger ones.
-        let is_earlier = |queued: &Part| queued.get_arrival_order() <= part.get_arrival_order();
+    fn enqueue_sub_request(&mut self, mut sub_request: SubRequest) {
+        self.open.end_finality_wait(&mut sub_request);
+        self.queue_bytes += sub_request.updates.as_bytes().len();
+        // The queue expires from its front, so a sub-request that is retried goes ahead of younger ones.
+        let is_earlier = |queued: &SubRequest| queued.get_arrival_order() <= sub_request.get_arrival_order();
         if self.queue.back().is_none_or(is_earlier) {
-            self.queue.push_back(part);
+            self.queue.push_back(sub_request);
         } else {
-            self.queue.insert(self.queue.partition_point(is_earlier), part);
+            self.queue.insert(self.queue.partition_point(is_earlier), sub_request);
         }
     }
 
-    fn dequeue_part(&mut self, predicate: impl FnOnce(&mut Part) -> bool) -> Option<Part> {
-        let part = self.queue.pop_front_if(predicate)?;
-        self.queue_bytes -= part.updates.as_bytes().len();
-        Some(part)
+    fn dequeue_sub_request(&mut self, predicate: impl FnOnce(&mut SubRequest) -> bool) -> Option<SubRequest> {
+        let sub_request = self.queue.pop_front_if(predicate)?;
+        self.queue_bytes -= sub_request.updates.as_bytes().len();
+        Some(sub_request)
     }
 
     /// Call after entries have been applied, so that the token of an acknowledgement covers its batch.
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.resolve_batches(state, outbox);
-        self.rulings.resolve_parts(state, outbox, &mut self.open);
-        self.claims.resolve_parts(state, outbox, &mut self.open);
+        self.rulings.resolve_sub_requests(state, outbox, &mut self.open);
+        self.claims.resolve_sub_requests(state, outbox, &mut self.open);
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
-        self.resume_unblocked_parts(state, outbox);
-        self.token_waits.take_ready_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
-        while let Some(part) = self.repetitions.pop_confirmed_part(state) {
-            self.enqueue_part(part);
+        self.resume_unblocked_sub_requests(state, outbox);
+        self.token_waits
+            .take_ready_sub_requests(state)
+            .into_iter()
+            .for_each(|sub_request| self.enqueue_sub_request(sub_request));
+        while let Some(sub_request) = self.repetitions.pop_confirmed_sub_request(state) {
+            self.enqueue_sub_request(sub_request);
         }
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
             self.retried_version = compute_retry_version(state);
-            self.deferred.take_retryable_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
-            self.expire_undecided_parts(state, outbox);
-            std::mem::take(&mut self.undecided).into_iter().for_each(|(part, _)| self.enqueue_part(part));
+            self.deferred
+                .take_retryable_sub_requests(state)
+                .into_iter()
+                .for_each(|sub_request| self.enqueue_sub_request(sub_request));
+            self.expire_undecided_sub_requests(state, outbox);
+            std::mem::take(&mut self.undecided)
+                .into_iter()
+                .for_each(|(sub_request, _)| self.enqueue_sub_request(sub_request));
         }
         if !self.needs_batch(state) {
             self.overload.record_queue(state.get_time(), true);
@@ -302,21 +313,21 @@ impl UpdatePipeline {
         if let Some(refusal) = state.get_replicator().find_refusal() {
             let error = describe_refusal(refusal);
             self.queue_bytes = 0;
-            for part in std::mem::take(&mut self.queue) {
+            for sub_request in std::mem::take(&mut self.queue) {
                 // Only a catalog change can give the region a second failure group again.
-                if part.is_privileged() && refusal == Refusal::SingleFailureGroup {
-                    self.enqueue_part(part);
+                if sub_request.is_privileged() && refusal == Refusal::SingleFailureGroup {
+                    self.enqueue_sub_request(sub_request);
                 } else {
-                    outbox.count_refusals(refusal.get_kind(), part.count_updates());
-                    self.open.fail_part(state, outbox, &part, &error);
+                    outbox.count_refusals(refusal.get_kind(), sub_request.count_updates());
+                    self.open.fail_sub_request(state, outbox, &sub_request, &error);
                 }
             }
         }
         if let Some(target) = state.get_replicator().find_forwarding_target() {
-            return self.forward_queued_parts(state, outbox, target);
+            return self.forward_queued_sub_requests(state, outbox, target);
         }
         if self.overload.is_queue_saturated(state.get_time()) {
-            self.shed_queued_parts(state, outbox);
+            self.shed_queued_sub_requests(state, outbox);
         }
         if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
             self.append_batch(state, outbox);
@@ -324,25 +335,25 @@ impl UpdatePipeline {
         }
     }
 
-    fn forward_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
-        while let Some(part) = self.dequeue_part(|_| true) {
-            if self.open.get_hop_count(&part) < MAX_HOP_COUNT {
-                self.forwarder.send_part(state, outbox, &self.open, part, target);
+    fn forward_queued_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
+        while let Some(sub_request) = self.dequeue_sub_request(|_| true) {
+            if self.open.get_hop_count(&sub_request) < MAX_HOP_COUNT {
+                self.forwarder.send_sub_request(state, outbox, &self.open, sub_request, target);
             } else {
-                outbox.count_refusals(RefusalKind::NoOrigin, part.count_updates());
-                self.open.fail_part(state, outbox, &part, &describe_refusal(Refusal::NoOrigin));
+                outbox.count_refusals(RefusalKind::NoOrigin, sub_request.count_updates());
+                self.open.fail_sub_request(state, outbox, &sub_request, &describe_refusal(Refusal::NoOrigin));
             }
         }
     }
 
-    fn resume_unblocked_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        for part in self.open.take_unblocked_parts() {
-            if state.get_time() < part.received_at + REQUEST_TIMEOUT {
-                self.enqueue_part(part);
+    fn resume_unblocked_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        for sub_request in self.open.take_unblocked_sub_requests() {
+            if state.get_time() < sub_request.received_at + REQUEST_TIMEOUT {
+                self.enqueue_sub_request(sub_request);
             } else {
                 let error = CommandError::new(ErrorCode::Refused, "an earlier update to the key took too long");
-                outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
-                self.open.fail_part(state, outbox, &part, &error);
+                outbox.count_refusals(RefusalKind::UpdateQueue, sub_request.count_updates());
+                self.open.fail_sub_request(state, outbox, &sub_request, &error);
             }
         }
     }
@@ -367,9 +378,9 @@ impl UpdatePipeline {
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
-        if self.open.has_unblocked_parts()
-            || self.rulings.has_unchecked_parts()
-            || self.repetitions.has_confirmed_part(state)
+        if self.open.has_unblocked_sub_requests()
+            || self.rulings.has_unchecked_sub_requests()
+            || self.repetitions.has_confirmed_sub_request(state)
         {
             return Some(0);
         }
@@ -384,24 +395,25 @@ impl UpdatePipeline {
                 BatchOutcome::Applied => {
                     // A forced close also commits batches that only the surviving failure group stores.
                     let is_single_copy = state.get_replicator().has_single_failure_group();
-                    for part in self.pending.remove(index).parts {
-                        if is_single_copy && !part.is_privileged() {
-                            self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
+                    for sub_request in self.pending.remove(index).sub_requests {
+                        if is_single_copy && !sub_request.is_privileged() {
+                            self.open.fail_sub_request(state, outbox, &sub_request, &NOT_ON_TWO_DISKS);
                         } else {
-                            self.claims.acknowledge_part(state, outbox, &mut self.open, part);
+                            self.claims.acknowledge_sub_request(state, outbox, &mut self.open, sub_request);
                         }
                     }
                 }
                 BatchOutcome::Forgotten => {
-                    for part in self.pending.remove(index).parts {
-                        self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
+                    for sub_request in self.pending.remove(index).sub_requests {
+                        self.open.fail_sub_request(state, outbox, &sub_request, &NOT_ON_TWO_DISKS);
                     }
                 }
                 BatchOutcome::Discarded => {
-                    for part in self.pending.remove(index).parts {
-                        let remaining = self.open.select_updates(&part, &part.list_offsets().collect::<Vec<_>>());
-                        self.enqueue_part(remaining);
-                        self.open.resolve_part(state, outbox, &part, []);
+                    for sub_request in self.pending.remove(index).sub_requests {
+                        let remaining =
+                            self.open.select_updates(&sub_request, &sub_request.list_offsets().collect::<Vec<_>>());
+                        self.enqueue_sub_request(remaining);
+                        self.open.resolve_sub_request(state, outbox, &sub_request, []);
                     }
                 }
             }
@@ -411,51 +423,58 @@ impl UpdatePipeline {
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
         let mut byte_count = 0;
-        let part_count = self.limit_next_batch(state, outbox);
+        let sub_request_count = self.limit_next_batch(state, outbox);
         let max_bytes = MAX_BATCH_BYTES.min(state.get_replicator().get_window_bytes());
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
-            while validated.len() < part_count
+            while validated.len() < sub_request_count
                 && (update_count == 0 || batch.get_size() < max_bytes)
-                && let Some(part) = self.dequeue_part(|_| true)
+                && let Some(sub_request) = self.dequeue_sub_request(|_| true)
             {
-                update_count += part.updates.get_count();
+                update_count += sub_request.updates.get_count();
                 let permissions = UpdatePermissions {
                     memory_pressure: self.memory_pressure,
-                    is_privileged: part.is_privileged(),
-                    is_baseline: part.kind == RequestKind::Baseline,
-                    is_import: matches!(part.kind, RequestKind::Baseline | RequestKind::Import),
-                    has_confirmed_copies: part.has_confirmed_copies,
+                    is_privileged: sub_request.is_privileged(),
+                    is_baseline: sub_request.kind == RequestKind::Baseline,
+                    is_import: matches!(sub_request.kind, RequestKind::Baseline | RequestKind::Import),
+                    has_confirmed_copies: sub_request.has_confirmed_copies,
                 };
-                validated
-                    .push((batch.add_updates(&part.updates, &part.tokens, permissions, part.after.as_deref()), part));
+                validated.push((
+                    batch.add_updates(
+                        &sub_request.updates,
+                        &sub_request.tokens,
+                        permissions,
+                        sub_request.after.as_deref(),
+                    ),
+                    sub_request,
+                ));
             }
             byte_count = batch.get_size();
         });
         self.validated_update_count += u64::from(update_count);
-        let mut parts = Vec::new();
-        for (validation, mut part) in validated {
+        let mut sub_requests = Vec::new();
+        for (validation, mut sub_request) in validated {
             if !validation.exceptions.is_empty() {
-                self.split_part(state, outbox, &mut part, validation.exceptions);
+                self.split_sub_request(state, outbox, &mut sub_request, validation.exceptions);
             }
             if validation.depends_on_batch {
-                parts.push(part);
+                sub_requests.push(sub_request);
             } else {
-                self.claims.acknowledge_part(state, outbox, &mut self.open, part);
+                self.claims.acknowledge_sub_request(state, outbox, &mut self.open, sub_request);
             }
         }
         if let Some((stream, sequence)) = position {
             self.writer_issuer.record_append(writer_ids, (stream, sequence), state.get_time());
-            self.pending.push(PendingBatch { stream, sequence, update_count, byte_count, parts });
+            self.pending.push(PendingBatch { stream, sequence, update_count, byte_count, sub_requests });
         }
     }
 
-    fn split_part(
+    fn split_sub_request(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
-        part: &mut Part,
-        exceptions: Vec<(u32, Exception)>,
+        sub_request: &mut SubRequest,
+        exceptions: Vec<(u32, ValidationOutcome)>,
     ) {
         // `None` collects the deferred updates.
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
@@ -464,87 +483,93 @@ impl UpdatePipeline {
         let (mut loading_offsets, mut repeated_offsets) = (Vec::new(), Vec::new());
         let mut late_offsets_by_scope: [(Vec<u32>, Timestamp); 2] = Default::default();
         for (offset, exception) in exceptions {
-            if exception != Exception::RepeatsRuling {
-                part.exclude_update(offset);
+            if exception != ValidationOutcome::RepeatsRuling {
+                sub_request.exclude_update(offset);
             }
             match exception {
-                Exception::Rejected(error) => {
+                ValidationOutcome::Rejected(error) => {
                     match error.code {
                         ErrorCode::Overloaded => outbox.count_refusals(RefusalKind::MemoryLimit, 1),
                         ErrorCode::Refused => outbox.count_refusals(RefusalKind::KeyspaceUnavailable, 1),
                         _ => {}
                     }
-                    self.open.reject_update(part, offset, error)
+                    self.open.reject_update(sub_request, offset, error)
                 }
-                Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
-                Exception::AwaitsRuling => ruling_offsets.push(offset),
-                Exception::RepeatsRuling => self.open.record_ruling(part),
-                Exception::RepeatsIncrement => repeated_offsets.push(offset),
-                Exception::Blocked => blocked_offsets.push(offset),
-                Exception::Loading => loading_offsets.push(offset),
-                Exception::Late { close_timestamp, has_home_region } => {
+                ValidationOutcome::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
+                ValidationOutcome::AwaitsRuling => ruling_offsets.push(offset),
+                ValidationOutcome::RepeatsRuling => self.open.record_ruling(sub_request),
+                ValidationOutcome::RepeatsIncrement => repeated_offsets.push(offset),
+                ValidationOutcome::Blocked => blocked_offsets.push(offset),
+                ValidationOutcome::Loading => loading_offsets.push(offset),
+                ValidationOutcome::Late { close_timestamp, has_home_region } => {
                     let scope = if has_home_region { Scope::Regional } else { Scope::Global };
                     let (offsets, latest) = &mut late_offsets_by_scope[scope.get_index()];
                     offsets.push(offset);
                     *latest = close_timestamp.max(*latest);
                 }
-                Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
-                Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
+                ValidationOutcome::Deferred => offsets_by_home.entry(None).or_default().push(offset),
+                ValidationOutcome::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
             }
         }
-        let rulings = [Scope::Global, Scope::Regional].into_iter().zip(split_by_scope(state, part, ruling_offsets));
+        let rulings =
+            [Scope::Global, Scope::Regional].into_iter().zip(split_by_scope(state, sub_request, ruling_offsets));
         for (scope, offsets) in rulings.filter(|(_, offsets)| !offsets.is_empty()) {
-            self.open.record_ruling(part);
-            let mut selected = self.open.select_updates(part, &offsets);
-            allow_short_wait(state, &mut selected, scope, part.ruling_timeout);
-            self.rulings.add_part(self.open.begin_finality_wait(selected));
+            self.open.record_ruling(sub_request);
+            let mut selected = self.open.select_updates(sub_request, &offsets);
+            allow_short_wait(state, &mut selected, scope, sub_request.ruling_timeout);
+            self.rulings.add_sub_request(self.open.begin_finality_wait(selected));
         }
         if !repeated_offsets.is_empty() {
-            self.repetitions.insert_part(state, self.open.select_updates(part, &repeated_offsets));
+            self.repetitions.insert_sub_request(state, self.open.select_updates(sub_request, &repeated_offsets));
         }
         if !blocked_offsets.is_empty() {
-            let blocked = self.open.select_updates(part, &blocked_offsets);
-            self.open.block_part(blocked);
+            let blocked = self.open.select_updates(sub_request, &blocked_offsets);
+            self.open.block_sub_request(blocked);
         }
         if !loading_offsets.is_empty() {
-            self.deferred.insert_loading_part(self.open.select_updates(part, &loading_offsets));
+            self.deferred.insert_loading_sub_request(self.open.select_updates(sub_request, &loading_offsets));
         }
         for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
             if !offsets.is_empty() {
-                let mut selected = self.open.select_updates(part, &offsets);
+                let mut selected = self.open.select_updates(sub_request, &offsets);
                 allow_short_wait(state, &mut selected, scope, REQUEST_TIMEOUT);
                 let late = self.open.begin_finality_wait(selected);
                 match late.kind {
-                    RequestKind::Overdue => self.open.fail_part(state, outbox, &late, &NOT_FINAL),
-                    _ => self.deferred.insert_late_part(late, scope, close_timestamp),
+                    RequestKind::Overdue => self.open.fail_sub_request(state, outbox, &late, &NOT_FINAL),
+                    _ => self.deferred.insert_late_sub_request(late, scope, close_timestamp),
                 }
             }
         }
         for (owner, offsets) in offsets_by_owner {
-            match route_increments(state, owner, &self.open, part) {
+            match route_increments(state, owner, &self.open, sub_request) {
                 IncrementRoute::Forward(target) => {
-                    let selected = self.open.select_updates(part, &offsets);
-                    self.forwarder.send_part(state, outbox, &self.open, selected, target);
+                    let selected = self.open.select_updates(sub_request, &offsets);
+                    self.forwarder.send_sub_request(state, outbox, &self.open, selected, target);
                 }
-                IncrementRoute::Wait(error) => self.undecided.push((self.open.select_updates(part, &offsets), error)),
+                IncrementRoute::Wait(error) => {
+                    self.undecided.push((self.open.select_updates(sub_request, &offsets), error))
+                }
                 IncrementRoute::Fail(error) => {
-                    offsets.iter().for_each(|&offset| self.open.reject_update(part, offset, error.clone()))
+                    offsets.iter().for_each(|&offset| self.open.reject_update(sub_request, offset, error.clone()))
                 }
             }
         }
         for (home, offsets) in offsets_by_home {
-            let selected = self.open.select_updates(part, &offsets);
+            let selected = self.open.select_updates(sub_request, &offsets);
             match home {
-                None => self.deferred.insert_unadmitted_part(state, selected),
-                Some(home) => self.forwarder.forward_part(state, outbox, &mut self.open, selected, home),
+                None => self.deferred.insert_unadmitted_sub_request(state, selected),
+                Some(home) => self.forwarder.forward_sub_request(state, outbox, &mut self.open, selected, home),
             }
         }
     }
 
-    /// Fails the parts that have waited too long.
-    pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+    /// Fails the sub-requests that have waited too long.
+    pub fn expire_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
-        self.token_waits.take_expired_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
+        self.token_waits
+            .take_expired_sub_requests(state)
+            .into_iter()
+            .for_each(|sub_request| self.enqueue_sub_request(sub_request));
         let is_admitted = Scope::BOTH.into_iter().all(|scope| state.get_replicator().is_admitted(scope));
         self.behind_watermark_since =
             state.get_replicator().is_behind_announced_watermark().then(|| self.behind_watermark_since.unwrap_or(now));
@@ -571,58 +596,60 @@ impl UpdatePipeline {
                 ),
             )
         };
-        for part in self.deferred.take_expired_polled_parts(now, timeout) {
+        for sub_request in self.deferred.take_expired_polled_sub_requests(now, timeout) {
             if error.code == ErrorCode::Refused {
-                outbox.count_refusals(RefusalKind::NotAdmitted, part.count_updates());
+                outbox.count_refusals(RefusalKind::NotAdmitted, sub_request.count_updates());
             }
-            self.open.fail_part(state, outbox, &part, &error);
+            self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
-        while let Some(part) = self.deferred.pop_expired_late_part(now, REQUEST_TIMEOUT) {
-            self.open.fail_part(state, outbox, &part, &NOT_FINAL);
+        while let Some(sub_request) = self.deferred.pop_expired_late_sub_request(now, REQUEST_TIMEOUT) {
+            self.open.fail_sub_request(state, outbox, &sub_request, &NOT_FINAL);
         }
-        for part in self.repetitions.take_expired_parts(now) {
-            self.open.fail_part(state, outbox, &part, &COPIES_NOT_CONFIRMED);
+        for sub_request in self.repetitions.take_expired_sub_requests(now) {
+            self.open.fail_sub_request(state, outbox, &sub_request, &COPIES_NOT_CONFIRMED);
         }
         let is_cut_off = !self.pending.is_empty() && !state.get_replicator().is_mirror_available();
         for batch in &mut self.pending {
             batch
-                .parts
-                .extract_if(.., |part| {
-                    now >= part.received_at + REQUEST_TIMEOUT || (is_cut_off && !part.is_privileged())
+                .sub_requests
+                .extract_if(.., |sub_request| {
+                    now >= sub_request.received_at + REQUEST_TIMEOUT || (is_cut_off && !sub_request.is_privileged())
                 })
-                .for_each(|part| self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS));
+                .for_each(|sub_request| self.open.fail_sub_request(state, outbox, &sub_request, &NOT_ON_TWO_DISKS));
         }
-        self.pending.retain(|batch| !batch.parts.is_empty());
-        self.expire_undecided_parts(state, outbox);
-        self.shed_queued_parts(state, outbox);
-        self.forwarder.expire_parts(state, outbox, &mut self.open);
-        self.rulings.expire_parts(state, outbox, &mut self.open);
-        self.claims.expire_parts(state, outbox, &mut self.open);
+        self.pending.retain(|batch| !batch.sub_requests.is_empty());
+        self.expire_undecided_sub_requests(state, outbox);
+        self.shed_queued_sub_requests(state, outbox);
+        self.forwarder.expire_sub_requests(state, outbox, &mut self.open);
+        self.rulings.expire_sub_requests(state, outbox, &mut self.open);
+        self.claims.expire_sub_requests(state, outbox, &mut self.open);
     }
 
-    fn expire_undecided_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+    fn expire_undecided_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
-        for (part, error) in self.undecided.extract_if(.., |(part, _)| now >= part.received_at + OWNER_TIMEOUT) {
-            outbox.count_refusals(RefusalKind::WriterUnavailable, part.count_updates());
-            self.open.fail_part(state, outbox, &part, &error);
+        for (sub_request, error) in
+            self.undecided.extract_if(.., |(sub_request, _)| now >= sub_request.received_at + OWNER_TIMEOUT)
+        {
+            outbox.count_refusals(RefusalKind::WriterUnavailable, sub_request.count_updates());
+            self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
     }
 
-    fn shed_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+    fn shed_queued_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
         let timeout = if self.overload.is_queue_saturated(now) { self.overload_timeout } else { QUEUE_TIMEOUT };
         let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
-        let is_expired = |part: &mut Part| {
-            now >= part.received_at
-                + if part.is_original() && !part.is_privileged() && !part.is_backdated {
+        let is_expired = |sub_request: &mut SubRequest| {
+            now >= sub_request.received_at
+                + if sub_request.is_original() && !sub_request.is_privileged() && !sub_request.is_backdated {
                     timeout
                 } else {
                     REQUEST_TIMEOUT
                 }
         };
-        while let Some(part) = self.dequeue_part(is_expired) {
-            outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
-            self.open.fail_part(state, outbox, &part, &error);
+        while let Some(sub_request) = self.dequeue_sub_request(is_expired) {
+            outbox.count_refusals(RefusalKind::UpdateQueue, sub_request.count_updates());
+            self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Tracks update requests until their response.
 //!
-//! A request starts as one *part*. Validation may split off parts that wait for finality or go to another replica. The
-//! response leaves when every part is resolved.
+//! A request starts as one *sub-request*. Validation may split off sub-requests that wait for finality or go to another
+//! replica. The response leaves when every sub-request is resolved.
 //!
-//! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress, apart
-//! from those that wait for the finality of other keys.
+//! A *blocked* sub-request depends on earlier updates of its request. It is validated once no other sub-request is in
+//! progress, apart from those that wait for the finality of other keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -72,15 +72,16 @@ struct OpenRequest {
     requester: Requester,
     updates: PackedUpdates,
     failures: Vec<(u32, CommandError)>,
-    open_part_count: u32,
+    open_sub_request_count: u32,
     /// Whether an acknowledgement reveals that a ruling has won.
     has_ruling: bool,
-    /// Whether another replica has answered a part.
-    has_forwarded_part: bool,
-    /// A stack: a part that is blocked later was split from updates that precede those of the parts below it.
-    blocked_parts: Vec<Part>,
-    /// The parts that wait for finality, and the number of their updates to each key.
-    awaiting_part_count: u32,
+    /// Whether another replica has answered a sub-request.
+    has_forwarded_sub_request: bool,
+    /// A stack: a sub-request that is blocked later was split from updates that precede those of the sub-requests below
+    /// it.
+    blocked_sub_requests: Vec<SubRequest>,
+    /// The sub-requests that wait for finality, and the number of their updates to each key.
+    awaiting_sub_request_count: u32,
     awaited_keys: BTreeMap<Vec<u8>, u32>,
 }
 
@@ -108,7 +109,7 @@ fn list_home_regions<'a>(state: &'a ReplicatedState, updates: &PackedUpdates) ->
 }
 
 /// Updates of one request that share their fate.
-pub(crate) struct Part {
+pub(crate) struct SubRequest {
     request: u64,
     pub received_at: Micros,
     /// Whether `received_at` includes time that the request spent in its connection, or waiting for its tokens.
@@ -120,9 +121,9 @@ pub(crate) struct Part {
     pub tokens: UpdateTokens,
     /// When its origin stops waiting for `tokens`.
     pub token_deadline: Micros,
-    /// The index of each update in the request; `None` if the part is the whole request.
+    /// The index of each update in the request; `None` if the sub-request is the whole request.
     indexes: Option<Vec<u32>>,
-    /// The sorted offsets of the updates that have left this part.
+    /// The sorted offsets of the updates that have left this sub-request.
     excluded: Vec<u32>,
     /// Forwarded updates to sealable keys are deferred until this frontier is applied.
     pub after: Option<Arc<Frontier>>,
@@ -133,23 +134,23 @@ pub(crate) struct Part {
     is_awaiting_finality: bool,
 }
 
-impl Part {
+impl SubRequest {
     pub fn is_privileged(&self) -> bool {
         self.kind == RequestKind::Operation
     }
 
-    /// Orders parts by the arrival of their requests.
+    /// Orders sub-requests by the arrival of their requests.
     pub fn get_arrival_order(&self) -> (Micros, u64) {
         (self.received_at, self.request)
     }
 
-    /// Returns whether this part is the one that the request started as, and not a selection from it.
+    /// Returns whether this sub-request is the one that the request started as, and not a selection from it.
     pub fn is_original(&self) -> bool {
         self.indexes.is_none()
     }
 
     /// Removes the update at `offset`, which must exceed every offset excluded before. The caller either rejects
-    /// that update or selects it into another part.
+    /// that update or selects it into another sub-request.
     pub fn exclude_update(&mut self, offset: u32) {
         self.excluded.push(offset);
     }
@@ -180,7 +181,7 @@ pub(crate) struct UpdateCounters {
 pub(crate) struct OpenRequests {
     requests: BTreeMap<u64, OpenRequest>,
     next_key: u64,
-    unblocked_parts: Vec<Part>,
+    unblocked_sub_requests: Vec<SubRequest>,
     /// The results of `Requester::Operation` requests.
     operation_results: Vec<(RequestId, Result<(), CommandError>)>,
     counters: UpdateCounters,
@@ -199,22 +200,22 @@ impl OpenRequests {
         std::mem::take(&mut self.operation_results)
     }
 
-    /// Registers a request, and returns its only part.
-    pub fn open_request(&mut self, requester: Requester, updates: PackedUpdates, received_at: Micros) -> Part {
+    /// Registers a request, and returns its only sub-request.
+    pub fn open_request(&mut self, requester: Requester, updates: PackedUpdates, received_at: Micros) -> SubRequest {
         self.next_key += 1;
         let request = OpenRequest {
             requester,
             updates: updates.clone(),
             failures: Vec::new(),
-            open_part_count: 1,
+            open_sub_request_count: 1,
             has_ruling: false,
-            has_forwarded_part: false,
-            blocked_parts: Vec::new(),
-            awaiting_part_count: 0,
+            has_forwarded_sub_request: false,
+            blocked_sub_requests: Vec::new(),
+            awaiting_sub_request_count: 0,
             awaited_keys: BTreeMap::new(),
         };
         self.requests.insert(self.next_key, request);
-        Part {
+        SubRequest {
             request: self.next_key,
             received_at,
             is_backdated: false,
@@ -231,192 +232,221 @@ impl OpenRequests {
         }
     }
 
-    /// Returns how often the request of `part` has been forwarded.
-    pub fn get_hop_count(&self, part: &Part) -> u8 {
-        if let Requester::Peer { hop_count, .. } = self.requests[&part.request].requester { hop_count } else { 0 }
+    /// Returns how often the request of `sub_request` has been forwarded.
+    pub fn get_hop_count(&self, sub_request: &SubRequest) -> u8 {
+        if let Requester::Peer { hop_count, .. } = self.requests[&sub_request.request].requester {
+            hop_count
+        } else {
+            0
+        }
     }
 
-    /// Returns the replica that forwarded the request of `part`.
-    pub fn find_source(&self, part: &Part) -> Option<ReplicaId> {
-        if let Requester::Peer { source, .. } = self.requests[&part.request].requester { Some(source) } else { None }
+    /// Returns the replica that forwarded the request of `sub_request`.
+    pub fn find_source(&self, sub_request: &SubRequest) -> Option<ReplicaId> {
+        if let Requester::Peer { source, .. } = self.requests[&sub_request.request].requester {
+            Some(source)
+        } else {
+            None
+        }
     }
 
     /// Records the failure of the excluded update at `offset`.
-    pub fn reject_update(&mut self, part: &Part, offset: u32, error: CommandError) {
-        self.get_request(part).failures.push((part.get_index(offset), error));
+    pub fn reject_update(&mut self, sub_request: &SubRequest, offset: u32, error: CommandError) {
+        self.get_request(sub_request).failures.push((sub_request.get_index(offset), error));
     }
 
-    fn get_request(&mut self, part: &Part) -> &mut OpenRequest {
-        self.requests.get_mut(&part.request).expect("a request outlives its parts")
+    fn get_request(&mut self, sub_request: &SubRequest) -> &mut OpenRequest {
+        self.requests.get_mut(&sub_request.request).expect("a request outlives its sub-requests")
     }
 
-    /// Returns a new part with the updates of `part` at the sorted `offsets`.
-    pub fn select_updates(&mut self, part: &Part, offsets: &[u32]) -> Part {
-        let request = self.get_request(part);
-        request.open_part_count += 1;
+    /// Returns a new sub-request with the updates of `sub_request` at the sorted `offsets`.
+    pub fn select_updates(&mut self, sub_request: &SubRequest, offsets: &[u32]) -> SubRequest {
+        let request = self.get_request(sub_request);
+        request.open_sub_request_count += 1;
         let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
         let mut result = Ok(());
-        for (update, offset) in part.updates.iter().zip(0..).filter(|(_, offset)| offsets.binary_search(offset).is_ok())
+        for (update, offset) in
+            sub_request.updates.iter().zip(0..).filter(|(_, offset)| offsets.binary_search(offset).is_ok())
         {
             // A selection can be larger than the whole, since it breaks runs of dots. No later update overtakes one that
             // does not fit.
             result = result.and_then(|()| packer.push(&update));
             match result.clone() {
-                Ok(()) => indexes.push(part.get_index(offset)),
-                Err(error) => {
-                    request.failures.push((part.get_index(offset), CommandError { code: ErrorCode::Refused, ..error }))
-                }
+                Ok(()) => indexes.push(sub_request.get_index(offset)),
+                Err(error) => request
+                    .failures
+                    .push((sub_request.get_index(offset), CommandError { code: ErrorCode::Refused, ..error })),
             }
         }
-        Part {
+        SubRequest {
             updates: packer.finish(),
-            tokens: part.tokens.select_tokens(offsets.iter().copied()),
+            tokens: sub_request.tokens.select_tokens(offsets.iter().copied()),
             indexes: Some(indexes),
             excluded: Vec::new(),
-            after: part.after.clone(),
+            after: sub_request.after.clone(),
             is_awaiting_finality: false,
-            ..*part
+            ..*sub_request
         }
     }
 
-    /// Makes the token of the response cover the decision of a ruling of `part`.
-    pub fn record_ruling(&mut self, part: &Part) {
-        self.get_request(part).has_ruling = true;
+    /// Makes the token of the response cover the decision of a ruling of `sub_request`.
+    pub fn record_ruling(&mut self, sub_request: &SubRequest) {
+        self.get_request(sub_request).has_ruling = true;
     }
 
-    pub fn record_forwarded_part(&mut self, part: &Part) {
-        self.get_request(part).has_forwarded_part = true;
+    pub fn record_forwarded_sub_request(&mut self, sub_request: &SubRequest) {
+        self.get_request(sub_request).has_forwarded_sub_request = true;
     }
 
-    /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.
-    pub fn block_part(&mut self, part: Part) {
-        self.get_request(&part).blocked_parts.push(part);
+    /// Keeps `sub_request`, which was selected from an unresolved sub-request, until `take_unblocked_sub_requests`
+    /// returns it.
+    pub fn block_sub_request(&mut self, sub_request: SubRequest) {
+        self.get_request(&sub_request).blocked_sub_requests.push(sub_request);
     }
 
-    /// Records that `part` waits for seals, which can take its whole timeout. It then blocks only the updates of its keys.
-    pub fn begin_finality_wait(&mut self, mut part: Part) -> Part {
-        let request = self.get_request(&part);
-        request.awaiting_part_count += 1;
-        part.updates.iter().for_each(|update| *request.awaited_keys.entry(update.key.to_vec()).or_default() += 1);
-        part.is_awaiting_finality = true;
-        part
+    /// Records that `sub_request` waits for seals, which can take its whole timeout. It then blocks only the updates of
+    /// its keys.
+    pub fn begin_finality_wait(&mut self, mut sub_request: SubRequest) -> SubRequest {
+        let request = self.get_request(&sub_request);
+        request.awaiting_sub_request_count += 1;
+        sub_request
+            .updates
+            .iter()
+            .for_each(|update| *request.awaited_keys.entry(update.key.to_vec()).or_default() += 1);
+        sub_request.is_awaiting_finality = true;
+        sub_request
     }
 
-    /// Call it before `part` is validated again.
-    pub fn end_finality_wait(&mut self, part: &mut Part) {
-        self.forget_awaited_keys(part);
-        part.is_awaiting_finality = false;
+    /// Call it before `sub_request` is validated again.
+    pub fn end_finality_wait(&mut self, sub_request: &mut SubRequest) {
+        self.forget_awaited_keys(sub_request);
+        sub_request.is_awaiting_finality = false;
     }
 
-    fn forget_awaited_keys(&mut self, part: &Part) {
-        if !part.is_awaiting_finality {
+    fn forget_awaited_keys(&mut self, sub_request: &SubRequest) {
+        if !sub_request.is_awaiting_finality {
             return;
         }
-        let request = self.get_request(part);
-        request.awaiting_part_count -= 1;
-        for update in part.updates.iter() {
+        let request = self.get_request(sub_request);
+        request.awaiting_sub_request_count -= 1;
+        for update in sub_request.updates.iter() {
             *request.awaited_keys.get_mut(update.key).expect("begin_finality_wait has counted the key") -= 1;
         }
     }
 
-    /// Removes the updates of the last blocked part that has any to keys for which no part of `request_key` waits.
-    fn take_independent_updates(&mut self, request_key: u64) -> Option<Part> {
-        let request = self.requests.get_mut(&request_key).expect("a request outlives its parts");
+    /// Removes the updates of the last blocked sub-request that has any to keys for which no sub-request of
+    /// `request_key` waits.
+    fn take_independent_updates(&mut self, request_key: u64) -> Option<SubRequest> {
+        let request = self.requests.get_mut(&request_key).expect("a request outlives its sub-requests");
         let is_awaited = |key: &[u8]| request.awaited_keys.get(key).is_some_and(|&count| count > 0);
-        let has_independent_update = |part: &Part| part.updates.iter().any(|update| !is_awaited(update.key));
-        let index = request.blocked_parts.iter().rposition(has_independent_update)?;
+        let has_independent_update =
+            |sub_request: &SubRequest| sub_request.updates.iter().any(|update| !is_awaited(update.key));
+        let index = request.blocked_sub_requests.iter().rposition(has_independent_update)?;
         let (mut dependent_offsets, mut independent_offsets) = (Vec::new(), Vec::new());
-        for (update, offset) in request.blocked_parts[index].updates.iter().zip(0..) {
+        for (update, offset) in request.blocked_sub_requests[index].updates.iter().zip(0..) {
             if is_awaited(update.key) { &mut dependent_offsets } else { &mut independent_offsets }.push(offset);
         }
-        let mut part = request.blocked_parts.remove(index);
+        let mut sub_request = request.blocked_sub_requests.remove(index);
         if !dependent_offsets.is_empty() {
-            request.open_part_count -= 1;
-            let dependent = self.select_updates(&part, &dependent_offsets);
-            self.get_request(&part).blocked_parts.insert(index, dependent);
-            part = self.select_updates(&part, &independent_offsets);
+            request.open_sub_request_count -= 1;
+            let dependent = self.select_updates(&sub_request, &dependent_offsets);
+            self.get_request(&sub_request).blocked_sub_requests.insert(index, dependent);
+            sub_request = self.select_updates(&sub_request, &independent_offsets);
         }
-        Some(part)
+        Some(sub_request)
     }
 
     /// Refuses the updates that would overtake the retry of an earlier update of their key.
-    fn unblock_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
-        let barriers = self.get_request(&part).list_retry_barriers();
+    fn unblock_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
+        let barriers = self.get_request(&sub_request).list_retry_barriers();
         if barriers.is_empty() {
-            return self.unblocked_parts.push(part);
+            return self.unblocked_sub_requests.push(sub_request);
         }
-        let blocked_offsets = RetryBarrier::list_blocked_offsets(part.updates.iter(), |offset, update| {
-            let is_earlier = |&index: &u32| index < part.get_index(offset);
+        let blocked_offsets = RetryBarrier::list_blocked_offsets(sub_request.updates.iter(), |offset, update| {
+            let is_earlier = |&index: &u32| index < sub_request.get_index(offset);
             [RetryBarrier::AllUpdates, RetryBarrier::Seals]
                 .into_iter()
                 .find(|&barrier| barriers.get(&(update.key, barrier)).is_some_and(is_earlier))
         });
         let offsets =
-            Vec::from_iter(part.list_offsets().filter(|offset| blocked_offsets.binary_search(offset).is_err()));
+            Vec::from_iter(sub_request.list_offsets().filter(|offset| blocked_offsets.binary_search(offset).is_err()));
         let failures = blocked_offsets.into_iter().map(|offset| (offset, EARLIER_UPDATE_FAILED));
         outbox.count_refusals(RefusalKind::UpdateQueue, failures.len() as _);
         if !offsets.is_empty() {
-            let remaining = self.select_updates(&part, &offsets);
-            self.unblocked_parts.push(remaining);
+            let remaining = self.select_updates(&sub_request, &offsets);
+            self.unblocked_sub_requests.push(remaining);
         }
-        self.resolve_part(state, outbox, &part, failures);
+        self.resolve_sub_request(state, outbox, &sub_request, failures);
     }
 
-    pub fn has_unblocked_parts(&self) -> bool {
-        !self.unblocked_parts.is_empty()
+    pub fn has_unblocked_sub_requests(&self) -> bool {
+        !self.unblocked_sub_requests.is_empty()
     }
 
-    pub fn take_unblocked_parts(&mut self) -> Vec<Part> {
-        std::mem::take(&mut self.unblocked_parts)
+    pub fn take_unblocked_sub_requests(&mut self) -> Vec<SubRequest> {
+        std::mem::take(&mut self.unblocked_sub_requests)
     }
 
-    /// Resolves `part`. `failures` holds offsets into it; its other updates are acknowledged.
-    pub fn resolve_part(
+    /// Resolves `sub_request`. `failures` holds offsets into it; its other updates are acknowledged.
+    pub fn resolve_sub_request(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
-        part: &Part,
+        sub_request: &SubRequest,
         failures: impl IntoIterator<Item = (u32, CommandError)>,
     ) {
-        self.forget_awaited_keys(part);
-        let request = self.get_request(part);
-        request.failures.extend(failures.into_iter().map(|(offset, error)| (part.get_index(offset), error)));
-        request.open_part_count -= 1;
-        if (request.open_part_count - request.awaiting_part_count) as usize > request.blocked_parts.len() {
+        self.forget_awaited_keys(sub_request);
+        let request = self.get_request(sub_request);
+        request.failures.extend(failures.into_iter().map(|(offset, error)| (sub_request.get_index(offset), error)));
+        request.open_sub_request_count -= 1;
+        if (request.open_sub_request_count - request.awaiting_sub_request_count) as usize
+            > request.blocked_sub_requests.len()
+        {
             return;
         }
-        if request.awaiting_part_count > 0 {
-            if let Some(independent) = self.take_independent_updates(part.request) {
-                self.unblock_part(state, outbox, independent);
+        if request.awaiting_sub_request_count > 0 {
+            if let Some(independent) = self.take_independent_updates(sub_request.request) {
+                self.unblock_sub_request(state, outbox, independent);
             }
-        } else if let Some(blocked) = request.blocked_parts.pop() {
-            self.unblock_part(state, outbox, blocked);
-        } else if let Some(request) = self.requests.remove(&part.request) {
+        } else if let Some(blocked) = request.blocked_sub_requests.pop() {
+            self.unblock_sub_request(state, outbox, blocked);
+        } else if let Some(request) = self.requests.remove(&sub_request.request) {
             self.send_response(state, outbox, request);
         }
     }
 
-    pub fn fail_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: &Part, error: &CommandError) {
+    pub fn fail_sub_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        sub_request: &SubRequest,
+        error: &CommandError,
+    ) {
         if error.code == ErrorCode::WrongRegion {
-            outbox.count_refusals(RefusalKind::HomeRegionUnreachable, part.count_updates());
+            outbox.count_refusals(RefusalKind::HomeRegionUnreachable, sub_request.count_updates());
         }
         // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
-        let update_count = part.updates.get_count();
-        if let Requester::Client(id) | Requester::OverdueClient(id) = self.get_request(part).requester
-            && part.is_original()
-            && part.excluded.is_empty()
+        let update_count = sub_request.updates.get_count();
+        if let Requester::Client(id) | Requester::OverdueClient(id) = self.get_request(sub_request).requester
+            && sub_request.is_original()
+            && sub_request.excluded.is_empty()
             && update_count > 1
             && error.code != ErrorCode::Unknown
         {
-            self.requests.remove(&part.request);
+            self.requests.remove(&sub_request.request);
             self.counters.refused_updates += u64::from(update_count);
             return outbox.send_response(state, id, ResponseBody::Failed(error.clone()));
         }
-        self.resolve_part(state, outbox, part, part.list_offsets().map(|offset| (offset, error.clone())));
+        self.resolve_sub_request(
+            state,
+            outbox,
+            sub_request,
+            sub_request.list_offsets().map(|offset| (offset, error.clone())),
+        );
     }
 
     fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
-        let OpenRequest { requester, updates, mut failures, has_ruling, has_forwarded_part, .. } = request;
+        let OpenRequest { requester, updates, mut failures, has_ruling, has_forwarded_sub_request, .. } = request;
         let update_count = updates.get_count();
         failures.sort_by_key(|failure| failure.0);
         let reveals_state = has_ruling || failures.iter().any(|failure| failure.1.code.reveals_state());
@@ -447,7 +477,7 @@ impl OpenRequests {
                     && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed)
                 {
                     let home_regions =
-                        if has_forwarded_part { list_home_regions(state, &updates) } else { BTreeSet::new() };
+                        if has_forwarded_sub_request { list_home_regions(state, &updates) } else { BTreeSet::new() };
                     let is_in_home_region =
                         |origin| home_regions.contains(&state.get_catalog().get_member(origin).region);
                     frontier.retain(|stream, _| {

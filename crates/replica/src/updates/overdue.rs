@@ -5,22 +5,23 @@ use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_stream::Scope;
 
 use crate::state::ReplicatedState;
-use crate::updates::open_requests::{Part, RequestKind};
+use crate::updates::open_requests::{RequestKind, SubRequest};
 
 /// The seals of a scope are stalled once one has taken this long.
 const STALLED_SEAL_AGE: Micros = 750 * MILLISECOND;
 /// It exceeds `STALLED_SEAL_AGE`, so only one request of a pipeline waits for a scope that turns out to be stalled.
 const OVERDUE_TIMEOUT: Micros = SECOND;
 
-/// Unless the seals of `scope` are stalled, makes an overdue `part` an ordinary one that has `OVERDUE_TIMEOUT` of its
-/// `timeout` left.
-pub(super) fn allow_short_wait(state: &ReplicatedState, part: &mut Part, scope: Scope, timeout: Micros) {
+/// Unless the seals of `scope` are stalled, makes an overdue `sub_request` an ordinary one that has `OVERDUE_TIMEOUT`
+/// of its `timeout` left.
+pub(super) fn allow_short_wait(state: &ReplicatedState, sub_request: &mut SubRequest, scope: Scope, timeout: Micros) {
     let home_region = (scope == Scope::Regional).then(|| state.get_region());
     let get_stall_timestamp = || state.get_table().get_max_timestamp().saturating_sub(STALLED_SEAL_AGE);
-    if part.kind == RequestKind::Overdue
+    if sub_request.kind == RequestKind::Overdue
         && !state.get_store().is_awaiting_finality_before(home_region, get_stall_timestamp())
     {
-        part.kind = RequestKind::Ordinary;
-        part.received_at = part.received_at.min((state.get_time() + OVERDUE_TIMEOUT).saturating_sub(timeout));
+        sub_request.kind = RequestKind::Ordinary;
+        sub_request.received_at =
+            sub_request.received_at.min((state.get_time() + OVERDUE_TIMEOUT).saturating_sub(timeout));
     }
 }

@@ -10,7 +10,7 @@ use latchdb_replication::Micros;
 
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::updates::open_requests::Part;
+use crate::updates::open_requests::SubRequest;
 
 pub(super) const COPIES_NOT_CONFIRMED: CommandError = CommandError {
     code: ErrorCode::Unknown,
@@ -20,30 +20,32 @@ pub(super) const COPIES_NOT_CONFIRMED: CommandError = CommandError {
 #[derive(Default)]
 pub(super) struct RepeatedIncrements {
     /// Each with the number of the first audit that covers its originals, in ascending order.
-    parts: VecDeque<(Part, u64)>,
+    sub_requests: VecDeque<(SubRequest, u64)>,
 }
 
 impl RepeatedIncrements {
-    /// The originals of the increments of `part` must be applied.
-    pub fn insert_part(&mut self, state: &mut ReplicatedState, part: Part) {
-        self.parts.push_back((part, state.request_audit()));
+    /// The originals of the increments of `sub_request` must be applied.
+    pub fn insert_sub_request(&mut self, state: &mut ReplicatedState, sub_request: SubRequest) {
+        self.sub_requests.push_back((sub_request, state.request_audit()));
     }
 
-    pub fn has_confirmed_part(&self, state: &ReplicatedState) -> bool {
-        self.parts.front().is_some_and(|(_, number)| *number <= state.get_replicator().get_confirmed_audit_number())
+    pub fn has_confirmed_sub_request(&self, state: &ReplicatedState) -> bool {
+        self.sub_requests
+            .front()
+            .is_some_and(|(_, number)| *number <= state.get_replicator().get_confirmed_audit_number())
     }
 
-    /// The caller validates the part again.
-    pub fn pop_confirmed_part(&mut self, state: &ReplicatedState) -> Option<Part> {
-        let (mut part, _) = self.has_confirmed_part(state).then(|| self.parts.pop_front())??;
-        part.has_confirmed_copies = true;
-        Some(part)
+    /// The caller validates the sub-request again.
+    pub fn pop_confirmed_sub_request(&mut self, state: &ReplicatedState) -> Option<SubRequest> {
+        let (mut sub_request, _) = self.has_confirmed_sub_request(state).then(|| self.sub_requests.pop_front())??;
+        sub_request.has_confirmed_copies = true;
+        Some(sub_request)
     }
 
-    pub fn take_expired_parts(&mut self, now: Micros) -> Vec<Part> {
+    pub fn take_expired_sub_requests(&mut self, now: Micros) -> Vec<SubRequest> {
         let (expired, remaining): (VecDeque<_>, _) =
-            self.parts.drain(..).partition(|(part, _)| now >= part.received_at + REQUEST_TIMEOUT);
-        self.parts = remaining;
-        expired.into_iter().map(|(part, _)| part).collect()
+            self.sub_requests.drain(..).partition(|(sub_request, _)| now >= sub_request.received_at + REQUEST_TIMEOUT);
+        self.sub_requests = remaining;
+        expired.into_iter().map(|(sub_request, _)| sub_request).collect()
     }
 }

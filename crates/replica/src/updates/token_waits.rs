@@ -13,7 +13,7 @@ use latchdb_replication::{MILLISECOND, Micros, Replicator, SECOND};
 use latchdb_stream::get_urgent_alias;
 
 use crate::state::ReplicatedState;
-use crate::updates::open_requests::Part;
+use crate::updates::open_requests::SubRequest;
 
 /// How long after its arrival a request stops waiting for its tokens. That leaves time for its batch and its claims.
 pub(crate) const TOKEN_TIMEOUT: Micros = 2 * SECOND;
@@ -78,8 +78,8 @@ impl<'a> ObservedPositions<'a> {
 }
 
 /// A request waits as a whole, which keeps the order of its keys and leaves one gap in each writer's window.
-struct WaitingPart {
-    part: Part,
+struct WaitingSubRequest {
+    sub_request: SubRequest,
     started_at: Micros,
     missing_positions: Frontier,
     catalog_version: u32,
@@ -87,9 +87,9 @@ struct WaitingPart {
 
 #[derive(Default)]
 pub(super) struct TokenWaits {
-    parts: Vec<WaitingPart>,
+    sub_requests: Vec<WaitingSubRequest>,
     byte_count: usize,
-    /// The version of the state plus that of the catalog at the last check of all parts.
+    /// The version of the state plus that of the catalog at the last check of all sub-requests.
     checked_version: u64,
     /// By stream, the lowest missing sequence for which a wait has timed out.
     overdue_sequences: BTreeMap<StreamId, u64>,
@@ -110,19 +110,19 @@ impl TokenWaits {
             || state.get_observed_positions().find_region(stream).is_some_and(is_unreachable)
     }
 
-    /// Returns the missing positions and the catalog version of the tokens for which `part` should wait.
-    fn find_requirement(&self, state: &ReplicatedState, part: &Part) -> Option<(Frontier, u32)> {
+    /// Returns the missing positions and the catalog version of the tokens for which `sub_request` should wait.
+    fn find_requirement(&self, state: &ReplicatedState, sub_request: &SubRequest) -> Option<(Frontier, u32)> {
         let (observed, own_version) = (state.get_observed_positions(), state.get_catalog().get_version());
-        let has_newer_catalog = part.tokens.iter_tokens().any(|token| token.catalog_version > own_version);
+        let has_newer_catalog = sub_request.tokens.iter_tokens().any(|token| token.catalog_version > own_version);
         let is_behind = |token: &Arc<_>| observed.iter_missing_positions(token, None).next().is_some();
-        let may_wait =
-            has_newer_catalog || state.get_store().has_undecided_races() && part.tokens.iter_tokens().any(is_behind);
+        let may_wait = has_newer_catalog
+            || state.get_store().has_undecided_races() && sub_request.tokens.iter_tokens().any(is_behind);
         if !may_wait {
             return None;
         }
         let (mut positions, mut catalog_version, mut last_arguments) = (Frontier::default(), own_version, None);
-        for (update, offset) in part.updates.iter().zip(0..) {
-            let Some(token) = part.tokens.find_token(offset) else { continue };
+        for (update, offset) in sub_request.updates.iter().zip(0..) {
+            let Some(token) = sub_request.tokens.find_token(offset) else { continue };
             // A newer catalog may have added a race to any keyspace.
             let scope = match token.catalog_version > own_version {
                 true => Some(None),
@@ -141,51 +141,57 @@ impl TokenWaits {
         (!positions.is_empty() || catalog_version > own_version).then_some((positions, catalog_version))
     }
 
-    /// Returns `part` unless it has to wait.
-    pub fn admit_part(&mut self, state: &ReplicatedState, mut part: Part) -> Option<Part> {
+    /// Returns `sub_request` unless it has to wait.
+    pub fn admit_sub_request(&mut self, state: &ReplicatedState, mut sub_request: SubRequest) -> Option<SubRequest> {
         let (now, replicator) = (state.get_time(), state.get_replicator());
-        if !part.tokens.is_empty()
-            && now < part.token_deadline
-            && let Some((missing_positions, catalog_version)) = self.find_requirement(state, &part)
+        if !sub_request.tokens.is_empty()
+            && now < sub_request.token_deadline
+            && let Some((missing_positions, catalog_version)) = self.find_requirement(state, &sub_request)
             && replicator.find_forwarding_target().is_none()
             && replicator.find_refusal().is_none()
         {
-            part.is_backdated = true;
-            self.byte_count += part.updates.as_bytes().len();
-            self.parts.push(WaitingPart { part, started_at: now, missing_positions, catalog_version });
+            sub_request.is_backdated = true;
+            self.byte_count += sub_request.updates.as_bytes().len();
+            self.sub_requests.push(WaitingSubRequest {
+                sub_request,
+                started_at: now,
+                missing_positions,
+                catalog_version,
+            });
             return None;
         }
-        Some(part)
+        Some(sub_request)
     }
 
-    fn release_parts(&mut self, released: Vec<WaitingPart>) -> Vec<Part> {
-        self.byte_count -= released.iter().map(|waiting| waiting.part.updates.as_bytes().len()).sum::<usize>();
-        released.into_iter().map(|waiting| waiting.part).collect()
+    fn release_sub_requests(&mut self, released: Vec<WaitingSubRequest>) -> Vec<SubRequest> {
+        self.byte_count -= released.iter().map(|waiting| waiting.sub_request.updates.as_bytes().len()).sum::<usize>();
+        released.into_iter().map(|waiting| waiting.sub_request).collect()
     }
 
-    /// Removes the parts whose tokens are applied.
-    pub fn take_ready_parts(&mut self, state: &ReplicatedState) -> Vec<Part> {
+    /// Removes the sub-requests whose tokens are applied.
+    pub fn take_ready_sub_requests(&mut self, state: &ReplicatedState) -> Vec<SubRequest> {
         let catalog_version = state.get_catalog().get_version();
         let version = state.get_version() + u64::from(catalog_version);
-        if self.parts.is_empty() || std::mem::replace(&mut self.checked_version, version) == version {
+        if self.sub_requests.is_empty() || std::mem::replace(&mut self.checked_version, version) == version {
             return Vec::new();
         }
         let observed = state.get_observed_positions();
-        let ready = Vec::from_iter(self.parts.extract_if(.., |waiting| {
+        let ready = Vec::from_iter(self.sub_requests.extract_if(.., |waiting| {
             waiting.missing_positions.retain(|stream, sequence| observed.is_missing((stream, sequence)));
             waiting.missing_positions.is_empty() && waiting.catalog_version <= catalog_version
         }));
-        self.release_parts(ready)
+        self.release_sub_requests(ready)
     }
 
-    /// Removes the parts that stop waiting without their tokens, and fetches what the others lack.
-    pub fn take_expired_parts(&mut self, state: &mut ReplicatedState) -> Vec<Part> {
+    /// Removes the sub-requests that stop waiting without their tokens, and fetches what the others lack.
+    pub fn take_expired_sub_requests(&mut self, state: &mut ReplicatedState) -> Vec<SubRequest> {
         let (now, observed) = (state.get_time(), state.get_observed_positions());
         self.overdue_sequences.retain(|&stream, &mut sequence| observed.is_missing((stream, sequence)));
-        let has_timed_out =
-            |waiting: &&WaitingPart| now >= waiting.part.token_deadline.max(waiting.started_at + TOKEN_TIMEOUT / 2);
+        let has_timed_out = |waiting: &&WaitingSubRequest| {
+            now >= waiting.sub_request.token_deadline.max(waiting.started_at + TOKEN_TIMEOUT / 2)
+        };
         for &(stream, sequence) in
-            self.parts.iter().filter(has_timed_out).flat_map(|waiting| waiting.missing_positions.get_positions())
+            self.sub_requests.iter().filter(has_timed_out).flat_map(|waiting| waiting.missing_positions.get_positions())
         {
             if self.overdue_sequences.len() >= MAX_OVERDUE_STREAM_COUNT {
                 self.overdue_sequences.clear();
@@ -194,17 +200,17 @@ impl TokenWaits {
             *overdue = sequence.min(*overdue);
         }
         let expired;
-        (expired, self.parts) = std::mem::take(&mut self.parts).into_iter().partition(|waiting| {
+        (expired, self.sub_requests) = std::mem::take(&mut self.sub_requests).into_iter().partition(|waiting| {
             let positions = waiting.missing_positions.get_positions();
-            now >= waiting.part.token_deadline
+            now >= waiting.sub_request.token_deadline
                 || !positions.is_empty() && positions.iter().all(|&position| self.is_unavailable(state, position))
         });
-        let delayed = self.parts.iter().filter(|waiting| now >= waiting.started_at + FETCH_DELAY);
+        let delayed = self.sub_requests.iter().filter(|waiting| now >= waiting.started_at + FETCH_DELAY);
         for &(id, sequence) in delayed.flat_map(|waiting| waiting.missing_positions.get_positions()) {
             if let Some(stream) = state.get_table().resolve_stream(id).map(|stream| stream.descriptor.stream) {
                 state.request_entries(stream, sequence);
             }
         }
-        self.release_parts(expired)
+        self.release_sub_requests(expired)
     }
 }

@@ -6,7 +6,7 @@ use latchdb_store::WriterOwner;
 
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::updates::open_requests::{OpenRequests, Part};
+use crate::updates::open_requests::{OpenRequests, SubRequest};
 
 /// Longer than the close of a failed origin's stream takes, and short enough for a forwarder to get the reply.
 pub(crate) const OWNER_TIMEOUT: Micros = REQUEST_TIMEOUT / 2;
@@ -25,9 +25,9 @@ pub(crate) fn route_increments(
     state: &ReplicatedState,
     owner: WriterOwner,
     open: &OpenRequests,
-    part: &Part,
+    sub_request: &SubRequest,
 ) -> IncrementRoute {
-    let (replicator, source) = (state.get_replicator(), open.find_source(part));
+    let (replicator, source) = (state.get_replicator(), open.find_source(sub_request));
     let target = match owner {
         WriterOwner::UnappliedBatch => {
             let message = "an increment with this dot has not reached two disks yet; retry the same update";
@@ -37,7 +37,7 @@ pub(crate) fn route_increments(
         // An increment that is forwarded to its home region can overtake the registration of its writer by any time.
         // Only the region of the writer can tell that it does not exist, and does so before it forwards an increment.
         WriterOwner::Unknown { issuer } if is_in_other_live_region(state, issuer) => {
-            if open.get_hop_count(part) <= MAX_HOP_COUNT / 2
+            if open.get_hop_count(sub_request) <= MAX_HOP_COUNT / 2
                 && let Some(target) = find_issuer_route(state, issuer, source)
             {
                 return IncrementRoute::Forward(target);
@@ -51,8 +51,8 @@ pub(crate) fn route_increments(
             let error = CommandError::new(ErrorCode::Expired, message);
             let is_peer = issuer != state.get_id() && replicator.get_membership().is_member(issuer);
             // An issuer that has become a learner forwards the increments, with every stream that it has had.
-            let is_from_issuer =
-                source == Some(issuer) && part.after.as_ref().is_some_and(|after| state.get_table().dominates(after));
+            let is_from_issuer = source == Some(issuer)
+                && sub_request.after.as_ref().is_some_and(|after| state.get_table().dominates(after));
             if (!is_peer || is_from_issuer) && !has_unclosed_stream(state, issuer) {
                 return IncrementRoute::Fail(error);
             }
@@ -61,7 +61,7 @@ pub(crate) fn route_increments(
     };
     // A learner would return the increments. Its writers pass on with the `Close` of its last stream.
     let is_cycle = target == state.get_id() || (source == Some(target) && !replicator.is_working_origin(target));
-    if !is_cycle && open.get_hop_count(part) < MAX_HOP_COUNT && replicator.is_responsive(target) {
+    if !is_cycle && open.get_hop_count(sub_request) < MAX_HOP_COUNT && replicator.is_responsive(target) {
         return IncrementRoute::Forward(target);
     }
     let message = format!(

@@ -313,7 +313,7 @@ fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) 
 }
 
 /// Whether this replica may propose the `Close` of `genesis`, which starts a history. No acceptor checks that for a forced
-/// ballot, and empty directories force one as soon as their join catalog has a removed founder.
+/// ballot, and empty directories force one as soon as their join catalog has a removed initial member.
 fn may_close_genesis(view: &ClusterView, held: &HeldStreams, genesis: &Descriptor, is_restored: bool) -> bool {
     let region = view.membership.get_stream_region(genesis.stream);
     // The `Close` of a region without members has no successor, and starts nothing.
@@ -496,7 +496,7 @@ impl Candidate {
         reason: CloseReason,
     ) -> Option<&Proposal> {
         let unapplied_close = held.find_close(&view.table, self.descriptor.stream);
-        // Founders that have lost their disks have no permit, which only a forced ballot does without.
+        // Initial members that have lost their disks have no permit, which only a forced ballot does without.
         let is_repeated_start = self.descriptor.is_genesis() && has_region_started(view, &self.descriptor);
         let quorum = if self.is_loss_detected || unapplied_close.is_some() || is_repeated_start {
             Quorum::AllMembers

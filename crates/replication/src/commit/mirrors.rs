@@ -47,13 +47,13 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
         let processes = candidates.filter_map(|&replica| {
             let status = view.get_live_status(replica).filter(|status| status.can_vote && !status.is_leaving)?;
             Some(Holder { replica, incarnation: status.incarnation })
-                .filter(|&process| !view.deposits.is_superseded(view.now, process))
+                .filter(|&process| !view.shutdown_records.is_superseded(view.now, process))
         });
         // A replica that is only cut off returns as the same process, which then counts in a quorum of two.
         let replica = group[own_index % group.len()];
         let unreachable = Holder { replica, incarnation: view.detector.get_last_incarnation(replica) };
         let find_reservation = |&replica: &ReplicaId| {
-            Some(Holder { replica, incarnation: view.deposits.find_reservation(view.now, replica)? })
+            Some(Holder { replica, incarnation: view.shutdown_records.find_reservation(view.now, replica)? })
         };
         // A process whose log is full still counts in a quorum of two, and mirrors again once it has truncated.
         let rank_process = |&process: &Holder| {
@@ -68,8 +68,8 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
         mirrors.push(Holder { incarnation: 0, ..only });
     }
     // In a region of one failure group, removed members stand in for the others.
-    let founders = view.membership.get_founders(view.region).iter();
-    let removed = founders.filter(|&&founder| !view.membership.is_member(founder));
+    let initial_members = view.membership.get_initial_members(view.region).iter();
+    let removed = initial_members.filter(|&&initial_member| !view.membership.is_member(initial_member));
     mirrors.extend(removed.map(|&replica| Holder { replica, incarnation: 0 }));
     [mirrors[0], mirrors[1]]
 }

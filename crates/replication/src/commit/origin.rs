@@ -238,7 +238,7 @@ impl Origin {
         if current
             .into_iter()
             .flatten()
-            .any(|mirror| view.is_running(mirror) && view.deposits.is_superseded(view.now, mirror))
+            .any(|mirror| view.is_running(mirror) && view.shutdown_records.is_superseded(view.now, mirror))
         {
             self.open_stream(view, random, 0);
             return None;

@@ -231,13 +231,13 @@ impl Repairer {
 
     /// Returns the regions with a missing entry that only a state delta can replace.
     pub fn find_evicted_regions(&self, view: &ClusterView) -> RegionSet {
-        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(view) && !gap.is_marker());
+        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(view) && !gap.is_recovery_dependency());
         evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
-    /// Returns each peer that has a marker which this replica lacks, with that marker.
-    pub fn list_marker_sources(&self, view: &ClusterView) -> Vec<(ReplicaId, StreamId)> {
-        let gaps = self.gaps.values().filter(|gap| gap.is_marker());
+    /// Returns each peer that has a recovery dependency which this replica lacks, with that recovery dependency.
+    pub fn list_recovery_dependency_sources(&self, view: &ClusterView) -> Vec<(ReplicaId, StreamId)> {
+        let gaps = self.gaps.values().filter(|gap| gap.is_recovery_dependency());
         let sources = gaps.flat_map(|gap| gap.evictions.peers.iter().map(|&peer| (peer, gap.stream)));
         sources.filter(|&(peer, _)| may_answer(view, peer)).collect()
     }
@@ -262,7 +262,7 @@ impl Repairer {
             }
         }
         let max_bytes = self.get_fetch_size();
-        self.gaps.retain(|_, gap| gap.advance(view, outbox, inbox, held, max_bytes));
+        self.gaps.retain(|_, gap| gap.advance_fetch(view, outbox, inbox, held, max_bytes));
     }
 
     fn get_fetch_size(&self) -> u32 {
@@ -337,7 +337,7 @@ impl Repairer {
             gap.leave_tree(view);
             gap.fetch_at = view.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
         }
-        if !gap.advance(view, outbox, inbox, held, max_bytes) {
+        if !gap.advance_fetch(view, outbox, inbox, held, max_bytes) {
             self.gaps.remove(&reply.stream);
         }
     }
@@ -392,8 +392,9 @@ impl Gap {
         self.attempt_count > 0 || self.requested.is_some()
     }
 
-    fn is_marker(&self) -> bool {
-        self.descriptor.is_some_and(|descriptor| descriptor.is_placeholder() && !descriptor.is_pin(self.target))
+    fn is_recovery_dependency(&self) -> bool {
+        self.descriptor
+            .is_some_and(|descriptor| descriptor.is_placeholder() && !descriptor.is_merge_dependency(self.target))
     }
 
     fn has_unheard_holder(&self, view: &ClusterView) -> bool {
@@ -434,7 +435,7 @@ impl Gap {
     }
 
     /// Sends a fetch if one is due. Returns whether the gap remains.
-    fn advance(
+    fn advance_fetch(
         &mut self,
         view: &ClusterView,
         outbox: &mut Outbox,

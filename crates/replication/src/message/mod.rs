@@ -15,7 +15,7 @@ use crate::broadcast::grid::HUB_COUNT;
 use crate::clock::Micros;
 use crate::failure_detection::detector::MemberReport;
 use crate::failure_detection::health::PeerStatus;
-use crate::truncation::deposit::Deposit;
+use crate::truncation::shutdown_record::ShutdownRecord;
 
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -205,20 +205,24 @@ pub enum Message {
         batches: Vec<Batch>,
     },
     /// Follows the `ProbeReply` of a stopping process to the process `incarnation`.
-    StoreDeposit {
+    #[serde(rename = "StoreDeposit")]
+    StoreShutdownRecord {
         incarnation: u64,
         probed_at: Micros,
-        deposit: Deposit,
+        shutdown_record: ShutdownRecord,
     },
     /// Precedes the gossip that the starting process `incarnation` has requested.
-    ReturnDeposit {
+    #[serde(rename = "ReturnDeposit")]
+    ReturnShutdownRecord {
         incarnation: u64,
-        deposit: Deposit,
+        shutdown_record: ShutdownRecord,
     },
-    /// Makes the receiver add this stream as a pin, before a merge.
-    AddPin(StreamId),
+    /// Makes the receiver add this stream as a merge dependency, before a merge.
+    #[serde(rename = "AddPin")]
+    AddMergeDependency(StreamId),
     /// Precedes each `ProbeReply` of a process whose streams could not reveal a rollback of its disk.
-    AnnounceRenewal {
+    #[serde(rename = "AnnounceRenewal")]
+    AnnounceRotation {
         incarnation: u64,
     },
     /// Since wire version 6. Asks what the receiver has of `streams`, and of those that earlier processes of the sender opened.
@@ -244,7 +248,7 @@ impl Message {
         match self {
             Message::Probe { .. }
             | Message::RequestProbe
-            | Message::AnnounceRenewal { .. }
+            | Message::AnnounceRotation { .. }
             | Message::QueryCheckpoint { .. }
             | Message::QueryDisk { .. } => true,
             Message::ProbeReply { clock, sent_at, status, .. } => {
@@ -287,10 +291,11 @@ impl Message {
                 report.state.is_valid() && batches.iter().all(|batch| membership.is_valid_batch(batch))
             }
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
-            Message::StoreDeposit { deposit, .. } | Message::ReturnDeposit { deposit, .. } => {
-                membership.is_valid_frontier(&deposit.frontier)
-                    && deposit.reserved_incarnation != 0
-                    && !deposit.witnesses.is_empty()
+            Message::StoreShutdownRecord { shutdown_record, .. }
+            | Message::ReturnShutdownRecord { shutdown_record, .. } => {
+                membership.is_valid_frontier(&shutdown_record.frontier)
+                    && shutdown_record.reserved_incarnation != 0
+                    && !shutdown_record.witnesses.is_empty()
             }
             Message::QueryWitness { streams, .. } => {
                 streams.iter().all(|descriptor| membership.is_valid_descriptor(descriptor))
@@ -298,7 +303,7 @@ impl Message {
             Message::ReportWitness(reply) => reply.reports.iter().all(|(descriptor, report)| {
                 membership.is_valid_descriptor(descriptor) && are_in_range([report.prefix.batch_count])
             }),
-            Message::AddPin(stream) => membership.is_valid_stream(*stream),
+            Message::AddMergeDependency(stream) => membership.is_valid_stream(*stream),
             Message::RequestCopy(copy) => membership.is_valid_copy(copy),
             Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),
             Message::LogChunk(LogChunk { descriptor, batches, .. }) => {

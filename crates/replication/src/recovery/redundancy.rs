@@ -47,7 +47,7 @@ pub(crate) struct RedundancyMonitor {
     is_majority_unverified: bool,
     /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
     has_single_copy: bool,
-    /// The regions without their founders in which a member has reported two copies since the last removal.
+    /// The regions without their initial members in which a member has reported two copies since the last removal.
     rebuilt_regions: RegionSet,
     /// The number of removed members, and when it last rose.
     last_removal: (usize, Micros),
@@ -253,7 +253,7 @@ impl RedundancyMonitor {
     /// may all have been added after a destruction, until they have taken over.
     fn list_owned_regions(&self, view: &ClusterView) -> RegionSet {
         let is_owned = |&region: &RegionId| {
-            region == view.region || (has_lost_founders(view, region) && !self.rebuilt_regions.contains(region))
+            region == view.region || (has_lost_initial_members(view, region) && !self.rebuilt_regions.contains(region))
         };
         view.membership.list_regions().filter(is_owned).collect()
     }
@@ -268,7 +268,7 @@ impl RedundancyMonitor {
         let has_taken_over =
             |&member: &ReplicaId| reports_two_copies(view, member, self.last_removal.1) && has_own_stream(member);
         let is_rebuilt = |&region: &RegionId| {
-            has_lost_founders(view, region)
+            has_lost_initial_members(view, region)
                 && (self.rebuilt_regions.contains(region)
                     || view.membership.get_region_members(region).iter().any(has_taken_over))
         };
@@ -281,9 +281,9 @@ fn is_second_copy(copy: &MissingCopy) -> bool {
 }
 
 /// Whether the holders of the genesis stream of `region` are all removed, as in every region that was ever without members.
-fn has_lost_founders(view: &ClusterView, region: RegionId) -> bool {
-    let founders = view.membership.get_genesis_descriptor(region).holders;
-    founders.iter().all(|founder| !view.membership.is_member(founder.replica))
+fn has_lost_initial_members(view: &ClusterView, region: RegionId) -> bool {
+    let initial_members = view.membership.get_genesis_descriptor(region).holders;
+    initial_members.iter().all(|initial_member| !view.membership.is_member(initial_member.replica))
 }
 
 /// Whether `member` answers its probes on time, and reports two copies in reply to a probe from after `since`.

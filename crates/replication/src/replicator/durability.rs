@@ -35,7 +35,7 @@ impl Replicator {
         if let Some(tag) = own_tag {
             let log_id = LogId::from_incarnation(self.view.status.incarnation);
             self.view.status.incarnation = log_id.create_tagged_incarnation(tag);
-            self.renewal.spare_tags = tag.list_spare_tags();
+            self.rotation.spare_tags = tag.list_spare_tags();
         }
     }
 
@@ -83,7 +83,7 @@ impl Replicator {
         // each failed retry.
         if std::mem::replace(&mut self.view.status.can_vote, false) {
             let log_id = LogId::from_incarnation(self.view.status.incarnation);
-            self.view.status.incarnation = match self.renewal.spare_tags.pop() {
+            self.view.status.incarnation = match self.rotation.spare_tags.pop() {
                 Some(tag) => log_id.create_tagged_incarnation(tag),
                 None => log_id.create_incarnation(self.random.random()),
             };

@@ -6,7 +6,7 @@ use latchdb_stream::{Batch, Close, CloseValue, Effect, Entry, Holder, HolderStat
 use super::Replicator;
 use super::witnesses::WITNESS_WIRE_VERSION;
 use crate::message::Message;
-use crate::truncation::deposit::DEPOSIT_WIRE_VERSION;
+use crate::truncation::shutdown_record::SHUTDOWN_RECORD_WIRE_VERSION;
 
 /// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
 /// overload, and hide the backlog from admission control.
@@ -21,7 +21,7 @@ impl Replicator {
     /// Call with the active wire version, at the start and whenever it changes.
     pub fn set_wire_version(&mut self, wire_version: u16) {
         self.origin.wire_version = wire_version;
-        self.deposits.is_enabled = wire_version >= DEPOSIT_WIRE_VERSION;
+        self.shutdown_records.is_enabled = wire_version >= SHUTDOWN_RECORD_WIRE_VERSION;
         self.survey.is_enabled = wire_version >= WITNESS_WIRE_VERSION;
         self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
         self.held.enable_batch_limits(self.can_report_surviving_streams);
@@ -119,7 +119,7 @@ impl Replicator {
                                 && !queued.is_genesis()
                                 && membership.get_stream_region(queued.stream) == membership.get_stream_region(stream)
                         }));
-                        surviving_streams.extend(self.promise_marker(stream));
+                        surviving_streams.extend(self.promise_recovery_dependency(stream));
                         Reply::ForcedPromise { promise, surviving_streams }
                     }
                     reply => reply,

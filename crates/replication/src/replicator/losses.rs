@@ -1,4 +1,5 @@
-//! Lets the survivors of two lost disks reach one frontier. `latchdb-stream` describes lost streams and markers.
+//! Lets the survivors of two lost disks reach one frontier. `latchdb-stream` describes lost streams and recovery
+//! dependencies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,10 +29,10 @@ pub(super) struct LossRecovery {
     finder: LostStreamFinder,
     /// The streams that the caller's frontiers name.
     awaited_streams: Vec<StreamId>,
-    /// The regions of which the store has keys that neither the frontier nor a marker covers.
+    /// The regions of which the store has keys that neither the frontier nor a recovery dependency covers.
     unmarked_regions: RegionSet,
-    /// The markers that this process has named in forced promises, and has not added to its table.
-    promised_markers: BTreeMap<RegionId, Descriptor>,
+    /// The recovery dependencies that this process has named in forced promises, and has not added to its table.
+    promised_recovery_dependencies: BTreeMap<RegionId, Descriptor>,
     next_query_at: Micros,
 }
 
@@ -41,60 +42,70 @@ impl Replicator {
         self.recovery.awaited_streams = streams;
     }
 
-    /// Sets the regions of which the store has keys that neither the frontier nor a marker covers.
+    /// Sets the regions of which the store has keys that neither the frontier nor a recovery dependency covers.
     pub fn set_unmarked_regions(&mut self, regions: RegionSet) {
         self.recovery.unmarked_regions = regions;
     }
 
-    /// Returns the marker that a lossy `Close` of `stream` must admit, so that finality waits for this replica's keys.
-    pub(super) fn promise_marker(&mut self, stream: StreamId) -> Option<Descriptor> {
+    /// Returns the recovery dependency that a lossy `Close` of `stream` must admit, so that finality waits for this
+    /// replica's keys.
+    pub(super) fn promise_recovery_dependency(&mut self, stream: StreamId) -> Option<Descriptor> {
         let region = self.view.membership.get_stream_region(stream);
-        let create_marker = || Descriptor::new_marker(&self.view.membership, region, self.random.random());
-        (self.recovery.unmarked_regions.contains(region))
-            .then(|| *self.recovery.promised_markers.entry(region).or_insert_with(create_marker))
+        let create_recovery_dependency =
+            || Descriptor::new_recovery_dependency(&self.view.membership, region, self.random.random());
+        (self.recovery.unmarked_regions.contains(region)).then(|| {
+            *self.recovery.promised_recovery_dependencies.entry(region).or_insert_with(create_recovery_dependency)
+        })
     }
 
-    /// Returns the regions in which a `Close` has admitted a promised marker of this process.
-    pub fn find_regions_with_due_marker(&self) -> RegionSet {
-        let markers = self.recovery.promised_markers.iter();
-        markers.filter(|(_, marker)| !self.view.table.is_unused_id(marker.stream)).map(|(&region, _)| region).collect()
+    /// Returns the regions in which a `Close` has admitted a promised recovery dependency of this process.
+    pub fn find_regions_with_due_recovery_dependency(&self) -> RegionSet {
+        let recovery_dependencies = self.recovery.promised_recovery_dependencies.iter();
+        recovery_dependencies
+            .filter(|(_, recovery_dependency)| !self.view.table.is_unused_id(recovery_dependency.stream))
+            .map(|(&region, _)| region)
+            .collect()
     }
 
-    /// Whether a marker would cover every key that this replica has downloaded.
-    pub fn can_add_marker(&self) -> bool {
+    /// Whether a recovery dependency would cover every key that this replica has downloaded.
+    pub fn can_add_recovery_dependency(&self) -> bool {
         self.inbox.get_paused_regions() == self.inbox.get_regions_awaiting_snapshot()
     }
 
     /// Records in the table that the store has keys of lost batches of `region`.
-    pub fn add_marker(&mut self, region: RegionId) {
+    pub fn add_recovery_dependency(&mut self, region: RegionId) {
         if self.can_report_surviving_streams {
-            let descriptor = (self.recovery.promised_markers.remove(&region))
-                .unwrap_or_else(|| Descriptor::new_marker(&self.view.membership, region, self.random.random()));
+            let descriptor = (self.recovery.promised_recovery_dependencies.remove(&region)).unwrap_or_else(|| {
+                Descriptor::new_recovery_dependency(&self.view.membership, region, self.random.random())
+            });
             tracing::warn!(region = region.0, "offering the keys of lost batches to the other replicas");
             let regions = RegionSet::from_iter([region]);
-            self.view.table.adopt_streams(&[StreamState::new_marker(descriptor, region)], regions);
+            self.view.table.adopt_streams(&[StreamState::new_recovery_dependency(descriptor, region)], regions);
             self.redundancy.invalidate_regions(regions);
         }
     }
 
-    /// Adopts the markers of the table `streams`, after the installation of a whole state delta of one source.
-    pub(super) fn adopt_markers(&mut self, streams: &[StreamState]) {
-        let markers = Vec::from_iter(streams.iter().filter(|state| state.is_marker()).cloned());
-        self.view.table.adopt_streams(&markers, RegionSet::ALL);
-        self.redundancy.invalidate_regions(markers.iter().map(|state| state.region).collect());
+    /// Adopts the recovery dependencies of the table `streams`, after the installation of a whole state delta of one
+    /// source.
+    pub(super) fn adopt_recovery_dependencies(&mut self, streams: &[StreamState]) {
+        let recovery_dependencies =
+            Vec::from_iter(streams.iter().filter(|state| state.is_recovery_dependency()).cloned());
+        self.view.table.adopt_streams(&recovery_dependencies, RegionSet::ALL);
+        self.redundancy.invalidate_regions(recovery_dependencies.iter().map(|state| state.region).collect());
     }
 
-    /// Returns the state delta that ends a deadlock, or brings a marker.
+    /// Returns the state delta that ends a deadlock, or brings a recovery dependency.
     pub fn find_recovery_request(&self, random: &mut Random) -> Option<RecoveryRequest> {
         self.find_merge_request().or_else(|| {
-            let mut sources = self.repairer.list_marker_sources(&self.view);
+            let mut sources = self.repairer.list_recovery_dependency_sources(&self.view);
             if sources.iter().any(|&(source, _)| self.view.is_local(source)) {
                 sources.retain(|&(source, _)| self.view.is_local(source));
             }
-            let (&(source, marker), membership) = (sources.choose(random)?, &self.view.membership);
-            // A marker needs only the keys of its source, which may be behind. Every source dominates in an absent region.
+            let (&(source, recovery_dependency), membership) = (sources.choose(random)?, &self.view.membership);
+            // A recovery dependency needs only the keys of its source, which may be behind. Every source dominates in
+            // an absent region.
             let absent_regions = RegionSet::ALL.difference(membership.list_regions().collect());
-            let region = absent_regions.iter().next().unwrap_or(membership.get_stream_region(marker));
+            let region = absent_regions.iter().next().unwrap_or(membership.get_stream_region(recovery_dependency));
             Some(RecoveryRequest { source, region, frontier: self.view.table.get_full_frontier() })
         })
     }
@@ -105,7 +116,11 @@ impl Replicator {
         let is_open_placeholder =
             table.get_stream(stream).is_some_and(|state| state.descriptor.is_placeholder() && state.close.is_none());
         (!table.is_unused_id(stream) && !is_open_placeholder)
-            || self.recovery.promised_markers.values().any(|marker| marker.stream == stream)
+            || self
+                .recovery
+                .promised_recovery_dependencies
+                .values()
+                .any(|recovery_dependency| recovery_dependency.stream == stream)
             || self.held.can_begin_or_close(stream, self.view.replica)
             || self.inbox.get_entry(stream, 1).is_some()
     }
@@ -205,7 +220,9 @@ impl Replicator {
                 self.held.find_batch_limit(table, stream).map(|limit| limit.max(table.get_sequence(stream)));
             let close = self.held.find_close(table, stream).filter(|close| close.loss.is_some());
             let mut limits = promised_limit.into_iter().chain(close.map(|close| close.length));
-            state.is_some_and(|state| !state.is_marker() && limits.any(|limit| state.get_batch_count() > limit))
+            state.is_some_and(|state| {
+                !state.is_recovery_dependency() && limits.any(|limit| state.get_batch_count() > limit)
+            })
         };
         let excluded = self.held.list_streams().filter(may_be_discarded);
         let excluded = excluded.map(|stream| self.view.membership.get_stream_region(stream)).collect();
@@ -223,7 +240,7 @@ mod tests {
     use crate::fetch::inbox::Pause;
     use crate::replicator::testing::build_replicator;
 
-    /// The request for a marker awaits a snapshot of region 1, which does not exist.
+    /// The request for a recovery dependency awaits a snapshot of region 1, which does not exist.
     #[test]
     fn only_an_existing_region_is_surveyed_for_a_merge() {
         for (region, expected_query_count) in [(RegionId(0), 1), (RegionId(1), 0)] {

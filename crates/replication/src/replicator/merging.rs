@@ -94,7 +94,7 @@ impl Replicator {
         if view.membership.list_members().next() != Some(view.replica) {
             return;
         }
-        // The request for a marker awaits a snapshot of a region that does not exist.
+        // The request for a recovery dependency awaits a snapshot of a region that does not exist.
         let regions = (self.find_evicted_regions().union(self.inbox.get_regions_awaiting_snapshot()))
             .intersection(view.membership.list_regions().collect());
         self.merging.stalled.take_if(|stalled| now >= stalled.stalled_at + SURVEY_DELAY);
@@ -164,9 +164,10 @@ impl Replicator {
         if is_deadlocked && region == self.view.region {
             self.merging.refusal_end = self.view.now + MERGE_TIMEOUT;
         }
-        // A merge relies on a reported pin. After a restart without it, this replica would adopt the result.
-        let pins = self.view.table.get_streams().iter().filter(|state| state.is_pin());
-        if !self.checkpoint_frontier(&pins.map(StreamState::get_position).collect()) {
+        // A merge relies on a reported merge dependency. After a restart without it, this replica would adopt the
+        // result.
+        let merge_dependencies = self.view.table.get_streams().iter().filter(|state| state.is_merge_dependency());
+        if !self.checkpoint_frontier(&merge_dependencies.map(StreamState::get_position).collect()) {
             return;
         }
         // A logged batch need not be known as committed here, since a fetch says so.
@@ -207,8 +208,9 @@ impl Replicator {
         stalled.next_survey_at = view.now + if stalled.has_new_batches { 0 } else { SURVEY_INTERVAL };
         let was_deadlocked = std::mem::replace(&mut stalled.is_deadlocked, survey.is_deadlocked());
         if let Some(member) = survey.select_pinned_member(view.replica).filter(|_| was_deadlocked) {
-            let pin = Descriptor::new_marker(&view.membership, stalled.region, self.random.random()).stream;
-            self.outbox.send_message(member, Message::AddPin(pin));
+            let merge_dependency =
+                Descriptor::new_recovery_dependency(&view.membership, stalled.region, self.random.random()).stream;
+            self.outbox.send_message(member, Message::AddMergeDependency(merge_dependency));
         }
         let queried_plan = stalled.plan.take();
         stalled.plan = survey.select_source(view.replica).filter(|_| was_deadlocked).map(|source| {
@@ -221,12 +223,16 @@ impl Replicator {
         });
     }
 
-    /// A state delta in transit was checked against a table without `pin`, so the next survey must ask again.
-    pub(super) fn add_pin(&mut self, pin: StreamId) {
-        if self.view.table.is_unused_id(pin) && self.inbox.get_snapshot_positions().is_empty() {
-            let region = self.view.membership.get_stream_region(pin);
+    /// A state delta in transit was checked against a table without `merge_dependency`, so the next survey must ask
+    /// again.
+    pub(super) fn add_merge_dependency(&mut self, merge_dependency: StreamId) {
+        if self.view.table.is_unused_id(merge_dependency) && self.inbox.get_snapshot_positions().is_empty() {
+            let region = self.view.membership.get_stream_region(merge_dependency);
             let regions = RegionSet::from_iter([region]);
-            self.view.table.adopt_streams(&[StreamState::new_pin(Descriptor::new_placeholder(pin), region)], regions);
+            self.view.table.adopt_streams(
+                &[StreamState::new_merge_dependency(Descriptor::new_placeholder(merge_dependency), region)],
+                regions,
+            );
             self.redundancy.invalidate_regions(regions);
         }
     }
@@ -280,7 +286,7 @@ impl Replicator {
     pub(super) fn merge_streams(&mut self, streams: &[StreamState], region: RegionId) {
         tracing::warn!(region = region.0, "merged two states that each had batches which no log has");
         let merged = self.view.table.merge_streams(streams, region);
-        let lost = Descriptor::new_marker(&self.view.membership, region, self.random.random());
+        let lost = Descriptor::new_recovery_dependency(&self.view.membership, region, self.random.random());
         self.view.table.adopt_streams(&merged, RegionSet::from_iter([region]));
         self.view
             .table

@@ -48,14 +48,14 @@ impl Replicator {
                 let clock = self.origin.clock.read_for_peer(now, self.catch_up.is_serving());
                 let unreachable = list_unreachable_members(view);
                 let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
-                self.announce_renewal(source);
+                self.announce_rotation(source);
                 let (view, outbox) = (&self.view, &mut self.outbox);
                 outbox.send_message(source, reply);
                 if requests_report {
                     outbox.send_message(source, Message::Gossip(build_gossip(view)));
                 }
                 self.members.handle_probe(view, source, incarnation);
-                self.send_deposit(Holder { replica: source, incarnation }, sent_at);
+                self.send_shutdown_record(Holder { replica: source, incarnation }, sent_at);
                 self.view.detector.handle_probe(source, incarnation, now);
                 if self.view.detector.poll_early_probe(source, now) {
                     self.multicast_probe(vec![source]);
@@ -64,7 +64,7 @@ impl Replicator {
             Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable } => {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
-                    self.view.deposits.observe_status(now, source, sent_at, &status);
+                    self.view.shutdown_records.observe_status(now, source, sent_at, &status);
                     members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
                     self.members.handle_reply(source, unreachable);
                     self.prober.record_round_trip(&self.view, source);
@@ -118,12 +118,14 @@ impl Replicator {
             Message::ReportForgotten(streams) => self.forgetter.handle_report(view, streams),
             Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),
             Message::ReportDisk { audit_id, report } => self.redundancy.handle_report(source, audit_id, report),
-            Message::StoreDeposit { incarnation, probed_at, deposit } => {
+            Message::StoreShutdownRecord { incarnation, probed_at, shutdown_record } => {
                 if incarnation == view.status.incarnation {
-                    self.store_deposit(source, probed_at, deposit);
+                    self.store_shutdown_record(source, probed_at, shutdown_record);
                 }
             }
-            Message::ReturnDeposit { incarnation, deposit } => self.receive_deposit(source, incarnation, deposit),
+            Message::ReturnShutdownRecord { incarnation, shutdown_record } => {
+                self.receive_shutdown_record(source, incarnation, shutdown_record)
+            }
             Message::RequestCopy(copy) => self.write_copy(copy),
             Message::ReadLog { .. } if self.catch_up.is_suspended => {}
             Message::ReadLog { descriptor, sequences } => {
@@ -149,8 +151,8 @@ impl Replicator {
                 self.send_witness_reply(Holder { replica: source, incarnation }, sent_at, streams)
             }
             Message::ReportWitness(reply) => self.handle_witness_reply(source, reply),
-            Message::AddPin(pin) => self.add_pin(pin),
-            Message::AnnounceRenewal { incarnation } => self.handle_renewal_announcement(source, incarnation),
+            Message::AddMergeDependency(merge_dependency) => self.add_merge_dependency(merge_dependency),
+            Message::AnnounceRotation { incarnation } => self.handle_rotation_announcement(source, incarnation),
             Message::ReportRegion { survey_id, report, batches } => {
                 self.handle_region_report(source, survey_id, *report, batches)
             }
@@ -217,7 +219,7 @@ impl Replicator {
         self.remove_members(&removed);
         self.catch_up.record_gossip(source);
         if let Some(incarnation) = gossip.reply_request {
-            self.return_deposit(Holder { replica: source, incarnation });
+            self.return_shutdown_record(Holder { replica: source, incarnation });
         }
         if gossip.reply_request.is_some() || gossip.is_blocked {
             // An empty replica then requests a state delta at once, instead of replaying until it meets such a stream.

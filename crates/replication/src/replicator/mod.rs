@@ -6,7 +6,6 @@ mod append;
 mod apply;
 mod clock_setting;
 mod copies;
-mod deposits;
 mod durability;
 mod forgetting;
 mod history;
@@ -14,11 +13,12 @@ mod holding;
 mod losses;
 mod merging;
 mod messages;
-mod renewal;
 #[cfg(test)]
 mod replay_tests;
 mod roles;
+mod rotation;
 mod shutdown;
+mod shutdown_records;
 mod signals;
 mod state_delta;
 #[cfg(test)]
@@ -34,10 +34,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::append::Refusal;
-use self::deposits::DepositState;
 use self::losses::LossRecovery;
 use self::merging::MergeState;
-use self::renewal::IncarnationRenewal;
+use self::rotation::IncarnationRotation;
+use self::shutdown_records::ShutdownRecordState;
 pub use self::signals::Impairment;
 pub use self::voters::VoterChange;
 use self::witnesses::WitnessSurvey;
@@ -64,8 +64,8 @@ use crate::recovery::refill::LogRefiller;
 use crate::settings::ReplicationSettings;
 use crate::truncation::Truncator;
 use crate::truncation::catch_up::CatchUp;
-use crate::truncation::deposit::HeldDeposits;
 use crate::truncation::disk::DiskState;
+use crate::truncation::shutdown_record::HeldShutdownRecords;
 use crate::view::{ClusterView, Random};
 
 pub struct ReplicatorOptions {
@@ -109,8 +109,8 @@ pub struct Replicator {
     gossiper: Gossiper,
     repairer: Repairer,
     catch_up: CatchUp,
-    deposits: DepositState,
-    renewal: IncarnationRenewal,
+    shutdown_records: ShutdownRecordState,
+    rotation: IncarnationRotation,
     truncator: Truncator,
     /// Since when this replica has had a reason to propose a tie loser.
     tie_breaker_lost_since: Option<Micros>,
@@ -172,8 +172,8 @@ impl Replicator {
             incomplete_streams: Vec::new(),
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),
-            deposits: HeldDeposits::default(),
-            last_renewal: None,
+            shutdown_records: HeldShutdownRecords::default(),
+            last_rotation: None,
         };
         view.update_grids();
         let mut broadcaster = Broadcaster::default();
@@ -196,8 +196,8 @@ impl Replicator {
             gossiper: Gossiper::default(),
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
-            deposits: DepositState::default(),
-            renewal: IncarnationRenewal::default(),
+            shutdown_records: ShutdownRecordState::default(),
+            rotation: IncarnationRotation::default(),
             truncator: Truncator::default(),
             tie_breaker_lost_since: None,
             forgetter: Forgetter::default(),

@@ -15,12 +15,12 @@ impl Replicator {
         self.view.status.can_mirror = false;
         // A peer that stops next must know that this process is no witness.
         self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
-        self.begin_deposit();
+        self.begin_shutdown_record();
     }
 
     /// Whether this process must keep running, because streams or seals would otherwise wait for an absent replica.
     pub fn is_handover_pending(&self) -> bool {
-        self.has_closable_own_stream() || self.is_deposit_pending() || self.is_mirror_replacement_pending()
+        self.has_closable_own_stream() || self.is_shutdown_record_pending() || self.is_mirror_replacement_pending()
     }
 
     /// Whether an origin is about to replace a stream whose `Close` needs this process, since the other mirror is gone or stopping.
@@ -37,7 +37,7 @@ impl Replicator {
             mirrors.contains(&identity)
                 && !mirrors.into_iter().any(is_staying)
                 && is_staying(origin)
-                && (self.catch_up.has_deposited_vote
+                && (self.catch_up.has_recorded_vote
                     || view.list_local_peers().any(|peer| is_substitute(peer, origin.replica)))
         })
     }

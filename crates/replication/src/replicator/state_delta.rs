@@ -75,7 +75,7 @@ impl Replicator {
         self.view.table.adopt_streams(streams, regions.difference(merged_regions));
         merged_regions.iter().for_each(|region| self.merge_streams(streams, region));
         if !self.view.membership.list_regions().any(|region| regions.contains(region)) {
-            self.adopt_markers(streams);
+            self.adopt_recovery_dependencies(streams);
         }
         self.redundancy.invalidate_regions(regions);
         self.inbox.schedule_all_streams(&self.held);

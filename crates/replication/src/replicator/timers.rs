@@ -51,8 +51,8 @@ impl Replicator {
         self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
         self.disk.retry_log(now, &mut self.outbox);
         self.update_write_limits();
-        self.begin_deposit();
-        self.begin_renewal();
+        self.begin_shutdown_record();
+        self.begin_rotation();
         self.update_role();
         self.update_readiness();
         let relays = self.broadcaster.list_remote_peers(&self.view);

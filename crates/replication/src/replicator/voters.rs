@@ -27,7 +27,7 @@ impl Replicator {
         }
         // A report proves something only about the voters that its sender knew, so the open queries are dropped.
         self.truncator.cancel_round();
-        self.view.deposits.revoke_votes();
+        self.view.shutdown_records.revoke_votes();
         self.redundancy.cancel_audit();
         if voters.next.is_some() {
             self.disk.write_voter_change(&mut self.outbox);

@@ -28,8 +28,8 @@ pub(crate) struct CatchUp {
     /// Whether its state differs from that of a peer, and may be the wrong one. It then does not serve.
     pub is_suspended: bool,
     /// Whether this process is stopping, and has left its vote to its successor.
-    pub has_deposited_vote: bool,
-    /// The frontier of the `Deposit` that has come back to this process.
+    pub has_recorded_vote: bool,
+    /// The frontier of the `ShutdownRecord` that has come back to this process.
     pub predecessor_frontier: Option<Frontier>,
     started_at: Micros,
     next_request_at: Micros,
@@ -50,7 +50,7 @@ impl CatchUp {
         CatchUp {
             is_state_damaged: false,
             is_suspended: false,
-            has_deposited_vote: false,
+            has_recorded_vote: false,
             predecessor_frontier: None,
             started_at: now,
             next_request_at: now,
@@ -74,7 +74,7 @@ impl CatchUp {
 
     /// Whether this replica counts toward the majorities of truncation.
     pub fn is_voter(&self) -> bool {
-        self.is_voter && !self.has_deposited_vote
+        self.is_voter && !self.has_recorded_vote
     }
 
     /// Whether this process has applied what `peer` had when it first answered.

@@ -4,8 +4,8 @@
 //! the same members, so the region checkpoints in rotation.
 
 pub(crate) mod catch_up;
-pub(crate) mod deposit;
 pub(crate) mod disk;
+pub(crate) mod shutdown_record;
 
 use std::collections::BTreeMap;
 

@@ -41,7 +41,7 @@ const REPLICAS_DIRECTORY: &str = "replicas";
 const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
 /// The number of holders of a genesis stream.
-const FOUNDERS_PER_REGION: usize = 3;
+const INITIAL_MEMBERS_PER_REGION: usize = 3;
 
 fn list_initial_tokens() -> [(&'static str, Vec<Right>); 4] {
     [
@@ -69,7 +69,7 @@ pub struct JoinOptions {
     /// See `StartOptions::join_catalog`.
     pub join_catalog: Vec<u8>,
     /// Whether the replica's region is created together with it. It then gets a [`Permit`].
-    pub is_region_founder: bool,
+    pub is_region_initial_member: bool,
     /// See `InitOptions::backup_file`. Only the initial members of a cluster have one.
     pub backup_file: Option<PathBuf>,
     pub limits: Limits,
@@ -113,7 +113,8 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
     }
     directory.record_members(&topology)?;
     let Topology { replicas, limits, settings, .. } = topology;
-    let join_options = JoinOptions { join_catalog: Vec::new(), is_region_founder: true, backup_file, limits, settings };
+    let join_options =
+        JoinOptions { join_catalog: Vec::new(), is_region_initial_member: true, backup_file, limits, settings };
     for replica in &replicas {
         directory.create_replica_directory(replica, &join_options)?;
     }
@@ -226,7 +227,9 @@ impl ClusterDirectory {
             data_directory: DATA_DIRECTORY.into(),
             genesis_file: GENESIS_FILE.into(),
             join_catalog_file: has_join_catalog.then(|| JOIN_CATALOG_FILE.into()),
-            permit_file: options.is_region_founder.then(|| Path::new("../..").join(get_permit_path(&replica.name))),
+            permit_file: options
+                .is_region_initial_member
+                .then(|| Path::new("../..").join(get_permit_path(&replica.name))),
             tokens_file: is_secure.then(|| TOKENS_FILE.into()),
             listen: replica.get_listen_config()?,
             peer_tls: is_secure.then(|| PeerTlsConfig {
@@ -261,7 +264,7 @@ impl ClusterDirectory {
         if let Some(backup_file) = &options.backup_file {
             restore_checkpoint(backup_file, &self.genesis, data_directory)?;
         }
-        if options.is_region_founder {
+        if options.is_region_initial_member {
             self.create_permit(replica)?;
         }
         // The configuration gets its name last, so that an incomplete directory cannot be served.
@@ -304,14 +307,15 @@ impl ClusterDirectory {
         Ok(permits)
     }
 
-    /// Moves the permits of a region whose founders were all removed before its start to its members among `founder_names`.
-    /// A founder deletes its permit when its region starts, so a region with a used permit gets no new one.
-    pub fn transfer_permits(&self, member_names: &[&str], founder_names: &[String]) -> Result<(), ServerError> {
+    /// Moves the permits of a region whose initial members were all removed before its start to its members among
+    /// `initial_member_names`. An initial member deletes its permit when its region starts, so a region with a used
+    /// permit gets no new one.
+    pub fn transfer_permits(&self, member_names: &[&str], initial_member_names: &[String]) -> Result<(), ServerError> {
         let (mut successors, mut permits) = (self.load_members()?.replicas, self.list_permits()?);
         permits.retain(|permit| !member_names.contains(&permit.name.as_str()));
         successors.retain(|replica| {
-            founder_names.contains(&replica.name)
-                && permits.iter().filter(|permit| permit.region == replica.region).count() >= FOUNDERS_PER_REGION
+            initial_member_names.contains(&replica.name)
+                && permits.iter().filter(|permit| permit.region == replica.region).count() >= INITIAL_MEMBERS_PER_REGION
         });
         for replica in successors.iter().filter(|replica| !self.path.join(get_permit_path(&replica.name)).exists()) {
             self.create_permit(replica)?;
@@ -387,7 +391,7 @@ mod tests {
     use crate::testing::TestDeployment;
 
     #[test]
-    fn permits_are_transferred_once_and_only_if_no_founder_has_used_one() {
+    fn permits_are_transferred_once_and_only_if_no_initial_member_has_used_one() {
         for is_permit_used in [false, true] {
             let deployment = TestDeployment::create(false);
             let directory = &deployment.directory;
@@ -395,8 +399,10 @@ mod tests {
             members.replicas.iter_mut().for_each(|replica| replica.name.insert_str(0, "new-"));
             directory.record_members(&members).unwrap();
             let names = Vec::from_iter(members.replicas.iter().map(|replica| replica.name.clone()));
-            let transfer_permits = |founder_names: &[String]| {
-                directory.transfer_permits(&Vec::from_iter(names.iter().map(String::as_str)), founder_names).unwrap();
+            let transfer_permits = |initial_member_names: &[String]| {
+                directory
+                    .transfer_permits(&Vec::from_iter(names.iter().map(String::as_str)), initial_member_names)
+                    .unwrap();
                 Vec::from_iter(directory.list_permits().unwrap().into_iter().map(|permit| permit.name))
             };
             assert_eq!(transfer_permits(&[]), ["eu-0", "eu-1", "eu-2"]);

@@ -33,7 +33,7 @@ pub(super) fn restore_checkpoint(
         while let Some(chunk) = reader.read_chunk()? {
             store.convert_chunk(&chunk, &regions)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
         }
-        Ok(writer.finish()?)
+        Ok(writer.finish_file()?)
     };
     copy().map_err(|reason| ServerError::System { operation: "restore the backup", reason })
 }

@@ -94,7 +94,7 @@ fn create_store() -> Store {
     let mut builder = PayloadBuilder::default();
     for (writer_index, &region) in (0..WRITER_COUNT).zip(REGIONS.iter().cycle()) {
         builder.register_writer(get_writer_id(writer_index), STREAM);
-        store.join_batches(&[UpdateBatch { region, timestamp: 1, payload: &builder.finish() }]).unwrap();
+        store.join_batches(&[UpdateBatch { region, timestamp: 1, payload: &builder.take_payload() }]).unwrap();
     }
     store
 }
@@ -127,7 +127,7 @@ fn prepare_payload(
     assert_eq!(exceptions, []);
     builder.get_unapplied_dots().record_append(STREAM, 1);
     builder.get_unapplied_dots().remove_decided_batches(|_, _| true);
-    builder.finish()
+    builder.take_payload()
 }
 
 fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {

@@ -13,7 +13,7 @@ use latchdb_lattice::Update;
 use super::name::{NameDecoder, NameEncoder, NameHead, NameSpan};
 use super::sections::encode_sections;
 use crate::deduplication::writers::{MAX_WRITER_COUNT, UnappliedDots};
-use crate::finality::decision::{Proposal, UnappliedGains};
+use crate::finality::decision::{Proposal, UnappliedIncrements};
 use crate::keyspace::Keyspace;
 
 /// An increment whose dot directly follows that of the payload's previous increment.
@@ -118,7 +118,7 @@ pub struct PayloadBuilder {
     /// They outlive `finish`.
     unapplied_dots: UnappliedDots,
     /// They outlive `finish`.
-    unapplied_gains: UnappliedGains,
+    unapplied_gains: UnappliedIncrements,
     has_sealable_update: bool,
 }
 
@@ -145,7 +145,7 @@ impl PayloadBuilder {
     }
 
     /// Returns the payload and resets the builder.
-    pub fn finish(&mut self) -> Vec<u8> {
+    pub fn take_payload(&mut self) -> Vec<u8> {
         self.bulk_keyspace_indexes.sort_unstable();
         self.bulk_keyspace_indexes.dedup();
         let payload = encode_sections(&self.urgent.payload, &self.bulk.payload, &self.bulk_keyspace_indexes);
@@ -165,7 +165,7 @@ impl PayloadBuilder {
     }
 
     /// They need the same reports as `get_unapplied_dots`.
-    pub fn get_unapplied_gains(&mut self) -> &mut UnappliedGains {
+    pub fn get_unapplied_gains(&mut self) -> &mut UnappliedIncrements {
         &mut self.unapplied_gains
     }
 

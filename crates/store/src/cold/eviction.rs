@@ -34,7 +34,7 @@ const MIN_TALLY_BYTES: usize = 64;
 pub(super) const ENTRY_BYTES: usize = 80;
 /// A table is compacted once removed entries take this fraction of it, or the latter if nothing else can be freed.
 const COMPACTION_DIVISOR: usize = 4;
-const THOROUGH_COMPACTION_DIVISOR: usize = 16;
+const FULL_SCAN_COMPACTION_DIVISOR: usize = 16;
 /// The costs of examining, selecting and releasing a key, in units of `STEP_BUDGET`.
 const EXAMINATION_COST: usize = 3;
 const SELECTION_COST: usize = 150;
@@ -67,7 +67,7 @@ pub struct Eviction {
     /// What the current rotation has freed.
     rotation_bytes: u64,
     /// Whether the previous rotation freed less than a batch, although eviction was urgent.
-    is_thorough: bool,
+    is_full_scan: bool,
     /// After a failure, or a rotation that freed less than a batch, eviction waits for this time or this much memory.
     resume_at: (Timestamp, u64),
     /// The epochs that began with the previous and the current idle period, and the end of the latter.
@@ -78,8 +78,8 @@ pub struct Eviction {
 }
 
 impl Eviction {
-    pub fn is_thorough(&self) -> bool {
-        self.is_thorough
+    pub fn is_full_scan(&self) -> bool {
+        self.is_full_scan
     }
 }
 
@@ -167,12 +167,12 @@ impl Store {
     }
 
     fn begin_batch(&mut self) -> Phase {
-        let Eviction { keyspace_index, cursor, is_thorough, .. } = self.cold.eviction;
+        let Eviction { keyspace_index, cursor, is_full_scan, .. } = self.cold.eviction;
         if cursor.is_some() {
             self.cold.eviction.deferred_groups = self.list_deferrable_groups(&self.keyspaces[keyspace_index]);
             return Phase::Selecting { victims: Vec::new(), freed_bytes: 0 };
         }
-        let divisor = if is_thorough { THOROUGH_COMPACTION_DIVISOR } else { COMPACTION_DIVISOR };
+        let divisor = if is_full_scan { FULL_SCAN_COMPACTION_DIVISOR } else { COMPACTION_DIVISOR };
         if self.can_evict_from(&self.keyspaces[keyspace_index]) && self.begin_compactions(keyspace_index, divisor) {
             return Phase::Compacting;
         }
@@ -189,9 +189,9 @@ impl Store {
             return Phase::Idle;
         }
         eviction.keyspace_index = CATALOG_INDEX as usize;
-        let is_futile = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
-        self.cold.eviction.is_thorough = is_futile && self.cold.is_urgent();
-        if is_futile {
+        let should_stop_waiting = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
+        self.cold.eviction.is_full_scan = should_stop_waiting && self.cold.is_urgent();
+        if should_stop_waiting {
             self.pause_eviction();
         }
         Phase::Idle
@@ -210,7 +210,7 @@ impl Store {
             _ if !keyspace.is_final(cell) && self.has_undecided_race(keyspace, entry.name) => (false, false),
             // As a stub, a key costs no read in a digest or at a start.
             LatticeType::Tally { .. } => {
-                let min_bytes = if self.cold.eviction.is_thorough { 1 } else { MIN_TALLY_BYTES };
+                let min_bytes = if self.cold.eviction.is_full_scan { 1 } else { MIN_TALLY_BYTES };
                 (residency == Residency::Stored || freed_bytes >= min_bytes, self.can_open_keys_leave(keyspace))
             }
             _ if !self.can_open_keys_leave(keyspace) => (false, false),
@@ -258,7 +258,7 @@ impl Store {
     /// An increment is not a join, so none may follow in a column that the record of the closed `cell` has.
     ///
     /// A move copies into a column that gets no increment. A key that closed before its end has no other column, unless
-    /// the hold of a restore has let it accept a replay.
+    /// the suspension of a restore has let it accept a replay.
     fn can_evict_counters(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
         let copy_timestamp = keyspace.definition.moved_from.map(|source| source.copy_timestamp);
         let is_copied = |timestamp| keyspace.lacks_keys && self.hold.is_none() && cell.is_final(timestamp);

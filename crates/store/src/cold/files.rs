@@ -25,7 +25,7 @@ enum MergeStep {
 
 fn advance_merge(mut merger: Box<ColdMerger>) -> Result<MergeStep, ColdError> {
     Ok(if merger.copy_records(MERGE_STEP_BYTES)? {
-        MergeStep::Finished(merger.finish()?)
+        MergeStep::Finished(merger.finish_merge()?)
     } else {
         MergeStep::Unfinished(merger)
     })

@@ -100,7 +100,7 @@ impl Flush {
             }
             result.keys.push(self.summarize_key(record, &cell, can_leave, &lost_trigger_indexes));
         }
-        result.file = writer.map(ColdWriter::finish).transpose()?;
+        result.file = writer.map(ColdWriter::finish_file).transpose()?;
         Ok(result)
     }
 

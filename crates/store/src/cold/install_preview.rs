@@ -52,7 +52,7 @@ impl Store {
     pub(super) fn is_final_in_snapshot(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
         let Some(preview) = self.cold.installation.get_preview() else { return false };
         let InstallPreview { global_watermark, regional_watermarks, restored_timestamp, .. } = preview;
-        let hold = self.hold.as_ref().filter(|_| !self.is_hold_final(*global_watermark));
+        let hold = self.hold.as_ref().filter(|_| !self.is_suspension_final(*global_watermark));
         let watermark =
             compute_watermark(keyspace, (*global_watermark, regional_watermarks), *restored_timestamp, hold);
         watermark.is_some_and(|watermark| cell.is_final(watermark)) || self.is_sealed_in_snapshot(keyspace)

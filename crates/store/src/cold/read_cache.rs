@@ -105,12 +105,12 @@ impl Store {
 
     /// Whether the eviction of `key` would discard work that a request needs.
     pub(super) fn is_key_pinned(&self, keyspace: &Keyspace, key: HashedName<'_>) -> bool {
-        let is_pin = |pin: &Pin| {
+        let is_merge_dependency = |pin: &Pin| {
             pin.key == (keyspace.index, key.hash) && self.wall_clock.abs_diff(pin.created_at) < PIN_DURATION
         };
         let is_recent = |&(_, loaded_at): &_| self.wall_clock.abs_diff(loaded_at) < MIN_CACHE_DURATION;
         keyspace.cold.cached_keys.loads.get(&key.hash).is_some_and(is_recent) && !self.is_read_cache_full()
-            || self.cold.pins.0.iter().any(is_pin)
+            || self.cold.pins.0.iter().any(is_merge_dependency)
             || self.rankings.is_building_key(keyspace.index, key.name)
             || !self.unindexed_keys.is_empty() && self.unindexed_keys.contains(&(keyspace.index, key.name.to_vec()))
     }

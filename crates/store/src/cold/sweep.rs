@@ -134,7 +134,7 @@ impl Store {
     /// Whether the pending events of a repair have to move to disk, because nothing else can.
     fn must_reopen_sweep(&self, group_index: u32) -> bool {
         self.cold.pacing.is_recovering()
-            && self.cold.eviction.is_thorough()
+            && self.cold.eviction.is_full_scan()
             && self.cold.would_reach_ceiling(0)
             && self.schema.get_groups()[group_index as usize].is_active
             && self.has_excess_events(group_index)

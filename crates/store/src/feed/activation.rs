@@ -152,7 +152,7 @@ impl Store {
     }
 
     /// Whether a key that is not marked can fire the trigger of `group` once finality advances: by its outcome, its ruling
-    /// or its claim. That lasts only during the hold after a restore, which does not stop the finality of the catalog.
+    /// or its claim. That lasts only during the suspension after a restore, which does not stop the finality of the catalog.
     fn is_awaiting_finality(&self, group: &InactiveGroup) -> bool {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
@@ -164,7 +164,7 @@ impl Store {
                 && self.observers.decisions.iter_undecided_names(keyspace.index).any(is_unmarked))
     }
 
-    /// Returns those of `list_marking_groups` that do not have to wait for the end of the hold after a restore.
+    /// Returns those of `list_marking_groups` that do not have to wait for the end of the suspension after a restore.
     pub fn list_activatable_groups(&self) -> Vec<u32> {
         let groups =
             self.inactive_groups.iter().filter(|group| self.hold.is_none() || !self.is_awaiting_finality(group));

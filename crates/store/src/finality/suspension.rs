@@ -1,13 +1,13 @@
-//! The hold on finality that follows a restore, and the keys that a loss of logs reopens.
+//! The suspension of finality that follows a restore, and the keys that a loss of logs reopens.
 //!
 //! The lost cluster may have acknowledged updates that the backup lacks, to any key that was not final in it. So no other
-//! user key becomes final during the hold, and a closed key still accepts updates.
+//! user key becomes final during the suspension, and a closed key still accepts updates.
 //!
-//! The hold ends like a seal, through a *release key* in the catalog keyspace. An origin that has applied a value for
+//! The suspension ends like a seal, through a *release key* in the catalog keyspace. An origin that has applied a value for
 //! that key accepts no further update to a closed key. Once the key is final here, every origin has stopped, and all
 //! that they accepted is applied here.
 //!
-//! That key can be lost together with its region, which must not bring the hold back. So from wire version 5 on, the hold
+//! That key can be lost together with its region, which must not bring the suspension back. So from wire version 5 on, the suspension
 //! ends only once the catalog has the timestamp of the final key.
 
 use latchdb_command::Timestamp;
@@ -18,11 +18,11 @@ use crate::Store;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspace};
 
-pub struct FinalityHold {
+pub struct FinalitySuspension {
     release_key: Vec<u8>,
     /// The finality watermark of each keyspace in the backup, by schema index.
     watermarks: Vec<Timestamp>,
-    /// See `Store::set_hold_end`.
+    /// See `Store::set_suspension_end`.
     end_timestamp: Option<Timestamp>,
 }
 
@@ -38,7 +38,7 @@ pub struct LossWatermarks {
     pub may_finish_moves: bool,
 }
 
-impl FinalityHold {
+impl FinalitySuspension {
     /// Returns the highest finality watermark that `keyspace` may have.
     pub fn get_watermark_limit(&self, keyspace: &Keyspace) -> Timestamp {
         match keyspace.index {
@@ -60,51 +60,51 @@ impl Store {
     }
 
     /// Limits finality to `watermarks`, a result of `list_keyspace_watermarks`, and replaces any earlier hold.
-    /// `hold_id` differs from that of every earlier hold, whose release key may be in the store.
-    pub fn hold_finality(&mut self, hold_id: u32, watermarks: Vec<Timestamp>) {
-        let release_key = format!("{CATALOG_KEYSPACE}:release-{hold_id}").into_bytes();
-        self.hold = Some(FinalityHold { release_key, watermarks, end_timestamp: None });
+    /// `suspension_id` differs from that of every earlier hold, whose release key may be in the store.
+    pub fn suspend_finality(&mut self, suspension_id: u32, watermarks: Vec<Timestamp>) {
+        let release_key = format!("{CATALOG_KEYSPACE}:release-{suspension_id}").into_bytes();
+        self.hold = Some(FinalitySuspension { release_key, watermarks, end_timestamp: None });
         self.assign_watermarks();
     }
 
-    /// Makes the hold end once global finality reaches `timestamp`, whether or not the store has the release key.
-    /// `timestamp` is a result of `find_unrecorded_hold_end`, or `Timestamp::MAX` until there is one.
-    pub fn set_hold_end(&mut self, timestamp: Timestamp) {
+    /// Makes the suspension end once global finality reaches `timestamp`, whether or not the store has the release key.
+    /// `timestamp` is a result of `find_unrecorded_suspension_end`, or `Timestamp::MAX` until there is one.
+    pub fn set_suspension_end(&mut self, timestamp: Timestamp) {
         self.hold.iter_mut().for_each(|hold| hold.end_timestamp = Some(timestamp));
         self.assign_watermarks();
     }
 
-    /// Returns the close timestamp of the final release key, if the hold waits for `set_hold_end`.
-    pub fn find_unrecorded_hold_end(&self) -> Option<Timestamp> {
+    /// Returns the close timestamp of the final release key, if the suspension waits for `set_suspension_end`.
+    pub fn find_unrecorded_suspension_end(&self) -> Option<Timestamp> {
         let is_unrecorded = self.hold.as_ref()?.end_timestamp == Some(Timestamp::MAX);
         self.get_release_timestamp()
             .filter(|&close_timestamp| is_unrecorded && self.global_watermark >= close_timestamp)
     }
 
-    /// Call it during a hold, once the store has all restored keys, with the last `timestamp` of their backup. From the
+    /// Call it during a suspension, once the store has all restored keys, with the last `timestamp` of their backup. From the
     /// next `advance_finality` on, what was final in the backup is final, even if no stream has shown a watermark yet.
     pub fn confirm_restored_keys(&mut self, timestamp: Timestamp) {
         self.restored_timestamp = timestamp;
     }
 
-    /// Whether the hold would make a final key of `source` pending in `destination`.
+    /// Whether the suspension would make a final key of `source` pending in `destination`.
     pub fn is_move_held(&self, source: &Definition, destination: &Definition) -> bool {
         self.hold
             .as_ref()
             .is_some_and(|hold| hold.get_backup_watermark(destination) < hold.get_backup_watermark(source))
     }
 
-    /// Returns the `slots(1)` key that ends the hold once it is final, or `None` if finality is not held.
-    pub fn get_hold_release_key(&self) -> Option<&[u8]> {
+    /// Returns the `slots(1)` key that ends the suspension once it is final, or `None` if finality is not suspended.
+    pub fn get_suspension_release_key(&self) -> Option<&[u8]> {
         Some(&self.hold.as_ref()?.release_key)
     }
 
-    fn get_hold_end(&self) -> Option<Timestamp> {
+    fn get_suspension_end(&self) -> Option<Timestamp> {
         self.hold.as_ref()?.end_timestamp
     }
 
     fn get_release_timestamp(&self) -> Option<Timestamp> {
-        self.find_catalog_close_timestamp(self.get_hold_release_key()?)
+        self.find_catalog_close_timestamp(self.get_suspension_release_key()?)
     }
 
     /// Returns the close timestamp of `key`, a key of the catalog keyspace, if it has a value.
@@ -148,7 +148,7 @@ impl Store {
     fn is_restore_unaccepted(&self) -> bool {
         self.hold.is_some()
             && self.get_release_timestamp().is_none()
-            && self.get_hold_end().is_none_or(|timestamp| timestamp == Timestamp::MAX)
+            && self.get_suspension_end().is_none_or(|timestamp| timestamp == Timestamp::MAX)
     }
 
     fn is_reopened_by_loss(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
@@ -165,14 +165,14 @@ impl Store {
         is_open && watermark.is_some_and(|limit| !cell.is_final(limit))
     }
 
-    /// Whether the hold ends once global finality reaches `global_watermark`.
-    pub(crate) fn is_hold_final(&self, global_watermark: Timestamp) -> bool {
-        let end_timestamp = self.get_hold_end().or_else(|| self.get_release_timestamp());
+    /// Whether the suspension ends once global finality reaches `global_watermark`.
+    pub(crate) fn is_suspension_final(&self, global_watermark: Timestamp) -> bool {
+        let end_timestamp = self.get_suspension_end().or_else(|| self.get_release_timestamp());
         end_timestamp.is_some_and(|timestamp| timestamp <= global_watermark)
     }
 
-    pub(crate) fn release_hold_if_final(&mut self) {
-        if self.is_hold_final(self.global_watermark) {
+    pub(crate) fn release_suspension_if_final(&mut self) {
+        if self.is_suspension_final(self.global_watermark) {
             self.hold = None;
         }
     }

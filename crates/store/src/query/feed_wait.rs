@@ -49,9 +49,9 @@ impl Store {
     /// group's acknowledgements or on other replicas, so a page with events must not wait for it.
     pub(super) fn is_evaluating_existing_keys(&self, group: &Group, keyspace: &Keyspace) -> bool {
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
-        let has_old_entrants =
+        let has_old_qualifying_keys =
             keyspace.definition.seal_state == SealState::Sealed || self.maintenance.is_race_awaited(trigger.index);
         self.is_group_awaiting_sweep(keyspace, group.index)
-            || (has_old_entrants && self.observers.decisions.has_undecided_positions(trigger))
+            || (has_old_qualifying_keys && self.observers.decisions.has_undecided_positions(trigger))
     }
 }

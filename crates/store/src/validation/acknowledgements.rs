@@ -6,7 +6,7 @@ use latchdb_schema::SealState;
 
 use super::Preparation;
 use super::admission::check_keyspace_writable;
-use super::exception::{Exception, reject_update};
+use super::outcome::{ValidationOutcome, reject_update};
 use crate::codec::payload::Change;
 use crate::feed::EventState;
 use crate::keyspace::cell::Cell;
@@ -21,7 +21,7 @@ impl Preparation<'_> {
         target: &Target<'_>,
         trigger_name: &str,
         group_name: &str,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         let may_be_inactive = self.context.is_privileged || self.context.is_baseline;
         let (group, keyspace) = self.store.find_group(trigger_name, group_name, may_be_inactive)?;
         let trigger = &self.store.schema.get_triggers()[group.trigger_index as usize];
@@ -72,7 +72,7 @@ impl Preparation<'_> {
         update: &Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         self.check_home_region(keyspace)?;
         let cell = keyspace.read_key(target);
         let is_closed = cell.get_close_timestamp().is_some() || keyspace.definition.seal_state != SealState::Open;
@@ -86,7 +86,7 @@ impl Preparation<'_> {
         check_keyspace_writable(update, keyspace)?;
         // The rows can wait for the admission too, or be refused without it.
         if (keyspace.definition.is_sealable || self.store.has_open_race(keyspace)) && !self.is_admitted(keyspace) {
-            return Err(Exception::Deferred);
+            return Err(ValidationOutcome::Deferred);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use latchdb_command::{ErrorCode, Operation, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use latchdb_schema::SealState;
 
-use super::exception::{Exception, reject_update};
+use super::outcome::{ValidationOutcome, reject_update};
 use super::{MemoryPressure, Preparation};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Target};
@@ -21,10 +21,10 @@ impl Preparation<'_> {
     /// Admits an update that the state contains. It changes a key only if the original is lost, and seals must then
     /// account for it.
     #[cold]
-    pub(super) fn admit_repetition(&mut self, keyspace: &Keyspace) -> Result<(), Exception> {
+    pub(super) fn admit_repetition(&mut self, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
         if keyspace.definition.is_sealable {
             if !self.is_admitted(keyspace) {
-                return Err(Exception::Deferred);
+                return Err(ValidationOutcome::Deferred);
             }
             self.builder.mark_sealable();
         }
@@ -40,7 +40,7 @@ impl Preparation<'_> {
         lattice_update: &lattice::Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         // An increment of 0 changes no key.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
         if is_changing_key
@@ -61,7 +61,7 @@ impl Preparation<'_> {
         update: &Update<'_>,
         keyspace: &Keyspace,
         cell: &Cell,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         let context = self.context;
         if keyspace.is_final(cell) {
             return Err(reject_late_update(update, keyspace, cell));
@@ -81,9 +81,9 @@ impl Preparation<'_> {
         {
             return Err(match cell.get_close_timestamp().filter(|_| is_admitted) {
                 Some(close_timestamp) => {
-                    Exception::Late { close_timestamp, has_home_region: keyspace.home_region.is_some() }
+                    ValidationOutcome::Late { close_timestamp, has_home_region: keyspace.home_region.is_some() }
                 }
-                None => Exception::Deferred,
+                None => ValidationOutcome::Deferred,
             });
         }
         if self.is_growth_refused(keyspace) && is_allocating(update, keyspace.get_type(), cell) {
@@ -103,7 +103,7 @@ impl Preparation<'_> {
         lattice_update: &lattice::Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         let is_counted = match keyspace.home_region {
             Some(_) => self.context.is_counted_regionally,
             None => self.context.is_counted_globally,
@@ -116,7 +116,7 @@ impl Preparation<'_> {
         }
         let gains = self.builder.get_unapplied_gains();
         match self.store.admit_race_update(target, (update.path, lattice_update), can_order, gains) {
-            Err(Exception::Deferred) if is_behind_token => Err(reject_update(
+            Err(ValidationOutcome::Deferred) if is_behind_token => Err(reject_update(
                 ErrorCode::Refused,
                 update.key,
                 "would finish a race, and this replica is behind the session token: retry, or try another replica",
@@ -127,7 +127,11 @@ impl Preparation<'_> {
 
     /// The rows of a baseline and their acknowledgements are refused together, although only some of them allocate.
     #[inline(always)]
-    pub(super) fn check_baseline_memory(&self, update: &Update<'_>, keyspace: &Keyspace) -> Result<(), Exception> {
+    pub(super) fn check_baseline_memory(
+        &self,
+        update: &Update<'_>,
+        keyspace: &Keyspace,
+    ) -> Result<(), ValidationOutcome> {
         if self.context.is_baseline && !keyspace.triggers.is_empty() && self.is_growth_refused(keyspace) {
             return Err(self.reject_growth(update));
         }
@@ -144,7 +148,7 @@ impl Preparation<'_> {
     }
 
     #[cold]
-    pub(super) fn reject_growth(&self, update: &Update<'_>) -> Exception {
+    pub(super) fn reject_growth(&self, update: &Update<'_>) -> ValidationOutcome {
         let cause = self.store.get_eviction_error().map(|error| format!(", and nothing can move to disk: {error}"));
         let problem = format!("cannot grow: the memory limit is reached{}", cause.unwrap_or_default());
         reject_update(ErrorCode::Overloaded, update.key, &problem)
@@ -152,7 +156,7 @@ impl Preparation<'_> {
 }
 
 #[inline]
-pub(super) fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(), Exception> {
+pub(super) fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
     if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
         let problem = "can no longer change: its home region was declared destroyed";
         return Err(reject_update(ErrorCode::Refused, update.key, problem));
@@ -167,7 +171,7 @@ pub(super) fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) 
 }
 
 #[cold]
-fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Exception {
+fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> ValidationOutcome {
     let problem = match cell.value.get_path(keyspace.get_type(), update.path.iter()) {
         lattice::Value::Tally(tally) if tally.is_frozen() => {
             "was sealed by a release that dropped its event IDs: an earlier delivery of this event may have counted"

@@ -2,7 +2,7 @@
 
 use latchdb_command::{Operation, Update};
 
-use super::{Exception, Preparation};
+use super::{Preparation, ValidationOutcome};
 use crate::keyspace::{Keyspace, Requirement, Target};
 
 impl<'a> Preparation<'a> {
@@ -14,7 +14,7 @@ impl<'a> Preparation<'a> {
         update: &Update<'a>,
         keyspace: &Keyspace,
         target: &Target<'a>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         let requirement = match update.operation {
             Operation::Tally { .. } if !self.store.is_marking_keys(keyspace) => Requirement::OpenTally,
             Operation::FeedAck { trigger, group }
@@ -25,13 +25,13 @@ impl<'a> Preparation<'a> {
             _ => Requirement::Value,
         };
         if keyspace.request_if_cold(target, requirement) {
-            return Err(Exception::Loading);
+            return Err(ValidationOutcome::Loading);
         }
         match self.prepare_update(update, target) {
-            Err(Exception::Rejected(_) | Exception::Deferred | Exception::Late { .. })
+            Err(ValidationOutcome::Rejected(_) | ValidationOutcome::Deferred | ValidationOutcome::Late { .. })
                 if keyspace.request_if_cold(target, Requirement::Value) =>
             {
-                Err(Exception::Loading)
+                Err(ValidationOutcome::Loading)
             }
             result => result,
         }

@@ -2,7 +2,7 @@
 
 use latchdb_command::{CommandError, ErrorCode, Operation, Update};
 
-use super::{Exception, Preparation};
+use super::{Preparation, ValidationOutcome};
 use crate::deduplication::writers::compute_fingerprint;
 use crate::keyspace::{Keyspace, Target};
 
@@ -14,7 +14,7 @@ impl Preparation<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn check_home_region(&self, keyspace: &Keyspace) -> Result<(), Exception> {
+    pub(super) fn check_home_region(&self, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
         match (&keyspace.definition.home_region, keyspace.home_region) {
             (None, _) => Ok(()),
             (_, Some(region)) if region == self.context.region => Ok(()),
@@ -22,7 +22,7 @@ impl Preparation<'_> {
                 let message = format!("import keyspace {:?} in its home region {name:?}", keyspace.definition.name);
                 Err(CommandError::new_malformed(message).into())
             }
-            (_, Some(region)) => Err(Exception::Forward(region)),
+            (_, Some(region)) => Err(ValidationOutcome::Forward(region)),
             (Some(name), None) => {
                 Err(CommandError::new(ErrorCode::Refused, format!("home region {name:?} has no replicas")).into())
             }
@@ -36,9 +36,11 @@ impl Preparation<'_> {
         update: &Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         if let Err(exception) = self.check_home_region(keyspace) {
-            if let (Exception::Forward(_), Operation::Increment { amount, dot }) = (&exception, update.operation) {
+            if let (ValidationOutcome::Forward(_), Operation::Increment { amount, dot }) =
+                (&exception, update.operation)
+            {
                 self.dots.check_forwarded_dot(dot, keyspace, compute_fingerprint(target, update.path, amount))?;
             }
             return Err(exception);

@@ -6,9 +6,9 @@ mod acknowledgements;
 mod admission;
 mod cold_keys;
 mod context;
-mod exception;
 mod home_region;
 mod moves;
+mod outcome;
 mod request_order;
 mod rulings;
 mod seals;
@@ -20,7 +20,7 @@ use hashbrown::HashSet;
 use latchdb_command::{Operation, PackedUpdates, Update};
 
 pub use self::context::{MemoryPressure, OriginContext};
-pub use self::exception::Exception;
+pub use self::outcome::ValidationOutcome;
 use crate::codec::payload::PayloadBuilder;
 use crate::deduplication::writers::DotValidator;
 use crate::keyspace::{Access, Keyspace, Layout, Target};
@@ -50,7 +50,7 @@ impl Store {
         updates: &PackedUpdates,
         context: &OriginContext<'_>,
         builder: &mut PayloadBuilder,
-        exceptions: &mut Vec<(u32, Exception)>,
+        exceptions: &mut Vec<(u32, ValidationOutcome)>,
     ) -> bool {
         self.advance_race_backfills();
         let initial_size = builder.get_size();
@@ -99,11 +99,16 @@ impl Store {
 
 impl<'a> Preparation<'a> {
     #[inline(always)]
-    fn prepare_in_order(&mut self, index: u32, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
+    fn prepare_in_order(
+        &mut self,
+        index: u32,
+        update: &Update<'a>,
+        target: &Target<'a>,
+    ) -> Result<(), ValidationOutcome> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         self.update_index = index;
         let mut result = match self.order.is_blocked(update, keyspace, target) {
-            true => Err(Exception::Blocked),
+            true => Err(ValidationOutcome::Blocked),
             false
                 if keyspace.cold.has_files()
                     && !self.is_closed_by_move(keyspace)

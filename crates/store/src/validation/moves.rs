@@ -3,7 +3,7 @@
 use latchdb_command::{Operation, Path, Update};
 use latchdb_encoding::Reader;
 
-use super::{Exception, Preparation};
+use super::{Preparation, ValidationOutcome};
 use crate::codec::payload::Change;
 use crate::finality::decision::Proposal;
 use crate::keyspace::{Keyspace, Target};
@@ -28,10 +28,10 @@ impl Preparation<'_> {
         update: &Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         let change = match update.operation {
             _ if !(self.context.is_privileged && keyspace.definition.is_receiving_keys()) => None,
-            _ if !self.context.is_admitted_globally => return Err(Exception::Deferred),
+            _ if !self.context.is_admitted_globally => return Err(ValidationOutcome::Deferred),
             Operation::Join { payload } => Some(Change::Join { payload }),
             Operation::JoinProposal { payload } => Proposal::decode(&mut Reader::new(payload), 0).map(Change::Proposal),
             Operation::FeedAck { trigger, group } => (keyspace.triggers.iter().find(|own| own.name == trigger))

@@ -7,7 +7,7 @@ use hashbrown::{HashMap, HashSet};
 use latchdb_command::{ErrorCode, Operation, PackedUpdates, RetryBarrier, Update};
 use latchdb_lattice::{LatticeType, Value};
 
-use crate::Exception;
+use crate::ValidationOutcome;
 use crate::keyspace::{Keyspace, Target};
 
 /// The index of a keyspace, and a name.
@@ -67,12 +67,12 @@ impl<'a> RequestOrder<'a> {
         (index, update): (u32, &Update<'a>),
         keyspace: &Keyspace,
         target: &Target<'a>,
-        result: &mut Result<(), Exception>,
+        result: &mut Result<(), ValidationOutcome>,
     ) {
         if let Err(exception) = result
-            && self.record_exception(index, update, exception)
+            && self.record_outcome(index, update, exception)
         {
-            *exception = Exception::Blocked;
+            *exception = ValidationOutcome::Blocked;
         }
         if keyspace.definition.is_sealable {
             self.record_sealable_result(keyspace, target, &update.operation, result);
@@ -81,13 +81,13 @@ impl<'a> RequestOrder<'a> {
 
     /// Returns whether `update` would be validated again before an earlier update of its key has its outcome.
     #[cold]
-    fn record_exception(&mut self, index: u32, update: &Update<'a>, exception: &Exception) -> bool {
+    fn record_outcome(&mut self, index: u32, update: &Update<'a>, exception: &ValidationOutcome) -> bool {
         match (update.operation, exception) {
             // An origin that is behind the sender of the request defers the update instead of replying `LAGGING`.
-            (_, Exception::Rejected(error)) if error.code != ErrorCode::Lagging => return false,
+            (_, ValidationOutcome::Rejected(error)) if error.code != ErrorCode::Lagging => return false,
             (Operation::FeedAck { .. }, _) => _ = self.undecided_keys.insert(update.key),
             // The stub of a cold tally accepts events, and only its `SEAL` waits for the load.
-            (Operation::Seal, Exception::Loading) => {}
+            (Operation::Seal, ValidationOutcome::Loading) => {}
             _ => return false,
         }
         let first_change_indexes = self.first_change_indexes.get_or_insert_with(|| {
@@ -119,24 +119,24 @@ impl<'a> RequestOrder<'a> {
         keyspace: &Keyspace,
         target: &Target<'a>,
         operation: &Operation<'_>,
-        result: &mut Result<(), Exception>,
+        result: &mut Result<(), ValidationOutcome>,
     ) {
         let key = get_key_id(target);
-        if matches!(result, Err(Exception::Undecided(_))) && self.forwarded_seal_keys.contains(&key) {
-            *result = Err(Exception::Blocked);
+        if matches!(result, Err(ValidationOutcome::Undecided(_))) && self.forwarded_seal_keys.contains(&key) {
+            *result = Err(ValidationOutcome::Blocked);
         }
         match (*operation, &*result) {
             // The client retries it, and a later increment could be accepted at another origin meanwhile.
-            (Operation::Seal, Err(Exception::Rejected(error))) if error.code.is_transient() => {
+            (Operation::Seal, Err(ValidationOutcome::Rejected(error))) if error.code.is_transient() => {
                 _ = self.closing_keys.insert(key)
             }
-            (_, Err(Exception::Rejected(error))) if RetryBarrier::from_failure(operation, error).is_some() => {
+            (_, Err(ValidationOutcome::Rejected(error))) if RetryBarrier::from_failure(operation, error).is_some() => {
                 _ = self.postponed_keys.insert(key)
             }
-            (_, Err(Exception::Rejected(_))) => {}
+            (_, Err(ValidationOutcome::Rejected(_))) => {}
             // These updates go to the home region in one request, and keep their order there.
-            (Operation::Seal, Err(Exception::Forward(_))) => _ = self.forwarded_seal_keys.insert(key),
-            (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
+            (Operation::Seal, Err(ValidationOutcome::Forward(_))) => _ = self.forwarded_seal_keys.insert(key),
+            (_, Err(ValidationOutcome::Forward(_))) if keyspace.home_region.is_some() => {}
             (Operation::Seal, Ok(())) => {
                 self.closing_keys.insert(key);
                 self.sealed_keys.insert(key);

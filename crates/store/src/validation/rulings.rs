@@ -4,7 +4,7 @@ use latchdb_command::{ErrorCode, Path, Ruling, Update};
 
 use super::Preparation;
 use super::admission::check_keyspace_writable;
-use super::exception::{Exception, reject_update};
+use super::outcome::{ValidationOutcome, reject_update};
 use crate::codec::payload::Change;
 use crate::finality::decision::{Proposal, includes_ruling};
 use crate::keyspace::{Keyspace, Target};
@@ -22,7 +22,7 @@ impl Preparation<'_> {
         ruling: Ruling<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         if keyspace.definition.get_slot_count().is_none() {
             let problem = format!("has type {}, but RULE requires slots(n)", keyspace.get_type());
             return Err(reject_update(ErrorCode::WrongType, update.key, &problem));
@@ -38,19 +38,19 @@ impl Preparation<'_> {
                 if self.is_growth_refused(keyspace) && ruling.as_bytes().len() > MAX_SMALL_RULING_BYTES {
                     return Err(self.reject_growth(update));
                 }
-                Exception::AwaitsRuling
+                ValidationOutcome::AwaitsRuling
             }
-            Some(_) if self.context.is_state_durable => return Err(Exception::AwaitsRuling),
+            Some(_) if self.context.is_state_durable => return Err(ValidationOutcome::AwaitsRuling),
             Some(timestamp) => match decisions.find_winning_ruling(keyspace, target.key.name, &cell) {
-                Some(winner) if includes_ruling(winner, ruling) => Exception::RepeatsRuling,
-                Some(_) => return Err(Exception::AwaitsRuling),
+                Some(winner) if includes_ruling(winner, ruling) => ValidationOutcome::RepeatsRuling,
+                Some(_) => return Err(ValidationOutcome::AwaitsRuling),
                 None => {
                     let has_home_region = keyspace.home_region.is_some();
-                    return Err(Exception::Late { close_timestamp: timestamp, has_home_region });
+                    return Err(ValidationOutcome::Late { close_timestamp: timestamp, has_home_region });
                 }
             },
         };
-        self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
+        self.is_admitted(keyspace).then_some(()).ok_or(ValidationOutcome::Deferred)?;
         let (timestamp, mut buffer) = (lowest_timestamp.unwrap_or(0), Vec::new());
         let ruling = decisions.extend_ruling(keyspace, target.key.name, &cell, ruling, &mut buffer);
         let change = Change::Proposal(Proposal { trigger_index: None, timestamp, content: ruling.as_bytes() });

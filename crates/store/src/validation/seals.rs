@@ -4,7 +4,7 @@ use latchdb_command::{ErrorCode, Update};
 use latchdb_lattice::LatticeType;
 
 use super::Preparation;
-use super::exception::{Exception, reject_update};
+use super::outcome::{ValidationOutcome, reject_update};
 use crate::codec::payload::Change;
 use crate::keyspace::{Keyspace, Target};
 
@@ -15,7 +15,7 @@ impl Preparation<'_> {
         update: &Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<(), Exception> {
+    ) -> Result<(), ValidationOutcome> {
         if !keyspace.accepts_seal() {
             let problem = match keyspace.get_type() {
                 LatticeType::Slots { .. } => {

@@ -5,7 +5,7 @@ use latchdb_lattice as lattice;
 use latchdb_schema::SealState;
 
 use super::Preparation;
-use super::exception::{Exception, reject_update};
+use super::outcome::{ValidationOutcome, reject_update};
 use crate::deduplication::writers::compute_fingerprint;
 use crate::keyspace::{Keyspace, Layout, Target, get_inline_number};
 use crate::store::convert_type_error;
@@ -48,7 +48,7 @@ impl<'a> Preparation<'a> {
     /// 8. **Race order** is the last stage that can fail, because it records the gain of the update as part of the batch.
     /// 9. **Append** consumes the dot, so an increment that fails earlier can be retried with the same one.
     #[inline(always)]
-    pub(super) fn prepare_update(&mut self, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
+    pub(super) fn prepare_update(&mut self, update: &Update<'a>, target: &Target<'a>) -> Result<(), ValidationOutcome> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if self.is_closed_by_move(keyspace) {
             return self.prepare_copy(update, keyspace, target);
@@ -90,7 +90,11 @@ impl<'a> Preparation<'a> {
     }
 
     #[inline(always)]
-    fn convert_operation(&self, update: &Update<'a>, keyspace: &Keyspace) -> Result<ConvertedOperation<'a>, Exception> {
+    fn convert_operation(
+        &self,
+        update: &Update<'a>,
+        keyspace: &Keyspace,
+    ) -> Result<ConvertedOperation<'a>, ValidationOutcome> {
         let lattice_update = match update.operation {
             Operation::Tally { event_id, amount } => {
                 if let Some(max_amount) = keyspace.definition.max_amount
@@ -152,18 +156,18 @@ impl<'a> Preparation<'a> {
         lattice_update: &lattice::Update<'_>,
         keyspace: &Keyspace,
         target: &Target<'_>,
-    ) -> Result<Containment, Exception> {
+    ) -> Result<Containment, ValidationOutcome> {
         let is_contained = match update.operation {
             Operation::Increment { amount, dot } => {
                 let fingerprint = || compute_fingerprint(target, update.path, amount);
                 let result = self.dots.validate_dot(dot, keyspace, fingerprint, self.builder);
                 let has_counted = match &result {
-                    Err(Exception::Rejected(error)) => error.code == ErrorCode::Duplicate,
+                    Err(ValidationOutcome::Rejected(error)) => error.code == ErrorCode::Duplicate,
                     result => matches!(result, Ok(None)),
                 };
                 // A second record of an increment would count twice.
                 if has_counted && !self.context.is_state_durable {
-                    return Err(Exception::RepeatsIncrement);
+                    return Err(ValidationOutcome::RepeatsIncrement);
                 }
                 let logged_dot = result?;
                 return Ok(Containment { is_contained: logged_dot.is_none(), logged_dot });
@@ -205,7 +209,7 @@ fn check_update_type(
     update: &Update<'_>,
     lattice_update: &lattice::Update<'_>,
     keyspace: &Keyspace,
-) -> Result<(), Exception> {
+) -> Result<(), ValidationOutcome> {
     let result = keyspace.get_type().check_update(update.path.iter(), lattice_update);
     result.map_err(|error| reject_update_type(update, *lattice_update, keyspace, error))
 }
@@ -217,13 +221,13 @@ fn reject_update_type(
     lattice_update: lattice::Update<'_>,
     keyspace: &Keyspace,
     error: lattice::TypeError,
-) -> Exception {
+) -> ValidationOutcome {
     let declared_result = keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
     convert_type_error(declared_result.err().unwrap_or(error)).into()
 }
 
 #[cold]
-fn reject_amount(key: &[u8], amount: u64, max_amount: u64) -> Exception {
+fn reject_amount(key: &[u8], amount: u64, max_amount: u64) -> ValidationOutcome {
     let problem = format!("has max_amount = {max_amount}, and the amount of this event is {amount}");
     reject_update(ErrorCode::Malformed, key, &problem)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionSet, Threshold};
 use latchdb_disk::{FileSystem, MemoryFileSystem};
 use latchdb_store::{
-    ColdJob, ColdLane, Exception, FeedWait, MemoryPressure, QueryBudget, SnapshotShare, SnapshotStep, Store,
+    ColdJob, ColdLane, FeedWait, MemoryPressure, QueryBudget, SnapshotShard, SnapshotStep, Store, ValidationOutcome,
 };
 
 use crate::harness::{
@@ -337,7 +337,7 @@ fn full_disk_stops_eviction_and_is_named_in_the_refusal() {
     replica.context.memory_pressure = MemoryPressure::Exhausted;
     let (_, exceptions) = replica.prepare_batch(&list_updates(10..11, create_fill(0, RESULT)), 11);
     assert!(
-        matches!(&exceptions[..], [(0, Exception::Rejected(error))] if error.message.contains("the disk has less"))
+        matches!(&exceptions[..], [(0, ValidationOutcome::Rejected(error))] if error.message.contains("the disk has less"))
     );
     assert_eq!(replica.get_cold_statistics().file_count, 0);
     disk.set_available_bytes(u64::MAX);
@@ -419,7 +419,7 @@ fn state_delta_scans_cold_files_without_the_background_lane() {
     let (mut replica, _) = create_replica(0);
     complete_rounds(&mut replica, 0..1000);
     let (expected, mut chunks) = (replica.compute_digest(), Vec::new());
-    for (_, scan) in replica.begin_snapshot_sections(0, SnapshotShare::Everything) {
+    for (_, scan) in replica.begin_snapshot_sections(0, SnapshotShard::Everything) {
         loop {
             match replica.poll_snapshot(scan) {
                 SnapshotStep::Chunk(chunk) => chunks.push(chunk),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::{Operation, RegionId, RegionSet};
 use latchdb_disk::MemoryFileSystem;
-use latchdb_store::{Epoch, Exception, ScanId, Store};
+use latchdb_store::{Epoch, ScanId, Store, ValidationOutcome};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
@@ -155,7 +155,7 @@ impl Cluster {
             }
         }
         let (batch, exceptions) = node.replica.prepare_batch(&updates, self.log.len() as u64 + 1);
-        for (offset, _) in exceptions.iter().rev().filter(|(_, exception)| *exception == Exception::Blocked) {
+        for (offset, _) in exceptions.iter().rev().filter(|(_, exception)| *exception == ValidationOutcome::Blocked) {
             updates.remove(*offset as usize);
         }
         updates.retain(|update| node.replica.validate_update(update.clone()) == Outcome::Added);

@@ -38,7 +38,7 @@ fn copy_keys(replica: &mut Replica) -> Batch {
     let copy = replica.read_moved_keys(source, destination, &mut MoveCursor::default()).unwrap().unwrap();
     let (mut builder, context) = (PayloadBuilder::default(), OriginContext { is_privileged: true, ..replica.context });
     assert!(replica.prepare_updates(&copy, &context, &mut builder, &mut Vec::new()));
-    let batch = Batch { region: context.region, timestamp: 5, payload: builder.finish() };
+    let batch = Batch { region: context.region, timestamp: 5, payload: builder.take_payload() };
     replica.apply_batches([&batch]);
     batch
 }

@@ -49,7 +49,7 @@ fn earlier_keyspace_recognizes_its_events_also_after_a_move() {
     let copy = replica.read_moved_keys(source, destination, &mut MoveCursor::default()).unwrap().unwrap();
     let (mut builder, context) = (PayloadBuilder::default(), OriginContext { is_privileged: true, ..replica.context });
     assert!(replica.prepare_updates(&copy, &context, &mut builder, &mut Vec::new()));
-    replica.apply_batches([&Batch { region: RegionId(0), timestamp: 2, payload: builder.finish() }]);
+    replica.apply_batches([&Batch { region: RegionId(0), timestamp: 2, payload: builder.take_payload() }]);
     replica.apply_schema_change(&SchemaChange::FinishMove { source: "old".into(), copy_timestamp: 2 }).unwrap();
     replica.finalize_keys(2);
     assert_eq!(replica.validate_update(create_update("moved:ada", create_tally("match-1"))), Outcome::Contained);

@@ -8,8 +8,8 @@ use latchdb_command::{
 };
 use latchdb_schema::SchemaChange;
 use latchdb_store::{
-    ColdJob, Epoch, Exception, MemoryPressure, OriginContext, PayloadBuilder, ScanId, SnapshotStep, Store, UpdateBatch,
-    WatchId, WriterOwner,
+    ColdJob, Epoch, MemoryPressure, OriginContext, PayloadBuilder, ScanId, SnapshotStep, Store, UpdateBatch,
+    ValidationOutcome, WatchId, WriterOwner,
 };
 
 pub const REGION_NAMES: [&str; 3] = ["eu", "us", "ap"];
@@ -74,7 +74,7 @@ pub fn create_increment(region: u8, sequence: u64, amount: u64) -> Operation<'st
 pub fn create_registration(region: u8, number: u64, timestamp: Timestamp) -> Batch {
     let mut builder = PayloadBuilder::default();
     builder.register_writer(WriterId::new(ReplicaId(region.into()), number), STREAM);
-    Batch { region: RegionId(region), timestamp, payload: builder.finish() }
+    Batch { region: RegionId(region), timestamp, payload: builder.take_payload() }
 }
 
 pub fn create_threshold(key: &str, threshold: Threshold<'static>) -> Condition<'static> {
@@ -169,7 +169,11 @@ impl Replica {
     }
 
     /// Returns the batch, which is not applied, and the exceptions.
-    pub fn prepare_batch(&mut self, updates: &[TestUpdate], timestamp: Timestamp) -> (Batch, Vec<(u32, Exception)>) {
+    pub fn prepare_batch(
+        &mut self,
+        updates: &[TestUpdate],
+        timestamp: Timestamp,
+    ) -> (Batch, Vec<(u32, ValidationOutcome)>) {
         let (mut packer, mut buffer) = (UpdatePacker::default(), Vec::new());
         for TestUpdate { key, path, operation } in updates {
             packer.push(&Update { key, path: Path::pack(path, &mut buffer), operation: *operation }).unwrap();
@@ -180,7 +184,7 @@ impl Replica {
             return self.prepare_batch(updates, timestamp);
         }
         assert_eq!(is_dependent, builder.get_size() > 0);
-        (Batch { region: self.context.region, timestamp, payload: builder.finish() }, exceptions)
+        (Batch { region: self.context.region, timestamp, payload: builder.take_payload() }, exceptions)
     }
 
     pub fn validate_update(&mut self, update: TestUpdate) -> Outcome {
@@ -188,15 +192,19 @@ impl Replica {
             (batch, exceptions) if exceptions.is_empty() && batch.payload.is_empty() => Outcome::Contained,
             (_, exceptions) if exceptions.is_empty() => Outcome::Added,
             (batch, exceptions) => {
-                assert!(batch.payload.is_empty() || exceptions[0].1 == Exception::AwaitsRuling);
+                assert!(batch.payload.is_empty() || exceptions[0].1 == ValidationOutcome::AwaitsRuling);
                 match &exceptions[0].1 {
-                    Exception::Blocked => unreachable!("the request has no earlier update"),
-                    Exception::RepeatsRuling | Exception::RepeatsIncrement => unreachable!("the state is durable"),
-                    Exception::AwaitsRuling => Outcome::AwaitsRuling,
-                    Exception::Deferred | Exception::Loading | Exception::Late { .. } => Outcome::Deferred,
-                    Exception::Forward(region) => Outcome::Forwarded(region.0),
-                    Exception::Undecided(owner) => Outcome::Undecided(*owner),
-                    Exception::Rejected(error) => Outcome::Rejected(error.code),
+                    ValidationOutcome::Blocked => unreachable!("the request has no earlier update"),
+                    ValidationOutcome::RepeatsRuling | ValidationOutcome::RepeatsIncrement => {
+                        unreachable!("the state is durable")
+                    }
+                    ValidationOutcome::AwaitsRuling => Outcome::AwaitsRuling,
+                    ValidationOutcome::Deferred | ValidationOutcome::Loading | ValidationOutcome::Late { .. } => {
+                        Outcome::Deferred
+                    }
+                    ValidationOutcome::Forward(region) => Outcome::Forwarded(region.0),
+                    ValidationOutcome::Undecided(owner) => Outcome::Undecided(*owner),
+                    ValidationOutcome::Rejected(error) => Outcome::Rejected(error.code),
                 }
             }
         }

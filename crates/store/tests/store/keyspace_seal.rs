@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, QueryPacker, Threshold};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_store::Exception;
+use latchdb_store::ValidationOutcome;
 
 use crate::harness::{
     Outcome, Replica, create_feed_query, create_fill, create_final_query, create_increment, create_tally,
@@ -91,7 +91,7 @@ fn seal_replaces_the_seal_of_a_full_round_and_a_ruling_still_waits_for_the_water
 
     let (batch, exceptions) =
         replica.prepare_batch(&[create_update("matches:disputed", create_ruling(&[(0, "cy")]))], 5);
-    assert_eq!(exceptions, [(0, Exception::AwaitsRuling)]);
+    assert_eq!(exceptions, [(0, ValidationOutcome::AwaitsRuling)]);
     replica.apply_batches([&batch]);
     assert_eq!(replica.run_query(&build_outcome_query("matches:disputed")), Ok(Answer::Pending));
     replica.finalize_keys(5);
@@ -104,7 +104,7 @@ fn seal_replaces_the_seal_of_a_full_round_and_a_ruling_still_waits_for_the_water
 fn unfinished_seal_accepts_replayed_updates_after_a_restore() {
     let mut replica = Replica::new(0);
     begin_seal(&mut replica, "wins");
-    replica.hold_finality(1, Vec::new());
+    replica.suspend_finality(1, Vec::new());
     assert_eq!(replica.validate_update(create_update("wins:a", create_tally("1"))), Outcome::Added);
     replica.context.is_admitted_globally = false;
     assert_eq!(

@@ -100,7 +100,7 @@ fn only_the_winners_of_a_decided_race_stay_in_memory() {
     update_keys(&mut replica, "laps", 0..100, &[Operation::Max(5), Operation::Seal]);
     let mut builder = PayloadBuilder::default();
     replica.prepare_claims(|_| true, &mut builder);
-    replica.apply_batches([&Batch { region: RegionId(0), timestamp: 2, payload: builder.finish() }]);
+    replica.apply_batches([&Batch { region: RegionId(0), timestamp: 2, payload: builder.take_payload() }]);
     for (watermark, expected_key_count) in [(1, 100), (2, 2)] {
         replica.finalize_keys(watermark);
         replica.finish_eviction();

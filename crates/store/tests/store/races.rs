@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_command::{ErrorCode, Operation, RegionId, RegionSet, Timestamp};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Exception, MoveCursor, PayloadBuilder};
+use latchdb_store::{MoveCursor, PayloadBuilder, ValidationOutcome};
 
 use crate::harness::{
     Batch, Outcome, Replica, TestUpdate, create_feed_query, create_increment, create_tally, create_update,
@@ -36,7 +36,7 @@ fn prepare_claims(replica: &Replica, timestamp: Timestamp) -> Batch {
     let mut builder = PayloadBuilder::default();
     replica.prepare_claims(|_| true, &mut builder);
     assert!(builder.has_sealable_update());
-    Batch { region: RegionId(0), timestamp, payload: builder.finish() }
+    Batch { region: RegionId(0), timestamp, payload: builder.take_payload() }
 }
 
 /// Returns the names of the winners in order of position.
@@ -125,7 +125,7 @@ fn retirement_and_activation_wait_for_undecided_claims() {
 
 fn list_deferred_offsets(replica: &mut Replica, updates: &[TestUpdate]) -> Vec<u32> {
     let (_, exceptions) = replica.prepare_batch(updates, 1);
-    assert!(exceptions.iter().all(|(_, exception)| *exception == Exception::Deferred), "{exceptions:?}");
+    assert!(exceptions.iter().all(|(_, exception)| *exception == ValidationOutcome::Deferred), "{exceptions:?}");
     exceptions.into_iter().map(|(offset, _)| offset).collect()
 }
 
@@ -285,7 +285,7 @@ fn copy_during_a_hold_waits_for_the_claims_but_not_for_their_decision() {
     for change in replica.get_schema().plan_move("laps", "moved", "keyspaces.moved.type = 'tally'", &[]).unwrap() {
         replica.apply_schema_change(&change).unwrap();
     }
-    replica.hold_finality(1, Vec::new());
+    replica.suspend_finality(1, Vec::new());
     let can_copy_end = |replica: &Replica| {
         let ((source, destination), mut cursor) = (replica.find_unfinished_move().unwrap(), MoveCursor::default());
         (0..3).any(|_| replica.read_moved_keys(source, destination, &mut cursor).unwrap().is_none())

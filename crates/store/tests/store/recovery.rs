@@ -18,7 +18,7 @@ fn hold_accepts_updates_to_closed_keys_until_its_release_key_closes() {
     replica.finalize_keys(1);
     replica.commit_update("prizes:closed", Operation::Seal, 2);
     let watermarks = replica.list_keyspace_watermarks();
-    replica.hold_finality(1, watermarks);
+    replica.suspend_finality(1, watermarks);
     replica.finalize_keys(3);
     let read_final = |replica: &mut Replica, key| replica.run_query(&create_final_query(key));
     assert_eq!(read_final(&mut replica, "prizes:final"), Ok(Answer::Final(FinalValue::Integer(0))));
@@ -26,7 +26,7 @@ fn hold_accepts_updates_to_closed_keys_until_its_release_key_closes() {
     assert_eq!(validate_tally(&mut replica, "prizes:final"), Outcome::Rejected(ErrorCode::Sealed));
     let (replay, _) = replica.prepare_batch(&[create_update("prizes:closed", create_tally("a"))], 4);
 
-    let release_key = String::from_utf8(replica.get_hold_release_key().unwrap().to_vec()).unwrap();
+    let release_key = String::from_utf8(replica.get_suspension_release_key().unwrap().to_vec()).unwrap();
     replica.context.is_privileged = true;
     replica.commit_update(&release_key, create_fill(0, ""), 6);
     replica.finalize_keys(5);
@@ -37,27 +37,27 @@ fn hold_accepts_updates_to_closed_keys_until_its_release_key_closes() {
     assert_eq!(read_final(&mut replica, "prizes:closed"), Ok(Answer::Final(FinalValue::Integer(1))));
 
     // The release key of one hold does not end the next.
-    replica.hold_finality(2, Vec::new());
+    replica.suspend_finality(2, Vec::new());
     replica.finalize_keys(7);
-    assert!(replica.get_hold_release_key().is_some());
+    assert!(replica.get_suspension_release_key().is_some());
 }
 
 #[test]
 fn hold_with_a_logged_end_ends_only_with_it_and_even_without_its_release_key() {
     let [mut replica, mut survivor] = [0, 1].map(Replica::new);
     for replica in [&mut replica, &mut survivor] {
-        replica.hold_finality(1, Vec::new());
-        replica.set_hold_end(u64::MAX);
+        replica.suspend_finality(1, Vec::new());
+        replica.set_suspension_end(u64::MAX);
         replica.commit_update("prizes:closed", Operation::Seal, 2);
     }
-    let release_key = String::from_utf8(replica.get_hold_release_key().unwrap().to_vec()).unwrap();
+    let release_key = String::from_utf8(replica.get_suspension_release_key().unwrap().to_vec()).unwrap();
     replica.context.is_privileged = true;
     replica.commit_update(&release_key, create_fill(0, ""), 6);
-    assert_eq!(replica.find_unrecorded_hold_end(), None);
+    assert_eq!(replica.find_unrecorded_suspension_end(), None);
     replica.finalize_keys(7);
     assert_eq!(replica.run_query(&create_final_query("prizes:closed")), Ok(Answer::Pending));
 
-    survivor.set_hold_end(replica.find_unrecorded_hold_end().unwrap());
+    survivor.set_suspension_end(replica.find_unrecorded_suspension_end().unwrap());
     survivor.finalize_keys(5);
     assert_eq!(survivor.validate_update(create_update("prizes:closed", create_tally("a"))), Outcome::Deferred);
     assert_eq!(survivor.run_query(&create_final_query("prizes:closed")), Ok(Answer::Pending));
@@ -71,7 +71,7 @@ fn hold_does_not_reopen_a_key_that_was_final_in_the_backup() {
     original.commit_update("prizes:final", Operation::Seal, 1);
     original.finalize_keys(1);
     let mut restored = Replica::from_snapshot(0, &original.take_snapshot(0));
-    restored.hold_finality(1, original.list_keyspace_watermarks());
+    restored.suspend_finality(1, original.list_keyspace_watermarks());
     assert_eq!(restored.validate_update(create_update("prizes:final", create_tally("b"))), Outcome::Deferred);
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, Update, UpdatePacker, WriterId};
 use latchdb_disk::MemoryFileSystem;
-use latchdb_store::{Exception, OriginContext, PayloadBuilder, Store, WriterOwner};
+use latchdb_store::{OriginContext, PayloadBuilder, Store, ValidationOutcome, WriterOwner};
 
 use crate::harness::{Replica, create_fill, create_increment, create_tally, create_update};
 
@@ -24,7 +24,7 @@ fn acknowledgement_of_an_unfired_event_keeps_its_order_with_the_updates_of_its_k
     assert!(
         matches!(
             &exceptions[..],
-            [(1, Exception::Blocked), (2, Exception::Blocked), (3, Exception::Rejected(error)), (4, Exception::Blocked)]
+            [(1, ValidationOutcome::Blocked), (2, ValidationOutcome::Blocked), (3, ValidationOutcome::Rejected(error)), (4, ValidationOutcome::Blocked)]
                 if error.code == ErrorCode::Lagging
         ),
         "{exceptions:?}"
@@ -50,7 +50,7 @@ fn updates_of_a_cold_key_go_to_its_home_region_together() {
     }
     let (context, mut exceptions) = (OriginContext { ..forwarder.context }, Vec::new());
     Store::prepare_updates(forwarder, &packer.finish(), &context, &mut PayloadBuilder::default(), &mut exceptions);
-    assert_eq!(exceptions, [0, 1].map(|index| (index, Exception::Forward(RegionId(0)))));
+    assert_eq!(exceptions, [0, 1].map(|index| (index, ValidationOutcome::Forward(RegionId(0)))));
 }
 
 #[test]
@@ -64,8 +64,9 @@ fn increment_of_an_unknown_writer_goes_to_its_issuer_before_the_home_region() {
         create_update("spend_eu:b", Operation::Seal),
         create_update("spend_eu:b", unknown),
     ];
-    let (forward, undecided) = (Exception::Forward(RegionId(0)), Exception::Undecided(WriterOwner::Unknown { issuer }));
-    let expected = [forward.clone(), undecided, Exception::Blocked, forward, Exception::Blocked];
+    let (forward, undecided) =
+        (ValidationOutcome::Forward(RegionId(0)), ValidationOutcome::Undecided(WriterOwner::Unknown { issuer }));
+    let expected = [forward.clone(), undecided, ValidationOutcome::Blocked, forward, ValidationOutcome::Blocked];
     assert_eq!(Replica::new(1).prepare_batch(&updates, 2).1, Vec::from_iter((0..).zip(expected)));
 }
 
@@ -74,7 +75,7 @@ fn updates_after_a_forwarded_seal_go_to_the_home_region_with_it() {
     let operations = [Operation::Seal, create_increment(1, 1, 1), Operation::Seal];
     let (_, exceptions) =
         Replica::new(1).prepare_batch(&operations.map(|operation| create_update("spend_eu:a", operation)), 2);
-    assert_eq!(exceptions, [0, 1, 2].map(|index| (index, Exception::Forward(RegionId(0)))));
+    assert_eq!(exceptions, [0, 1, 2].map(|index| (index, ValidationOutcome::Forward(RegionId(0)))));
 }
 
 #[test]
@@ -101,7 +102,10 @@ fn finishers_on_different_routes_do_not_wait_for_each_other() {
     let issuer = ReplicaId(0);
     let remote = Operation::Increment { amount: 2, dot: Dot { writer_id: WriterId::new(issuer, 2), sequence: 1 } };
     let updates = [create_update("kills:ada", remote), create_update("kills:bob", create_increment(0, 1, 2))];
-    assert_eq!(replica.prepare_batch(&updates, 2).1, [(0, Exception::Undecided(WriterOwner::Unknown { issuer }))]);
+    assert_eq!(
+        replica.prepare_batch(&updates, 2).1,
+        [(0, ValidationOutcome::Undecided(WriterOwner::Unknown { issuer }))]
+    );
 }
 
 #[test]
@@ -118,7 +122,7 @@ fn unapplied_token_fails_only_the_update_that_would_finish_a_key_and_blocks_its_
     ];
     let (_, exceptions) = replica.prepare_batch(&updates, 2);
     assert!(
-        matches!(&exceptions[..], [(1, Exception::Rejected(error)), (3, Exception::Blocked)] if error.code == ErrorCode::Refused),
+        matches!(&exceptions[..], [(1, ValidationOutcome::Rejected(error)), (3, ValidationOutcome::Blocked)] if error.code == ErrorCode::Refused),
         "{exceptions:?}"
     );
 }
@@ -138,5 +142,5 @@ fn seal_of_a_cold_tally_waits_for_the_event_that_its_stub_has_accepted() {
     }
     let (context, mut exceptions) = (OriginContext { ..replica.context }, Vec::new());
     Store::prepare_updates(&mut replica, &packer.finish(), &context, &mut PayloadBuilder::default(), &mut exceptions);
-    assert_eq!(exceptions, [(1, Exception::Blocked)]);
+    assert_eq!(exceptions, [(1, ValidationOutcome::Blocked)]);
 }

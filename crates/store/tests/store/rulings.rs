@@ -1,7 +1,7 @@
 //! Rounds with `requires_seal`, disputes and rulings.
 
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, RegionSet, Ruling, Timestamp, Update};
-use latchdb_store::{Exception, KeyState};
+use latchdb_store::{KeyState, ValidationOutcome};
 
 use crate::harness::{Batch, Outcome, Replica, create_fill, create_final_query, create_update};
 
@@ -43,7 +43,7 @@ pub fn create_list_answer(values: &[&str]) -> Result<Answer, ErrorCode> {
 
 fn prepare_ruling(replica: &mut Replica, value: &str, timestamp: Timestamp) -> Batch {
     let (batch, exceptions) = replica.prepare_batch(&[create_update(KEY, create_ruling(&[(1, value)]))], timestamp);
-    assert_eq!(exceptions, [(0, Exception::AwaitsRuling)]);
+    assert_eq!(exceptions, [(0, ValidationOutcome::AwaitsRuling)]);
     batch
 }
 
@@ -188,12 +188,12 @@ fn repeated_ruling_is_logged_again_once_it_has_won() {
     replica.apply_batches([&ruling]);
     replica.context.is_state_durable = false;
     let build_request = |value| [create_update(KEY, create_ruling(&[(1, value)]))];
-    let late = Exception::Late { close_timestamp: 7, has_home_region: false };
+    let late = ValidationOutcome::Late { close_timestamp: 7, has_home_region: false };
     assert_eq!(replica.prepare_batch(&build_request("bob"), 8).1, [(0, late)]);
     replica.finalize_keys(7);
     assert!(prepare_ruling(&mut replica, "cy", 8).payload.is_empty());
     let (repetition, exceptions) = replica.prepare_batch(&build_request("bob"), 8);
-    assert_eq!(exceptions, [(0, Exception::RepeatsRuling)]);
+    assert_eq!(exceptions, [(0, ValidationOutcome::RepeatsRuling)]);
 
     let mut restarted = create_disputed_replica(0);
     restarted.apply_batches([&repetition]);

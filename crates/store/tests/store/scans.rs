@@ -1,7 +1,7 @@
 //! Snapshots and digests that span many steps while writes continue.
 
 use latchdb_command::{Condition, Operation, Path, Query, RegionId, RegionSet, Threshold};
-use latchdb_store::{Epoch, Shard, SnapshotSection, SnapshotShare, Store};
+use latchdb_store::{Epoch, Shard, SnapshotSection, SnapshotShard, Store};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -56,15 +56,16 @@ impl Writer {
 }
 
 #[test]
-fn sections_of_all_shares_have_each_key_once_although_writes_continue() {
+fn sections_of_all_snapshot_shards_have_each_key_once_although_writes_continue() {
     let mut writer = Writer::new(5);
     let mut replica = writer.create_loaded_replica();
     replica.commit_updates(&["e1", "e2", "e3"].map(|event| create_update("wins:a", create_tally(event))), 1);
     replica.commit_update("wins:a", Operation::FeedAck { trigger: "prize", group: "payer" }, 1);
     let expected = (replica.compute_digest(), replica.get_key_count());
-    let shards = (0..3).map(|index| SnapshotShare::Lattices(Shard { index, count: 3 }));
-    let shares = shards.chain([SnapshotShare::Counters]);
-    let scans = Vec::from_iter(shares.flat_map(|share| replica.begin_snapshot_sections(0, share)));
+    let shards = (0..3).map(|index| SnapshotShard::Lattices(Shard { index, count: 3 }));
+    let snapshot_shards = shards.chain([SnapshotShard::Counters]);
+    let scans =
+        Vec::from_iter(snapshot_shards.flat_map(|snapshot_shard| replica.begin_snapshot_sections(0, snapshot_shard)));
     let (mut copy, mut key_count) = (Replica::new(1), 0);
     for (section, scan) in scans {
         writer.write_batch(&mut replica, 2000);
@@ -83,7 +84,7 @@ fn sections_of_all_shares_have_each_key_once_although_writes_continue() {
 
 fn take_delta(replica: &mut Replica, since: Epoch) -> Vec<Vec<u8>> {
     let mut chunks = Vec::new();
-    for (_, scan) in replica.begin_snapshot_sections(since, SnapshotShare::Everything) {
+    for (_, scan) in replica.begin_snapshot_sections(since, SnapshotShard::Everything) {
         replica.finish_snapshot(scan, &mut chunks);
     }
     chunks

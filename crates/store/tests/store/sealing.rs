@@ -1,7 +1,7 @@
 //! Closing, finality and freezing.
 
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, RegionId, RegionSet};
-use latchdb_store::{Exception, KeyState};
+use latchdb_store::{KeyState, ValidationOutcome};
 
 use crate::harness::{
     Outcome, Replica, create_fill, create_final_query, create_increment, create_tally, create_update,
@@ -185,6 +185,6 @@ fn request_blocks_only_the_updates_after_one_that_closes_their_key() {
         ("rounds:started", create_fill(0, "late"), true),
     ];
     let (_, exceptions) = replica.prepare_batch(&cases.map(|(key, operation, _)| create_update(key, operation)), 2);
-    let blocked = (0..).zip(cases).filter(|(_, case)| case.2).map(|(index, _)| (index, Exception::Blocked));
+    let blocked = (0..).zip(cases).filter(|(_, case)| case.2).map(|(index, _)| (index, ValidationOutcome::Blocked));
     assert_eq!(exceptions, Vec::from_iter(blocked));
 }

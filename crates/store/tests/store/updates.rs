@@ -1,8 +1,8 @@
 //! The origin's validation, dots, and the key table under growth.
 
 use latchdb_command::{Answer, ErrorCode, Operation, RegionId};
-use latchdb_store::Exception;
 use latchdb_store::MemoryPressure;
+use latchdb_store::ValidationOutcome;
 use proptest::prelude::*;
 
 use crate::harness::{Outcome, Replica, create_fill, create_increment, create_tally, create_update};
@@ -36,7 +36,7 @@ fn reports_exceptions_by_item_index_and_keeps_the_other_updates() {
         create_update(if index % 70 == 69 { "nowhere:a" } else { "shots:a" }, create_increment(0, index + 1, 1))
     };
     let (batch, exceptions) = replica.prepare_batch(&(0..200).map(create_item).collect::<Vec<_>>(), 1);
-    assert!(matches!(exceptions[..], [(69, Exception::Rejected(_)), (139, Exception::Rejected(_))]));
+    assert!(matches!(exceptions[..], [(69, ValidationOutcome::Rejected(_)), (139, ValidationOutcome::Rejected(_))]));
     assert_eq!(replica.check_at_least("shots:a", 1), Ok(Answer::Pending));
     replica.apply_batches([&batch]);
     replica.assert_total("shots:a", 198);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::{Dot, ErrorCode, Operation, RegionSet, ReplicaId, StreamId, WriterId};
-use latchdb_store::{Exception, StreamSuccession, UpdateBatch, WriterOwner};
+use latchdb_store::{StreamSuccession, UpdateBatch, ValidationOutcome, WriterOwner};
 use proptest::prelude::*;
 
 use crate::harness::*;
@@ -71,7 +71,7 @@ fn logs_a_dot_once_within_one_batch() {
     let updates = [3, 1, 2, 3, 4, 2].map(|sequence| create_unit_increment("shots:a", 1, sequence));
     let mut replica = Replica::new(0);
     let (batch, exceptions) = replica.prepare_batch(&updates, 2);
-    assert_eq!(exceptions, [3, 5].map(|index| (index, Exception::Undecided(WriterOwner::UnappliedBatch))));
+    assert_eq!(exceptions, [3, 5].map(|index| (index, ValidationOutcome::Undecided(WriterOwner::UnappliedBatch))));
     replica.apply_batches([&batch]);
     replica.assert_total("shots:a", 4);
 }
@@ -199,7 +199,7 @@ fn dot_that_one_region_has_logged_is_rejected_for_the_keyspaces_of_another() {
     issuer.apply_batches([&home.commit_updates(&[create_item("spend_eu:a", 3)], 3)]);
     assert_eq!(issuer.validate_update(create_item("spend_eu:a", 3)), Outcome::Forwarded(0));
     let (_, exceptions) = issuer.prepare_batch(&[2, 3, 4].map(|sequence| create_item("shots:a", sequence)), 4);
-    assert!(matches!(&exceptions[..], [(1, Exception::Rejected(error))] if error.code == ErrorCode::Malformed));
+    assert!(matches!(&exceptions[..], [(1, ValidationOutcome::Rejected(error))] if error.code == ErrorCode::Malformed));
 }
 
 #[test]
@@ -314,6 +314,6 @@ fn counted_dot_needs_confirmed_copies_with_or_without_its_fingerprint() {
         assert_eq!(replica.validate_update(increment.clone()), expected);
         replica.context.is_state_durable = false;
         let (batch, exceptions) = replica.prepare_batch(std::slice::from_ref(&increment), 3);
-        assert_eq!((batch.payload, exceptions), (Vec::new(), vec![(0, Exception::RepeatsIncrement)]));
+        assert_eq!((batch.payload, exceptions), (Vec::new(), vec![(0, ValidationOutcome::RepeatsIncrement)]));
     }
 }

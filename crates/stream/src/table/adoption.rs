@@ -9,7 +9,7 @@ use crate::watermark::{Scope, StreamBounds};
 
 impl StreamTable {
     /// Returns the regions in which the table `streams` of another replica has applied all that this table has,
-    /// except for markers.
+    /// except for recovery dependencies.
     pub fn find_dominating_regions(&self, streams: &[StreamState]) -> RegionSet {
         let forgotten = streams
             .iter()
@@ -28,7 +28,7 @@ impl StreamTable {
             let is_open = |state: &StreamState| state.descriptor == own.descriptor && state.close.is_none();
             own.close.as_ref().is_some_and(|close| close.loss.is_some()) && streams.iter().any(is_open)
         };
-        let ahead = self.streams.iter().filter(|own| !own.is_marker()).filter(|own| {
+        let ahead = self.streams.iter().filter(|own| !own.is_recovery_dependency()).filter(|own| {
             own.sequence > positions.get_sequence(own.descriptor.stream)
                 || lacks_forgotten_stream(own)
                 || lacks_lossy_close(own)
@@ -42,7 +42,7 @@ impl StreamTable {
         for state in adopted() {
             let index = self.insert_stream(state.descriptor, state.region);
             let own = &mut self.streams[index];
-            if own.is_marker() {
+            if own.is_recovery_dependency() {
                 continue;
             }
             assert!(state.sequence >= own.sequence, "adopted state is behind in {:?}", state.descriptor);

@@ -5,7 +5,8 @@
 //! lowered, and nothing counts twice. That result depends on the inputs, so one replica computes it, and every other one adopts
 //! it. An adopter keeps a column that is greater, so whatever it has of the two frontiers must be within one of them.
 //!
-//! If no two states allow that, the others first add a pin. None of those can then adopt the result before it is merged too.
+//! If no two states allow that, the others first add a merge dependency. None of those can then adopt the result before
+//! it is merged too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -33,10 +34,12 @@ pub struct RegionState {
 }
 
 impl RegionState {
-    /// Omits the markers, which no other entry depends on.
+    /// Omits the recovery dependencies, which no other entry depends on.
     pub fn select(streams: &[StreamState], region: RegionId) -> RegionState {
         let is_included = |state: &&StreamState| {
-            state.region == region && !state.is_marker() && (state.sequence > 0 || state.descriptor.is_genesis())
+            state.region == region
+                && !state.is_recovery_dependency()
+                && (state.sequence > 0 || state.descriptor.is_genesis())
         };
         let mut states = Vec::from_iter(streams.iter().filter(is_included).cloned());
         states.sort_unstable_by_key(|state| state.descriptor.stream);
@@ -84,12 +87,12 @@ impl RegionState {
         })
     }
 
-    /// Lowers the positions of `frontier` that this state has not applied. A state with a pin may have greater columns than
-    /// another with the same batches, so all positions of its region are then dropped.
+    /// Lowers the positions of `frontier` that this state has not applied. A state with a merge dependency may have
+    /// greater columns than another with the same batches, so all positions of its region are then dropped.
     pub fn limit_frontier(&self, frontier: &Frontier, is_in_region: impl Fn(StreamId) -> bool) -> Frontier {
-        let has_pin = self.states.iter().any(StreamState::is_pin);
+        let has_merge_dependency = self.states.iter().any(StreamState::is_merge_dependency);
         let limit_position = |&(stream, sequence): &Position| {
-            let limit = if has_pin { 0 } else { self.get_sequence(stream) };
+            let limit = if has_merge_dependency { 0 } else { self.get_sequence(stream) };
             (stream, if is_in_region(stream) { sequence.min(limit) } else { sequence })
         };
         frontier.get_positions().iter().map(limit_position).collect()
@@ -184,7 +187,7 @@ impl RegionSurvey {
         self.plan_merge(replica).filter(|(_, obstacle)| obstacle.is_none()).map(|(source, _)| source)
     }
 
-    /// Returns a member that must add a pin before `select_source` can have a result.
+    /// Returns a member that must add a merge dependency before `select_source` can have a result.
     pub fn select_pinned_member(&self, replica: ReplicaId) -> Option<ReplicaId> {
         self.plan_merge(replica)?.1
     }
@@ -211,14 +214,14 @@ impl RegionSurvey {
             missing.any(|&(stream, sequence)| states[source].get_sequence(stream) >= sequence)
         };
         let is_adoptable = |source: usize, adopter: usize| {
-            let is_foreign_pin = |state: &StreamState| {
-                state.is_pin()
+            let is_foreign_merge_dependency = |state: &StreamState| {
+                state.is_merge_dependency()
                     && [own, source].iter().all(|&input| states[input].get_sequence(state.descriptor.stream) == 0)
             };
             let is_within = |input: usize| {
                 timestamps.values().all(|values| values[adopter].min(values[own].max(values[source])) <= values[input])
             };
-            is_within(own) || is_within(source) || states[adopter].states.iter().any(is_foreign_pin)
+            is_within(own) || is_within(source) || states[adopter].states.iter().any(is_foreign_merge_dependency)
         };
         let members = Vec::from_iter(self.reports.keys().copied());
         let find_obstacle = |source: usize| (0..states.len()).find(|&adopter| !is_adoptable(source, adopter));

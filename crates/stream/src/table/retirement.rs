@@ -28,8 +28,8 @@ impl StreamTable {
         let repeat_stream = |state: &StreamState| {
             std::iter::repeat_n(state.descriptor.stream, if can_repeat_streams && state.is_intact() { 2 } else { 1 })
         };
-        // Two replicas with different markers must be able to apply each other's batches.
-        closed.filter(|state| !state.is_marker()).flat_map(repeat_stream).collect()
+        // Two replicas with different recovery dependencies must be able to apply each other's batches.
+        closed.filter(|state| !state.is_recovery_dependency()).flat_map(repeat_stream).collect()
     }
 
     /// Applies `Control::retired` of the batch at `sequence` of the stream at `index`.

@@ -455,7 +455,7 @@ impl Model for StorageModel {
                 && !awaits_removal
                 && knowledge == state.decided
             {
-                // The replica's own target is the frontier that a graceful stop has deposited with its peers.
+                // The replica's own target is the frontier that a graceful stop has recorded with its peers.
                 let catch_up_targets = applied;
                 steps.push((
                     State { verified: 0, disk_loss_count: state.disk_loss_count + 1, ..*state },

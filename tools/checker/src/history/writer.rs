@@ -34,7 +34,7 @@ impl<W: Write> HistoryWriter<W> {
     }
 
     /// Flushes the buffer and returns the output.
-    pub fn finish(self) -> io::Result<W> {
+    pub fn finish_history(self) -> io::Result<W> {
         self.output.into_inner().map_err(io::IntoInnerError::into_error)
     }
 

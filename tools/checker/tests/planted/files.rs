@@ -10,7 +10,7 @@ fn write_file(directory: &Path, name: &str, clock_uncertainty_us: u64, events: &
     let path = directory.join(name);
     let mut writer = HistoryWriter::create(&path, &Header::new(SCHEMA, clock_uncertainty_us)).unwrap();
     events.iter().for_each(|event| writer.write_event(event).unwrap());
-    writer.finish().unwrap();
+    writer.finish_history().unwrap();
     path
 }
 

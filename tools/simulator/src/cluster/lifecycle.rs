@@ -31,7 +31,7 @@ impl Cluster {
         }
     }
 
-    /// Adds machines without processes. Those of a new region are its founders.
+    /// Adds machines without processes. Those of a new region are its initial members.
     pub fn add_nodes(&mut self, definitions: Vec<MemberDefinition>, join_catalog: &[u8]) {
         let known_region_count = self.region_names.len();
         for definition in definitions {
@@ -44,7 +44,7 @@ impl Cluster {
                 definition,
                 region,
                 join_catalog: join_catalog.to_vec(),
-                is_founder: region >= known_region_count,
+                is_initial_member: region >= known_region_count,
                 disk,
                 contents: DiskContents::default(),
                 disk_losses: Vec::new(),
@@ -66,7 +66,7 @@ impl Cluster {
             genesis: self.genesis.clone(),
             name: self.get_name(node).to_owned(),
             join_catalog: self.nodes[node].join_catalog.clone(),
-            is_founder: self.nodes[node].is_founder,
+            is_initial_member: self.nodes[node].is_initial_member,
             settings: self.settings.clone(),
             seed: self.random.draw_seed(),
             wall_clock: (WALL_CLOCK_ORIGIN + self.now).saturating_add_signed(wall_clock_error),
@@ -106,7 +106,7 @@ impl Cluster {
         self.trace_event(node, || format!("STOP {kind:?}"));
         let disk = self.nodes[node].disk.clone();
         if let Some(replica) = self.get_replica(node) {
-            self.nodes[node].is_founder &= replica.get_replicator().find_open_genesis().is_some();
+            self.nodes[node].is_initial_member &= replica.get_replicator().find_open_genesis().is_some();
             self.record_counters(node);
             disk.crash_after_operations(Some(self.random.draw_range(0..=4)));
             if !self.get_process(node).log_queue.is_empty() {

@@ -19,8 +19,8 @@ pub struct Node {
     pub region: usize,
     /// What `StartOptions::join_catalog` gets.
     pub join_catalog: Vec<u8>,
-    /// What `StartOptions::is_founder` gets. A process that sees its region start clears it.
-    pub is_founder: bool,
+    /// What `StartOptions::is_initial_member` gets. A process that sees its region start clears it.
+    pub is_initial_member: bool,
     pub disk: Arc<MemoryFileSystem>,
     /// What is durable on `disk`.
     pub contents: DiskContents,

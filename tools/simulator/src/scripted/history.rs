@@ -26,7 +26,7 @@ fn replace_machines(script: &mut Script) {
 }
 
 #[test]
-fn empty_disks_do_not_force_the_start_of_a_region_with_a_removed_founder() {
+fn empty_disks_do_not_force_the_start_of_a_region_with_a_removed_initial_member() {
     run_scripts(&[4], &Settings::default(), |script| {
         script.destroy_node(0);
         let declaration = AdminRequest::DeclareDestroyed { names: vec!["n0".to_owned()] };
@@ -37,7 +37,7 @@ fn empty_disks_do_not_force_the_start_of_a_region_with_a_removed_founder() {
         replace_machines(script);
         for node in [1, 2, 3] {
             let machine = script.cluster.get_node_mut(node);
-            (machine.join_catalog, machine.is_founder) = (join_catalog.clone(), false);
+            (machine.join_catalog, machine.is_initial_member) = (join_catalog.clone(), false);
         }
         start_nodes(script, &[1, 2, 3]);
         assert_not_started(script, 1, "latchdb bootstrap");
@@ -48,7 +48,7 @@ fn empty_disks_do_not_force_the_start_of_a_region_with_a_removed_founder() {
 }
 
 #[test]
-fn region_refuses_updates_until_its_last_founder_has_voted() {
+fn region_refuses_updates_until_its_last_initial_member_has_voted() {
     run_scripts(&[3], &Settings::default(), |script| {
         replace_machines(script);
         start_nodes(script, &[0, 1]);

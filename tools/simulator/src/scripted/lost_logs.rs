@@ -20,7 +20,7 @@ fn replace_disks(script: &mut Script, nodes: &[NodeIndex]) {
 }
 
 /// Checks that a round at node 0 becomes final only after the operator's request.
-pub fn check_hold_and_accept_loss(script: &mut Script) {
+pub fn check_suspension_and_accept_loss(script: &mut Script) {
     script.wait_until(|script| count_loss_alarms(script) == script.cluster.get_node_count());
     script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
     assert_eq!(script.run_update(0, "rounds:held", Operation::Fill { index: 0, value: b"result" }), None);
@@ -52,7 +52,7 @@ fn finality_waits_even_if_the_third_holder_has_a_close_without_its_batches() {
         stop_nodes(script, &[2]);
         replace_disks(script, &[0, 1]);
         start_nodes(script, &[2]);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
     });
 }
 
@@ -69,7 +69,7 @@ fn lost_stream_keeps_the_batches_that_another_region_has_applied() {
         script.run_for(3 * SECOND);
 
         script.heal(&[0, 1, 2], &[3, 4, 5]);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
         script.wait_for_keys();
     });
 }
@@ -272,10 +272,10 @@ fn rollback_of_a_process_that_a_survivor_has_seen_only_briefly_raises_the_alarm(
     }
 }
 
-/// The sequence of seed 20014534 at `d0034f9`. The forced close of a substitute and the search for streams that no member knows both
-/// wait for the last member.
+/// The sequence of seed 20014534 at `d0034f9`. The forced close of a loss record and the search for streams that no
+/// member knows both wait for the last member.
 #[test]
-fn substitute_with_an_accepted_close_is_not_closed_as_unknown() {
+fn loss_record_with_an_accepted_close_is_not_closed_as_unknown() {
     for heal_delay in (0..600).step_by(50).map(|delay_ms| delay_ms * SECOND / 1000) {
         run_scripts(&[9, 3], &Settings::default(), |script| {
             let (pair, others) = ([6, 7], [0, 1, 2, 3, 4, 5, 8, 9, 10]);

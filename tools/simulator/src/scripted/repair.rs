@@ -97,7 +97,7 @@ fn slow_replica_delegates_a_delta_to_another() {
 }
 
 #[test]
-fn source_and_assistants_dial_every_member_of_a_region_only_while_it_is_unreachable() {
+fn source_and_secondary_sources_dial_every_member_of_a_region_only_while_it_is_unreachable() {
     run_scripts(&[3, 6], &Settings::default(), |script| {
         script.cluster.keepalive_links.clear();
         script.run_for(3 * SECOND);

@@ -95,8 +95,8 @@ fn every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost() {
         let is_counted =
             |state: &StreamState| table.get_last_counted_bounds(state.descriptor.stream, Scope::Global).is_some();
         assert!(
-            table.get_streams().iter().any(|state| state.is_marker() && is_counted(state)),
-            "finality has awaited no marker"
+            table.get_streams().iter().any(|state| state.is_recovery_dependency() && is_counted(state)),
+            "finality has awaited no recovery dependency"
         );
     });
 }
@@ -164,7 +164,7 @@ fn keyspace_seal_that_names_a_lost_stream_takes_effect() {
 }
 
 #[test]
-fn region_starts_again_if_only_its_lost_founders_had_the_genesis_close() {
+fn region_starts_again_if_only_its_lost_initial_members_had_the_genesis_close() {
     run_scripts(&[6], &Settings::default(), |script| {
         // Node 5 does not hold the genesis stream, and writes its next checkpoint shortly after it has caught up.
         stop_nodes(script, &[5]);
@@ -346,10 +346,11 @@ fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
 }
 
 #[test]
-fn pin_outlasts_a_crash_during_the_merge_that_relies_on_it() {
+fn merge_dependency_outlasts_a_crash_during_the_merge_that_relies_on_it() {
     check_merge_of_three_states(8_000, |script| {
-        let has_pin = |script: &Script, node| get_table(script, node).get_streams().iter().any(StreamState::is_pin);
-        script.wait_until(|script| has_pin(script, 2));
+        let has_merge_dependency =
+            |script: &Script, node| get_table(script, node).get_streams().iter().any(StreamState::is_merge_dependency);
+        script.wait_until(|script| has_merge_dependency(script, 2));
         let has_merged = (0..3_000).any(|_| {
             script.run_for(10 * MILLISECOND);
             has_lost_stream(script, 0)

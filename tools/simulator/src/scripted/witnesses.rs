@@ -6,7 +6,7 @@ use latchdb_command::ReplicaId;
 use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Settings;
 
-use super::lost_logs::check_hold_and_accept_loss;
+use super::lost_logs::check_suspension_and_accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, write_scores};
 use crate::cluster::NodeIndex;
@@ -54,7 +54,7 @@ fn rollback_that_another_region_has_witnessed_raises_the_alarm_and_keeps_its_bat
         start_nodes(script, &LOCAL_NODES);
         script.run_for(SECOND * 3 / 4);
         script.heal(&LOCAL_NODES, &REMOTE_NODES);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
         script.wait_for_keys();
     });
 }
@@ -67,7 +67,7 @@ fn witnessed_rollback_is_remembered_after_the_catch_up_and_another_restart() {
         script.run_for(8 * SECOND);
         stop_nodes(script, &PAIR);
         start_nodes(script, &LOCAL_NODES);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
     });
 }
 
@@ -84,7 +84,7 @@ fn rollback_to_before_a_witnessed_close_decides_no_second_one() {
         start_nodes(script, &LOCAL_NODES);
         script.run_for(SECOND * 3 / 4);
         script.heal(&LOCAL_NODES, &REMOTE_NODES);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
         let [local, remote] = [0, 3].map(|node| script.cluster.get_replica(node).unwrap().get_replicator().get_table());
         for state in remote.get_streams().iter().filter(|state| state.close.is_some()) {
             assert_eq!(local.get_close(state.descriptor.stream), state.close.as_ref());
@@ -101,7 +101,7 @@ fn members_of_the_own_region_are_witnesses() {
             script.wait_for_keys();
             roll_back_pair(script, snapshots);
             start_nodes(script, &PAIR);
-            check_hold_and_accept_loss(script);
+            check_suspension_and_accept_loss(script);
             script.wait_for_keys();
         });
     }
@@ -123,7 +123,7 @@ fn close_whose_batches_a_rollback_has_lost_is_superseded() {
         stop_nodes(script, &[2]);
         roll_back_pair(script, snapshots);
         start_nodes(script, &LOCAL_NODES);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
     });
 }
 
@@ -168,7 +168,7 @@ fn watermark_in_the_log_of_the_third_holder_reveals_batches_that_no_disk_has() {
         stop_nodes(script, &[2]);
         roll_back_pair(script, snapshots);
         start_nodes(script, &LOCAL_NODES);
-        check_hold_and_accept_loss(script);
+        check_suspension_and_accept_loss(script);
     });
 }
 

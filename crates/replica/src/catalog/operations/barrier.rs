@@ -8,7 +8,7 @@
 //! batch. That mirror either reports the stream, or has given the catalog to the origin with its reply.
 //!
 //! If both disks are lost, the members that found the two unreachable report that pair. The barrier then waits until one of the
-//! two has reported from the log that it had, or until the substitute of their stream is closed.
+//! two has reported from the log that it had, or until the loss record of their stream is closed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -154,7 +154,7 @@ fn is_log_loss_recent(state: &ReplicatedState) -> bool {
 fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamReport> {
     (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state)).then(|| {
         let held_streams =
-            state.get_replicator().get_held_streams().list_streams().chain(state.get_pair_status().substitute);
+            state.get_replicator().get_held_streams().list_streams().chain(state.get_pair_status().loss_record);
         StreamReport {
             frontier: state.get_visible_frontier(),
             held_streams: held_streams.filter(|&stream| !state.get_table().is_closed(stream)).collect(),

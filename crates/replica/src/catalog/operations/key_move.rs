@@ -59,7 +59,7 @@ impl CatalogOperation {
         if changes.is_empty() && !destination.is_some_and(|destination| store.is_keyspace_moving(destination)) {
             return Ok(Step::Done);
         }
-        if !changes.is_empty() && store.get_hold_release_key().is_some() {
+        if !changes.is_empty() && store.get_suspension_release_key().is_some() {
             return reject("its final keys would be pending until `replica accept-loss`: run that first".to_owned());
         }
         if (schema.find_keyspace(source_name.as_bytes()).zip(schema.find_move_destination(source_name)))

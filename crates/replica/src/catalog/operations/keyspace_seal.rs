@@ -18,7 +18,7 @@ use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 
 /// Whether acknowledged updates may be missing, and can still be replayed.
 pub(super) fn is_finality_held(state: &ReplicatedState) -> bool {
-    state.get_store().get_hold_release_key().is_some() || state.list_unaccepted_losses().next().is_some()
+    state.get_store().get_suspension_release_key().is_some() || state.list_unaccepted_losses().next().is_some()
 }
 
 /// No member may hold such a stream, so a barrier does not wait to see whether it closes with a loss.

@@ -1,4 +1,4 @@
-//! `replica accept-loss`: ends the holds that follow a loss of logs or a restore.
+//! `replica accept-loss`: ends the suspensions that follow a loss of logs or a restore.
 //!
 //! This replica may not know of a loss whose stream is still open. So the request succeeds only once a catalog key that
 //! was not final at its start has become final, which no such stream allows.
@@ -44,10 +44,10 @@ impl CatalogOperation {
                 "a stream with lost logs is not closed yet, which needs every member; repeat the request",
             );
         }
-        if let Some(timestamp) = store.find_unrecorded_hold_end() {
+        if let Some(timestamp) = store.find_unrecorded_suspension_end() {
             return Ok(Step::Propose(CatalogChange::SetHoldEnd(timestamp), Vec::new()));
         }
-        if let Some(key) = store.get_hold_release_key() {
+        if let Some(key) = store.get_suspension_release_key() {
             return plan_fills([key], b"");
         }
         let check_key = self.finality_check_key.get_or_insert_with(|| find_unused_check_key(state));

@@ -39,7 +39,7 @@ use crate::catalog::join_catalog::JoinCatalog;
 use crate::interface::RequestId;
 use crate::membership::peer_reports::ReportCollector;
 use crate::membership::region_departure::check_home_regions;
-use crate::membership::region_start::list_region_starters;
+use crate::membership::region_start::list_region_genesis_proposers;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
@@ -203,13 +203,18 @@ impl Operations {
             tracing::error!(%error, "cannot move a keyspace");
         }
         self.running.retain_mut(|operation| {
-            let response =
-                match operation.advance(state, outbox, updates, &mut self.removed_before_voters, &mut self.random) {
-                    Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
-                    Ok(false) if state.get_time() < operation.deadline => return true,
-                    Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
-                    Err(error) => Err(error),
-                };
+            let response = match operation.advance_operation(
+                state,
+                outbox,
+                updates,
+                &mut self.removed_before_voters,
+                &mut self.random,
+            ) {
+                Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
+                Ok(false) if state.get_time() < operation.deadline => return true,
+                Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
+                Err(error) => Err(error),
+            };
             let response = response.map_err(|error| adjust_error(state, &operation.request, error));
             outbox.send_admin_response(operation.id, response);
             false
@@ -228,7 +233,7 @@ fn list_activations(schema: &Schema, text: &str, regions: &[String]) -> Result<V
 
 impl CatalogOperation {
     /// Returns whether the operation is complete.
-    fn advance(
+    fn advance_operation(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
@@ -430,9 +435,11 @@ pub(crate) fn describe_join(state: &ReplicatedState) -> Result<AdminResponse, Co
     }
     let streams = state.get_table().list_active_streams();
     let unstarted = streams.filter(|stream| stream.descriptor.is_genesis() && stream.close.is_none());
-    let founders = unstarted.flat_map(|stream| list_region_starters(state, &stream.descriptor));
+    let initial_members = unstarted.flat_map(|stream| list_region_genesis_proposers(state, &stream.descriptor));
     Ok(AdminResponse::JoinCatalog {
         catalog: Binary(JoinCatalog::encode(state)),
-        founders: founders.map(|founder| state.get_member_name(founder).to_owned()).collect(),
+        initial_members: initial_members
+            .map(|initial_member| state.get_member_name(initial_member).to_owned())
+            .collect(),
     })
 }

@@ -3,9 +3,9 @@
 //! Two members of different failure groups can commit to a stream that no other replica knows. If one of them then loses
 //! its log or is removed, no audit elsewhere can find those batches. Only the other one, the *survivor*, can.
 //!
-//! If the survivor loses its log or is removed too, such a stream is gone without a trace. A *substitute* that names both lost logs is
-//! then closed in its place, with a loss unless one of the two replicas has copied the other's log in between. Two removed
-//! replicas that still accept updates get a substitute too.
+//! If the survivor loses its log or is removed too, such a stream is gone without a trace. A *loss record* that names
+//! both lost logs is then closed in its place, with a loss unless one of the two replicas has copied the other's log in
+//! between. Two removed replicas that still accept updates get a loss record too.
 //!
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
@@ -74,7 +74,7 @@ pub(crate) struct DiskLossTracker {
     /// The logs of two failure groups that were unreachable at once, and when last. At the start of this process, all
     /// are. A pair ends once the replica of one of these logs reports two copies after that time.
     exposed_pairs: BTreeMap<[PeerLog; 2], Micros>,
-    /// The logs that were lost together, as far as this replica knows, and whose substitute is not closed yet.
+    /// The logs that were lost together, as far as this replica knows, and whose loss record is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
     next_close_request_at: Micros,
     pub confirmed_removals: ConfirmedRemovals,
@@ -84,7 +84,7 @@ pub(crate) struct DiskLossTracker {
 }
 
 /// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
-fn build_substitute(mut logs: [PeerLog; 2]) -> Descriptor {
+fn build_loss_record(mut logs: [PeerLog; 2]) -> Descriptor {
     logs.sort_by_key(|&(replica, _)| replica);
     let [origin, mirror] = logs.map(|(replica, log_id)| Holder { replica, incarnation: log_id.create_incarnation(0) });
     let stream = StreamId::new(origin.replica, xxh3_64(&encode_value(&logs)) | 1);
@@ -145,7 +145,7 @@ impl DiskLossTracker {
         self.record_copies(state);
         self.processes.query_restarted_peers(state, outbox, self.log_ids.keys().copied());
         self.update_pairs(state);
-        self.close_substitutes(state, outbox);
+        self.close_loss_records(state, outbox);
         let mut logs = BTreeSet::from_iter(self.list_current_logs());
         logs.extend(self.exposed_pairs.keys().chain(&self.lost_pairs).flatten());
         self.processes.retain_answers(&logs, self.lost_pairs.first());
@@ -155,7 +155,7 @@ impl DiskLossTracker {
             let mut find_process =
                 |log| *last_processes.entry(log).or_insert_with(|| self.processes.find_last_process(log));
             state.set_pair_status(PairStatus {
-                substitute: self.lost_pairs.first().map(|&logs| build_substitute(logs).stream),
+                loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(logs).stream),
                 exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(&mut find_process)).collect(),
                 unfilled_version_key: self.file_version.find_unfilled_key(state),
             });
@@ -260,8 +260,9 @@ impl DiskLossTracker {
         self.lost_pairs.extend(lost.map(|(logs, _)| logs));
     }
 
-    /// One lossy `Close` is enough to raise the alarm, so substitutes are closed one at a time, and only while there is none.
-    fn close_substitutes(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+    /// One lossy `Close` is enough to raise the alarm, so loss records are closed one at a time, and only while there
+    /// is none.
+    fn close_loss_records(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let is_confirmed = |&(peer, log_id): &PeerLog| {
             self.confirmed_removals.replicas.contains(&peer)
                 && log_id != LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)
@@ -288,7 +289,7 @@ impl DiskLossTracker {
             is_needed
                 && !logs.iter().all(is_accepted)
                 && !logs.iter().all(is_reported)
-                && !table.is_closed(build_substitute(*logs).stream)
+                && !table.is_closed(build_loss_record(*logs).stream)
         });
         let Some(&logs) = self.lost_pairs.first() else { return };
         let Some(is_copied) = self.processes.poll_copies(state, outbox, logs) else { return };
@@ -301,7 +302,7 @@ impl DiskLossTracker {
             })
         {
             self.next_close_request_at = state.get_time() + REQUEST_INTERVAL;
-            state.request_close(build_substitute(logs));
+            state.request_close(build_loss_record(logs));
         }
     }
 

@@ -103,7 +103,7 @@ impl PeerProcesses {
     }
 
     /// Asks whether one replica of the lost `logs` has copied the other's log from an earlier process than the lost one, which
-    /// is all that a substitute can name. Returns `None` until those that are reachable have answered.
+    /// is all that a loss record can name. Returns `None` until those that are reachable have answered.
     pub(super) fn poll_copies(
         &mut self,
         state: &ReplicatedState,

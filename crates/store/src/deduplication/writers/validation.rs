@@ -15,7 +15,7 @@ use super::table::Writer;
 use super::window::DotState;
 use crate::codec::payload::{PayloadBuilder, Registration};
 use crate::keyspace::Keyspace;
-use crate::validation::{Exception, OriginContext};
+use crate::validation::{OriginContext, ValidationOutcome};
 
 /// Set in the ID of an alias. No ID that a client sends has this bit.
 pub(super) const ALIAS_FLAG: u64 = 1 << 63;
@@ -76,29 +76,29 @@ pub struct DotValidator<'a> {
 }
 
 #[cold]
-fn reject_dot(code: ErrorCode, dot: Dot, problem: &str) -> Exception {
+fn reject_dot(code: ErrorCode, dot: Dot, problem: &str) -> ValidationOutcome {
     CommandError::new(code, format!("sequence {} of writer_id {} {problem}", dot.sequence, dot.writer_id.0)).into()
 }
 
-fn reject_forgotten_dot(dot: Dot) -> Exception {
+fn reject_forgotten_dot(dot: Dot) -> ValidationOutcome {
     reject_dot(ErrorCode::Expired, dot, "is too old: this attempt did nothing, and an earlier one may have counted")
 }
 
-fn reject_duplicate_dot(dot: Dot) -> Exception {
+fn reject_duplicate_dot(dot: Dot) -> ValidationOutcome {
     let problem = "has counted, for an increment that is too old to compare with this one: this attempt did nothing";
     reject_dot(ErrorCode::Duplicate, dot, problem)
 }
 
-fn reject_reused_dot(dot: Dot) -> Exception {
+fn reject_reused_dot(dot: Dot) -> ValidationOutcome {
     let problem = "has counted for another key, path or amount: use a new sequence for each increment";
     reject_dot(ErrorCode::Malformed, dot, problem)
 }
 
-fn reject_foreign_dot(dot: Dot) -> Exception {
+fn reject_foreign_dot(dot: Dot) -> ValidationOutcome {
     reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
 }
 
-fn reject_unjudged_dot(dot: Dot) -> Exception {
+fn reject_unjudged_dot(dot: Dot) -> ValidationOutcome {
     let problem = "may have counted in the source of a move, whose updates are still queued here: retry this increment";
     reject_dot(ErrorCode::Refused, dot, problem)
 }
@@ -117,7 +117,7 @@ impl<'a> DotValidator<'a> {
         keyspace: &Keyspace,
         compute_fingerprint: impl FnOnce() -> u64,
         builder: &mut PayloadBuilder,
-    ) -> Result<Option<Dot>, Exception> {
+    ) -> Result<Option<Dot>, ValidationOutcome> {
         if let Some(run) = &self.run
             && run.next_dot == dot
             && dot.sequence <= run.last_unused
@@ -151,7 +151,7 @@ impl<'a> DotValidator<'a> {
         keyspace: &Keyspace,
         fingerprint: u64,
         builder: &mut PayloadBuilder,
-    ) -> Result<Option<OpenRun>, Exception> {
+    ) -> Result<Option<OpenRun>, ValidationOutcome> {
         let has_home_region = keyspace.home_region.is_some();
         let table = &self.writers.tables[usize::from(self.context.region.0)];
         let (mut logged_dot, mut writer) = (dot, table.find_writer(dot.writer_id));
@@ -174,7 +174,8 @@ impl<'a> DotValidator<'a> {
             Some(DotState::Applied { .. }) => return Err(reject_reused_dot(dot)),
         };
         let last_absent = builder.get_unapplied_dots().find_last_absent(logged_dot);
-        let last_unused = last_unused.min(last_absent.ok_or(Exception::Undecided(WriterOwner::UnappliedBatch))?);
+        let last_unused =
+            last_unused.min(last_absent.ok_or(ValidationOutcome::Undecided(WriterOwner::UnappliedBatch))?);
         let registration = match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
             Some((stream, cache)) => self.check_ownership(dot, stream, cache).map(|()| None)?,
             None => {
@@ -237,7 +238,12 @@ impl<'a> DotValidator<'a> {
 
     /// Call it before an increment is forwarded to its home region, which cannot tell a writer of this region that it has
     /// not applied yet from one that was never issued, and may not have applied another use of `dot` in this region.
-    pub fn check_forwarded_dot(&self, dot: Dot, keyspace: &Keyspace, fingerprint: u64) -> Result<(), Exception> {
+    pub fn check_forwarded_dot(
+        &self,
+        dot: Dot,
+        keyspace: &Keyspace,
+        fingerprint: u64,
+    ) -> Result<(), ValidationOutcome> {
         let own_table = &self.writers.tables[usize::from(self.context.region.0)];
         let writers =
             [0, ALIAS_FLAG].into_iter().filter_map(|flag| own_table.find_writer(WriterId(dot.writer_id.0 | flag)));
@@ -256,19 +262,28 @@ impl<'a> DotValidator<'a> {
             && !is_in_region(self.context.region)
             && !RegionSet::ALL.iter().any(is_in_region)
             && !self.writers.has_legacy_dot(dot);
-        if is_unknown { Err(Exception::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
+        if is_unknown { Err(ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
     }
 
     /// Succeeds if the origin's stream is `stream` or has succeeded it. `cache` receives the stream that has.
-    fn check_ownership(&self, dot: Dot, stream: StreamId, cache: &Cell<Option<StreamId>>) -> Result<(), Exception> {
+    fn check_ownership(
+        &self,
+        dot: Dot,
+        stream: StreamId,
+        cache: &Cell<Option<StreamId>>,
+    ) -> Result<(), ValidationOutcome> {
         let owner = self.context.streams.find_open_stream(stream).ok_or_else(|| reject_forgotten_dot(dot))?;
         cache.set(Some(owner));
-        if owner == self.context.stream { Ok(()) } else { Err(Exception::Undecided(WriterOwner::Stream(owner))) }
+        if owner == self.context.stream {
+            Ok(())
+        } else {
+            Err(ValidationOutcome::Undecided(WriterOwner::Stream(owner)))
+        }
     }
 
     /// Returns the writer of `dot`, which is not registered in this region, if it may get an alias.
     #[cold]
-    fn find_foreign_writer(&self, dot: Dot, has_home_region: bool) -> Result<&'a Writer, Exception> {
+    fn find_foreign_writer(&self, dot: Dot, has_home_region: bool) -> Result<&'a Writer, ValidationOutcome> {
         let own_region = self.context.region;
         let find_in_region = |region: RegionId| {
             let writer = self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id)?;
@@ -279,13 +294,13 @@ impl<'a> DotValidator<'a> {
         match RegionSet::ALL.iter().find_map(find_in_region) {
             Some((_, writer)) if has_home_region => Ok(writer),
             // The client cannot know to which region a restore has moved its writer.
-            Some((region, writer)) if writer.issued_at == 0 => Err(Exception::Forward(region)),
+            Some((region, writer)) if writer.issued_at == 0 => Err(ValidationOutcome::Forward(region)),
             Some(_) => Err(reject_foreign_dot(dot)),
             None if self.writers.has_legacy_dot(dot) => Err(reject_duplicate_dot(dot)),
             None if !has_home_region && issuer_region.is_some_and(|&region| region != own_region) => {
                 Err(reject_foreign_dot(dot))
             }
-            None => Err(Exception::Undecided(WriterOwner::Unknown { issuer })),
+            None => Err(ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })),
         }
     }
 }

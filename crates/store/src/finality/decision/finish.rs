@@ -14,23 +14,23 @@ use super::Decisions;
 use super::races::get_subject;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Requirement, Target, is_firing_when_final};
-use crate::{Exception, Store};
+use crate::{Store, ValidationOutcome};
 
 /// By trigger index and name, the most that some updates add to the quantity that `at_least` compares.
-type Gains = BTreeMap<(u32, Vec<u8>), i64>;
+type PendingIncrements = BTreeMap<(u32, Vec<u8>), i64>;
 
-/// The gains of the updates that an origin has accepted while it could finish no key, and has not applied yet.
+/// The increments of the updates that an origin has accepted while it could finish no key, and has not applied yet.
 #[derive(Debug, Default)]
-pub struct UnappliedGains {
-    batches: Vec<((StreamId, u64), Gains)>,
+pub struct UnappliedIncrements {
+    batches: Vec<((StreamId, u64), PendingIncrements)>,
     /// Those of the batch that is being built.
-    unappended: Gains,
+    unappended: PendingIncrements,
 }
 
-impl UnappliedGains {
+impl UnappliedIncrements {
     fn compute_total(&self, key: &(u32, Vec<u8>)) -> i64 {
-        let all_gains = self.batches.iter().map(|(_, gains)| gains).chain([&self.unappended]);
-        all_gains.filter_map(|gains| gains.get(key).copied()).fold(0, i64::saturating_add)
+        let all_increments = self.batches.iter().map(|(_, increments)| increments).chain([&self.unappended]);
+        all_increments.filter_map(|increments| increments.get(key).copied()).fold(0, i64::saturating_add)
     }
 
     /// Records that the updates that were validated since the last call are batch `sequence` of `stream`.
@@ -40,7 +40,8 @@ impl UnappliedGains {
         }
     }
 
-    /// Removes the gains of the batches for which `is_decided` returns `true`: those that are applied or discarded.
+    /// Removes the increments of the batches for which `is_decided` returns `true`: those that are applied or
+    /// discarded.
     pub fn remove_decided_batches(&mut self, is_decided: impl Fn(StreamId, u64) -> bool) {
         self.batches.retain(|&((stream, sequence), _)| !is_decided(stream, sequence));
     }
@@ -70,16 +71,16 @@ impl Decisions {
     /// Whether `trigger` has `first`, and fewer keys than that have a claim.
     pub(crate) fn is_race_open(&self, trigger: &Trigger) -> bool {
         trigger.winner_count.is_some_and(|winner_count| {
-            let contest = self.contests.get(&get_subject(trigger));
-            contest.is_none_or(|contest| contest.proposals.get_key_count() < winner_count as usize)
+            let selection = self.selections.get(&get_subject(trigger));
+            selection.is_none_or(|selection| selection.proposals.get_key_count() < winner_count as usize)
         })
     }
 
     /// Whether `trigger` has `first`, and fewer keys than that have won.
     fn is_race_undecided(&self, trigger: &Trigger) -> bool {
         trigger.winner_count.is_some_and(|winner_count| {
-            let contest = self.contests.get(&get_subject(trigger));
-            contest.is_none_or(|contest| contest.proposals.get_decided_count() < winner_count)
+            let selection = self.selections.get(&get_subject(trigger));
+            selection.is_none_or(|selection| selection.proposals.get_decided_count() < winner_count)
         })
     }
 
@@ -87,9 +88,9 @@ impl Decisions {
     pub(crate) fn can_enter_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
         self.is_race_open(trigger)
             && self
-                .contests
+                .selections
                 .get(&get_subject(trigger))
-                .is_none_or(|contest| contest.proposals.find_proposal(name).is_none())
+                .is_none_or(|selection| selection.proposals.find_proposal(name).is_none())
     }
 }
 
@@ -143,8 +144,8 @@ impl Store {
         backfills.retain(|&trigger_index, stage| {
             let trigger = &self.schema.get_triggers()[trigger_index as usize];
             let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
-            let contest = self.observers.decisions.contests.get(&get_subject(trigger));
-            let sequences = contest.map_or(0..0, |contest| contest.candidates.get_sequence_range());
+            let selection = self.observers.decisions.selections.get(&get_subject(trigger));
+            let sequences = selection.map_or(0..0, |selection| selection.candidates.get_sequence_range());
             let loads = keyspace.cold.requests.borrow();
             if matches!(stage, BackfillStage::Scanning) && !self.is_scanning_for_race(keyspace, trigger) {
                 *stage = BackfillStage::Loading { cutoff: loads.get_cutoff() };
@@ -173,17 +174,17 @@ impl Store {
         target: &Target<'_>,
         (path, update): (Path<'_>, &lattice::Update<'_>),
         can_order: bool,
-        unapplied: &mut UnappliedGains,
-    ) -> Result<(), Exception> {
+        unapplied: &mut UnappliedIncrements,
+    ) -> Result<(), ValidationOutcome> {
         let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
         let unordered_races = keyspace.triggers.iter().filter(|trigger| {
             (!can_order || decisions.race_backfills.contains_key(&trigger.index))
                 && decisions.can_enter_race(trigger, target.key.name)
         });
-        let mut gains = Vec::new();
+        let mut increments = Vec::new();
         for trigger in unordered_races {
             if keyspace.request_if_cold(target, Requirement::Value) {
-                return Err(Exception::Loading);
+                return Err(ValidationOutcome::Loading);
             }
             let cell = keyspace.read_key(target);
             if is_firing_when_final(keyspace.get_type(), trigger, &cell) {
@@ -191,7 +192,7 @@ impl Store {
             }
             let updated = keyspace.preview_update(&cell, path, update);
             if is_firing_when_final(keyspace.get_type(), trigger, &updated) {
-                return Err(Exception::Deferred);
+                return Err(ValidationOutcome::Deferred);
             }
             if let [Some((old_quantity, _)), Some((quantity, bound))] =
                 [&cell, &updated].map(|cell| keyspace.find_additive_quantity(trigger, cell))
@@ -199,12 +200,12 @@ impl Store {
             {
                 let key = (trigger.index, target.key.name.to_vec());
                 if quantity.saturating_add(unapplied.compute_total(&key)) >= bound {
-                    return Err(Exception::Deferred);
+                    return Err(ValidationOutcome::Deferred);
                 }
-                gains.push((key, quantity - old_quantity));
+                increments.push((key, quantity - old_quantity));
             }
         }
-        gains.into_iter().for_each(|(key, gain)| *unapplied.unappended.entry(key).or_default() += gain);
+        increments.into_iter().for_each(|(key, increment)| *unapplied.unappended.entry(key).or_default() += increment);
         Ok(())
     }
 
@@ -246,7 +247,7 @@ impl Store {
     /// Returns `false` only if `is_awaiting_claim` holds for no key.
     pub fn has_race_candidates(&self) -> bool {
         let is_loading = |keyspace: &Keyspace| keyspace.cold.requests.borrow().count_trigger_loads() > 0;
-        self.observers.decisions.contests.values().any(|contest| contest.candidates.get_key_count() > 0)
+        self.observers.decisions.selections.values().any(|selection| selection.candidates.get_key_count() > 0)
             || self
                 .keyspaces
                 .iter_with_cold_files()
@@ -264,9 +265,9 @@ impl Store {
         let Some(target) = self.keyspaces.locate_key(key, false) else { return false };
         let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
         keyspace.triggers.iter().any(|trigger| {
-            let contest = decisions.contests.get(&get_subject(trigger));
+            let selection = decisions.selections.get(&get_subject(trigger));
             let may_have_finished = keyspace.cold.requests.borrow().has_name(target.key.name)
-                || contest.is_some_and(|contest| contest.candidates.get_key_count() > 0)
+                || selection.is_some_and(|selection| selection.candidates.get_key_count() > 0)
                     && is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(&target));
             may_have_finished && keyspace.accepts_claims() && decisions.can_enter_race(trigger, target.key.name)
         })

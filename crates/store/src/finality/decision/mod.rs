@@ -19,7 +19,7 @@ use latchdb_encoding::{Reader, put_bytes, put_varint};
 use latchdb_schema::Trigger;
 
 use self::finish::BackfillStage;
-pub use self::finish::UnappliedGains;
+pub use self::finish::UnappliedIncrements;
 use self::races::Candidates;
 pub use self::rulings::includes_ruling;
 use self::table::{ProposalTable, StoredProposal};
@@ -76,7 +76,7 @@ pub enum RaceWait {
 }
 
 #[derive(Default)]
-struct Contest {
+struct Selection {
     proposals: ProposalTable,
     /// Only a race has any.
     candidates: Candidates,
@@ -84,7 +84,7 @@ struct Contest {
 
 #[derive(Default)]
 pub struct Decisions {
-    contests: BTreeMap<Subject, Contest>,
+    selections: BTreeMap<Subject, Selection>,
     decision_count: u64,
     can_replace_rulings: bool,
     /// By trigger index.
@@ -93,55 +93,59 @@ pub struct Decisions {
 
 impl Decisions {
     pub fn get_memory_bytes(&self) -> usize {
-        let contests = self.contests.values();
-        contests.map(|contest| contest.proposals.get_memory_bytes() + contest.candidates.get_memory_bytes()).sum()
+        let selections = self.selections.values();
+        selections
+            .map(|selection| selection.proposals.get_memory_bytes() + selection.candidates.get_memory_bytes())
+            .sum()
     }
 
     /// Returns the number of keys that await a claim or a decision.
     pub fn count_undecided_keys(&self) -> usize {
-        let contests = self.contests.values();
-        contests.map(|contest| contest.proposals.get_undecided_count() + contest.candidates.get_key_count()).sum()
+        let selections = self.selections.values();
+        selections
+            .map(|selection| selection.proposals.get_undecided_count() + selection.candidates.get_key_count())
+            .sum()
     }
 
     /// Returns the timestamp of the newest undecided proposal.
     pub fn find_awaited_timestamp(&self) -> Option<Timestamp> {
-        self.contests.values().filter_map(|contest| contest.proposals.find_awaited_timestamp()).max()
+        self.selections.values().filter_map(|selection| selection.proposals.find_awaited_timestamp()).max()
     }
 
-    fn iter_keyspace_contests(&self, keyspace_index: u32) -> impl Iterator<Item = (&Subject, &Contest)> {
-        self.contests.range((keyspace_index, None)..(keyspace_index + 1, None))
+    fn iter_keyspace_selections(&self, keyspace_index: u32) -> impl Iterator<Item = (&Subject, &Selection)> {
+        self.selections.range((keyspace_index, None)..(keyspace_index + 1, None))
     }
 
     /// Returns the timestamp of the oldest undecided proposal of `keyspace`.
     pub fn find_oldest_undecided_timestamp(&self, keyspace: &Keyspace) -> Option<Timestamp> {
-        let contests = self.iter_keyspace_contests(keyspace.index);
-        contests.filter_map(|(_, contest)| contest.proposals.find_oldest_undecided_timestamp()).min()
+        let selections = self.iter_keyspace_selections(keyspace.index);
+        selections.filter_map(|(_, selection)| selection.proposals.find_oldest_undecided_timestamp()).min()
     }
 
     /// Whether the watermark of `keyspace` has reached a proposal that `decide_proposals` has not reported yet.
     pub fn has_due_proposals(&self, keyspace: &Keyspace) -> bool {
-        let mut contests = self.iter_keyspace_contests(keyspace.index);
-        contests.any(|(_, contest)| contest.proposals.has_due_proposal(keyspace.watermark))
+        let mut selections = self.iter_keyspace_selections(keyspace.index);
+        selections.any(|(_, selection)| selection.proposals.has_due_proposal(keyspace.watermark))
     }
 
     /// Whether `trigger` is a race with a free position, and a key awaits a claim or a decision in it.
     pub fn has_undecided_positions(&self, trigger: &Trigger) -> bool {
         let subject = (Keyspaces::convert_schema_index(trigger.keyspace_index) as u32, Some(trigger.index));
-        self.contests.get(&subject).zip(trigger.winner_count).is_some_and(|(contest, winner_count)| {
-            contest.proposals.get_decided_count() < winner_count
-                && contest.proposals.get_undecided_count() + contest.candidates.get_key_count() > 0
+        self.selections.get(&subject).zip(trigger.winner_count).is_some_and(|(selection, winner_count)| {
+            selection.proposals.get_decided_count() < winner_count
+                && selection.proposals.get_undecided_count() + selection.candidates.get_key_count() > 0
         })
     }
 
     /// Advances `wait` once the keys are evaluated for the race of `trigger`. Returns whether any may lack its decision.
     pub fn advance_race_wait(&self, trigger: &Trigger, watermark: Timestamp, wait: &mut RaceWait) -> bool {
-        let Some(contest) = self.contests.get(&races::get_subject(trigger)) else { return false };
-        let sequences = contest.candidates.get_sequence_range();
+        let Some(selection) = self.selections.get(&races::get_subject(trigger)) else { return false };
+        let sequences = selection.candidates.get_sequence_range();
         if matches!(wait, RaceWait::Evaluating) {
             *wait = RaceWait::Claiming { end_sequence: sequences.end };
         }
         if matches!(*wait, RaceWait::Claiming { end_sequence } if sequences.start >= end_sequence) {
-            *wait = RaceWait::Deciding { timestamp: contest.proposals.find_awaited_timestamp().unwrap_or(0) };
+            *wait = RaceWait::Deciding { timestamp: selection.proposals.find_awaited_timestamp().unwrap_or(0) };
         }
         self.has_undecided_positions(trigger)
             && !matches!(*wait, RaceWait::Deciding { timestamp } if timestamp <= watermark)
@@ -149,8 +153,9 @@ impl Decisions {
 
     /// Yields the keys of a keyspace that await a claim or a decision.
     pub fn iter_undecided_names(&self, keyspace_index: u32) -> impl Iterator<Item = &[u8]> {
-        self.iter_keyspace_contests(keyspace_index)
-            .flat_map(|(_, contest)| contest.candidates.iter_names().chain(contest.proposals.iter_undecided_names()))
+        self.iter_keyspace_selections(keyspace_index).flat_map(|(_, selection)| {
+            selection.candidates.iter_names().chain(selection.proposals.iter_undecided_names())
+        })
     }
 }
 
@@ -163,12 +168,12 @@ impl Keyspace {
             Some(index) => self.triggers.iter().find(|trigger| trigger.index == index)?.winner_count?,
             None => Ruling::parse(content).and(self.definition.get_slot_count()).and(Some(0))?,
         };
-        let contest = observers.decisions.contests.entry((self.index, trigger_index)).or_default();
+        let selection = observers.decisions.selections.entry((self.index, trigger_index)).or_default();
         let ruling = trigger_index.is_none().then(|| Ruling::parse(content)).flatten();
         let slot_count = ruling.map_or(0, |ruling| ruling.iter().count() as u32);
         let stored = StoredProposal { timestamp, content: content.into(), name: name.into(), slot_count };
-        observers.version += u64::from(contest.proposals.join_proposal(stored, observers.epoch));
-        contest.remove_candidate(name, winner_count);
+        observers.version += u64::from(selection.proposals.join_proposal(stored, observers.epoch));
+        selection.remove_candidate(name, winner_count);
         Some(())
     }
 }
@@ -183,13 +188,13 @@ impl Store {
     /// keyspaces.
     pub(crate) fn decide_proposals(&mut self, budget: &mut usize) {
         let mut decided_keys = Vec::new();
-        self.observers.decisions.contests.retain(|&(keyspace_index, _), contest| {
+        self.observers.decisions.selections.retain(|&(keyspace_index, _), selection| {
             let keyspace = &self.keyspaces[keyspace_index as usize];
             while *budget > 0 {
                 let proposal_count = if keyspace.is_retired() {
-                    contest.proposals.release_block().or_else(|| contest.candidates.remove_last().then_some(1))
+                    selection.proposals.release_block().or_else(|| selection.candidates.remove_last().then_some(1))
                 } else {
-                    let name = contest.proposals.decide_next(keyspace.watermark);
+                    let name = selection.proposals.decide_next(keyspace.watermark);
                     name.map(|name| decided_keys.push((keyspace_index, name))).and(Some(1))
                 };
                 let Some(proposal_count) = proposal_count else { return !keyspace.is_retired() };

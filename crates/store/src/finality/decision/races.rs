@@ -10,7 +10,7 @@ use std::sync::Arc;
 use latchdb_command::{Path, RegionId, Timestamp};
 use latchdb_schema::Trigger;
 
-use super::{Contest, Decisions, Proposal};
+use super::{Decisions, Proposal, Selection};
 use crate::Store;
 use crate::codec::payload::{Change, PayloadBuilder};
 use crate::keyspace::cell::Cell;
@@ -75,14 +75,14 @@ impl Candidates {
     }
 }
 
-impl Contest {
-    fn count_entrants(&self) -> usize {
+impl Selection {
+    fn count_qualifying_keys(&self) -> usize {
         self.proposals.get_key_count() + self.candidates.names.len()
     }
 
     /// Whether the key `name` would become a candidate if it met the condition now.
-    fn has_vacancy_for(&self, name: &[u8], winner_count: u32) -> bool {
-        self.count_entrants() < winner_count as usize
+    fn has_capacity_for(&self, name: &[u8], winner_count: u32) -> bool {
+        self.count_qualifying_keys() < winner_count as usize
             && self.proposals.find_proposal(name).is_none()
             && !self.candidates.sequences.contains_key(name)
     }
@@ -91,7 +91,7 @@ impl Contest {
         let name = Arc::from(name);
         self.candidates.sequences.insert(Arc::clone(&name), sequence);
         self.candidates.names.insert(sequence, name);
-        if self.count_entrants() > winner_count as usize {
+        if self.count_qualifying_keys() > winner_count as usize {
             self.candidates.remove_last();
         }
     }
@@ -101,7 +101,7 @@ impl Contest {
         self.candidates.take_reservations(name);
         if let Some(sequence) = self.candidates.sequences.remove(name) {
             self.candidates.names.remove(&sequence);
-        } else if self.count_entrants() > winner_count as usize {
+        } else if self.count_qualifying_keys() > winner_count as usize {
             self.candidates.remove_last();
         }
     }
@@ -115,10 +115,10 @@ impl Decisions {
     /// Records that the key `name` meets the condition of `trigger`, and returns whether it has won.
     #[inline(never)]
     pub fn enter_race(&mut self, trigger: &Trigger, winner_count: u32, name: &[u8]) -> bool {
-        let contest = self.contests.entry(get_subject(trigger)).or_default();
-        if contest.has_vacancy_for(name, winner_count) {
-            let sequence = contest.candidates.allocate_sequence();
-            contest.insert_candidate(name, sequence, winner_count);
+        let selection = self.selections.entry(get_subject(trigger)).or_default();
+        if selection.has_capacity_for(name, winner_count) {
+            let sequence = selection.candidates.allocate_sequence();
+            selection.insert_candidate(name, sequence, winner_count);
         }
         self.find_position(trigger, name).is_some()
     }
@@ -127,16 +127,16 @@ impl Decisions {
     /// candidate gets a claim before `resolve_reservations`, so the caller must request its load.
     pub fn reserve_candidacy(&mut self, trigger: &Trigger, name: &[u8], cell: &Cell) {
         let Some(winner_count) = trigger.winner_count else { return };
-        let contest = self.contests.entry(get_subject(trigger)).or_default();
-        let last_reservation = contest.candidates.reservations.get_mut(name).and_then(|list| list.last_mut());
+        let selection = self.selections.entry(get_subject(trigger)).or_default();
+        let last_reservation = selection.candidates.reservations.get_mut(name).and_then(|list| list.last_mut());
         if let Some((sequence, reserved_cell)) = last_reservation
-            && *sequence + 1 == contest.candidates.next_sequence
+            && *sequence + 1 == selection.candidates.next_sequence
         {
             reserved_cell.clone_from(cell);
-        } else if contest.has_vacancy_for(name, winner_count) {
-            let sequence = contest.candidates.allocate_sequence();
-            contest.candidates.reservations.entry(name.to_vec()).or_default().push((sequence, cell.clone()));
-            contest.candidates.reserved_sequences.insert(sequence);
+        } else if selection.has_capacity_for(name, winner_count) {
+            let sequence = selection.candidates.allocate_sequence();
+            selection.candidates.reservations.entry(name.to_vec()).or_default().push((sequence, cell.clone()));
+            selection.candidates.reserved_sequences.insert(sequence);
         }
     }
 
@@ -144,8 +144,8 @@ impl Decisions {
     /// before its loaded `record` is joined.
     pub fn resolve_reservations(&mut self, keyspace: &Keyspace, name: &[u8], record: Option<&Cell>) {
         for trigger in &keyspace.triggers {
-            let Some(contest) = self.contests.get_mut(&get_subject(trigger)) else { continue };
-            let reservations = contest.candidates.take_reservations(name);
+            let Some(selection) = self.selections.get_mut(&get_subject(trigger)) else { continue };
+            let reservations = selection.candidates.take_reservations(name);
             let index = reservations.partition_point(|(_, cell)| {
                 let mut joined = record.cloned().unwrap_or_default();
                 joined.join_cell(cell.clone(), keyspace.get_type());
@@ -153,10 +153,10 @@ impl Decisions {
             });
             if let Some((&(sequence, _), winner_count)) = reservations.get(index).zip(trigger.winner_count) {
                 // Its part in memory may have met the condition by itself since, which made it a later candidate.
-                if let Some(later) = contest.candidates.sequences.remove(name) {
-                    contest.candidates.names.remove(&later);
+                if let Some(later) = selection.candidates.sequences.remove(name) {
+                    selection.candidates.names.remove(&later);
                 }
-                contest.insert_candidate(name, sequence, winner_count);
+                selection.insert_candidate(name, sequence, winner_count);
             }
         }
     }
@@ -164,14 +164,14 @@ impl Decisions {
     /// Returns the position of the key `name`, from 1, if it has won the race of `trigger`.
     pub fn find_position(&self, trigger: &Trigger, name: &[u8]) -> Option<u32> {
         let winner_count = trigger.winner_count?;
-        let position = self.contests.get(&get_subject(trigger))?.proposals.find_position(name);
+        let position = self.selections.get(&get_subject(trigger))?.proposals.find_position(name);
         position.filter(|&position| position <= winner_count)
     }
 
     /// Whether other keys than `name` have won every position in the race of `trigger`.
     pub fn has_lost_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
-        let race = self.contests.get(&get_subject(trigger)).zip(trigger.winner_count);
-        race.is_some_and(|(contest, winner_count)| contest.proposals.get_decided_count() >= winner_count)
+        let race = self.selections.get(&get_subject(trigger)).zip(trigger.winner_count);
+        race.is_some_and(|(selection, winner_count)| selection.proposals.get_decided_count() >= winner_count)
             && self.find_position(trigger, name).is_none()
     }
 }
@@ -183,20 +183,20 @@ impl Store {
         &self,
         is_counted: impl Fn(Option<RegionId>) -> bool,
     ) -> impl Iterator<Item = (&Keyspace, Option<u32>, &[u8])> {
-        (self.observers.decisions.contests.iter())
-            .filter(|(_, contest)| !contest.candidates.names.is_empty())
-            .map(|(&(index, trigger_index), contest)| (&self.keyspaces[index as usize], trigger_index, contest))
+        (self.observers.decisions.selections.iter())
+            .filter(|(_, selection)| !selection.candidates.names.is_empty())
+            .map(|(&(index, trigger_index), selection)| (&self.keyspaces[index as usize], trigger_index, selection))
             .filter(move |(keyspace, ..)| keyspace.accepts_claims() && is_counted(keyspace.home_region))
-            .flat_map(|(keyspace, trigger_index, contest)| {
-                contest.candidates.iter_claimable_names().map(move |name| (keyspace, trigger_index, name))
+            .flat_map(|(keyspace, trigger_index, selection)| {
+                selection.candidates.iter_claimable_names().map(move |name| (keyspace, trigger_index, name))
             })
     }
 
     /// Returns the number of finishers that await a claim by an origin of `home_region`, even if none can follow.
     pub fn count_due_claims(&self, home_region: RegionId) -> usize {
-        (self.observers.decisions.contests.iter())
+        (self.observers.decisions.selections.iter())
             .filter(|&(&(index, _), _)| self.keyspaces[index as usize].home_region == Some(home_region))
-            .map(|(_, contest)| contest.candidates.get_key_count())
+            .map(|(_, selection)| selection.candidates.get_key_count())
             .sum()
     }
 
@@ -209,9 +209,9 @@ impl Store {
     /// hold after a restore permits no decision.
     pub(crate) fn is_deciding_proposals(&self, keyspace: &Keyspace) -> bool {
         keyspace.accepts_claims()
-            && self.observers.decisions.iter_keyspace_contests(keyspace.index).any(|(_, contest)| {
-                contest.candidates.get_key_count() > 0
-                    || self.hold.is_none() && contest.proposals.get_undecided_count() > 0
+            && self.observers.decisions.iter_keyspace_selections(keyspace.index).any(|(_, selection)| {
+                selection.candidates.get_key_count() > 0
+                    || self.hold.is_none() && selection.proposals.get_undecided_count() > 0
             })
     }
 

@@ -23,7 +23,7 @@ const MAX_LISTED_INDEX_COUNT: usize = 16;
 impl Decisions {
     /// Returns the lowest ruling of the key `name`, decided or not, with its timestamp.
     fn find_lowest_ruling(&self, keyspace: &Keyspace, name: &[u8]) -> Option<(Timestamp, Ruling<'_>)> {
-        let lowest = self.contests.get(&(keyspace.index, None))?.proposals.find_proposal(name)?;
+        let lowest = self.selections.get(&(keyspace.index, None))?.proposals.find_proposal(name)?;
         Some((lowest.timestamp, Ruling::parse(&lowest.content)?))
     }
 
@@ -107,8 +107,8 @@ impl Store {
     /// Adds to `builder` the lowest ruling of `key`, with its own timestamp.
     pub fn prepare_ruling_copy(&self, key: &[u8], builder: &mut PayloadBuilder) {
         let Some(target) = self.keyspaces.locate_key(key, false) else { return };
-        let contest = self.observers.decisions.contests.get(&(target.keyspace_index, None));
-        if let Some(lowest) = contest.and_then(|contest| contest.proposals.find_proposal(target.key.name)) {
+        let selection = self.observers.decisions.selections.get(&(target.keyspace_index, None));
+        if let Some(lowest) = selection.and_then(|selection| selection.proposals.find_proposal(target.key.name)) {
             let copy = Proposal { trigger_index: None, timestamp: lowest.timestamp, content: &lowest.content };
             builder.put_record(target.keyspace_index, target.key.name, Path::ROOT, &Change::Proposal(copy), None);
             builder.mark_sealable();

@@ -4,7 +4,7 @@ use latchdb_encoding::{Reader, put_varint};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::table::{Block, StoredProposal};
-use super::{Contest, Proposal, Subject};
+use super::{Proposal, Selection, Subject};
 use crate::keyspace::{Keyspace, Keyspaces, Observers};
 use crate::{Epoch, Store};
 
@@ -52,25 +52,29 @@ impl Keyspaces {
 }
 
 impl Store {
-    fn iter_live_contests(&self) -> impl Iterator<Item = (&Subject, &Contest)> {
-        self.observers.decisions.contests.iter().filter(|((index, _), _)| !self.keyspaces[*index as usize].is_retired())
+    fn iter_live_selections(&self) -> impl Iterator<Item = (&Subject, &Selection)> {
+        self.observers
+            .decisions
+            .selections
+            .iter()
+            .filter(|((index, _), _)| !self.keyspaces[*index as usize].is_retired())
     }
 
     /// Selects the proposals that changed in `since` or later.
     pub(crate) fn scan_proposals(&self, since: Epoch) -> ProposalScan {
-        let blocks = self.iter_live_contests().flat_map(|(&subject, contest)| {
-            contest.proposals.get_blocks().iter().map(move |block| (subject, block.clone()))
+        let blocks = self.iter_live_selections().flat_map(|(&subject, selection)| {
+            selection.proposals.get_blocks().iter().map(move |block| (subject, block.clone()))
         });
         ProposalScan { since, blocks: blocks.collect(), next_index: 0 }
     }
 
     /// Returns what the proposals add to the digest.
     pub(crate) fn hash_proposals(&self) -> u128 {
-        let contests = self.iter_live_contests().filter(|(_, contest)| contest.proposals.get_key_count() > 0);
-        contests.fold(0, |sum, (&(keyspace_index, trigger_index), contest)| {
+        let selections = self.iter_live_selections().filter(|(_, selection)| selection.proposals.get_key_count() > 0);
+        selections.fold(0, |sum, (&(keyspace_index, trigger_index), selection)| {
             let trigger_name = trigger_index.map_or("", |index| &self.schema.get_triggers()[index as usize].name);
             let subject = format!("{}:{trigger_name}", self.keyspaces[keyspace_index as usize].definition.name);
-            let hash_sum = contest.proposals.get_hash_sum().to_le_bytes();
+            let hash_sum = selection.proposals.get_hash_sum().to_le_bytes();
             sum.wrapping_add(xxh3_128_with_seed(&hash_sum, xxh3_64(subject.as_bytes())))
         })
     }
@@ -82,15 +86,15 @@ impl Store {
         mut index: usize,
         payload: &mut Vec<u8>,
     ) -> Option<&[u8]> {
-        for (&(_, trigger_index), contest) in self.observers.decisions.iter_keyspace_contests(source.index) {
-            if let Some(proposal) = contest.proposals.get_proposal(index) {
+        for (&(_, trigger_index), selection) in self.observers.decisions.iter_keyspace_selections(source.index) {
+            if let Some(proposal) = selection.proposals.get_proposal(index) {
                 let mut pairs = source.triggers.iter().zip(&destination.triggers);
                 let copy = pairs.find(|(trigger, _)| Some(trigger.index) == trigger_index);
                 payload.clear();
                 proposal.encode(copy.map(|(_, trigger)| trigger.index), payload);
                 return Some(&proposal.name);
             }
-            index -= contest.proposals.get_key_count();
+            index -= selection.proposals.get_key_count();
         }
         None
     }

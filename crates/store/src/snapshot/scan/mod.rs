@@ -19,7 +19,7 @@ use arrayvec::ArrayVec;
 use digest::DigestSink;
 pub use digest::KeyHasher;
 use selection::Selection;
-pub use selection::{SnapshotSection, SnapshotShare};
+pub use selection::{SnapshotSection, SnapshotShard};
 use snapshot::SnapshotSink;
 pub use snapshot::SnapshotStep;
 
@@ -148,7 +148,7 @@ impl<S: Sink> Scan<S> {
     }
 
     /// Does one step. Returns whether the sink has received and processed everything.
-    fn advance(&mut self, keyspaces: &Keyspaces, feeds: &Feeds) -> bool {
+    fn advance_scan(&mut self, keyspaces: &Keyspaces, feeds: &Feeds) -> bool {
         let mut budget = STEP_BUDGET;
         while budget > 0 {
             if let Some(cost) = self.sink.process_large_value() {
@@ -325,7 +325,7 @@ impl Store {
         if let Some(chunk) = snapshot.sink.take_chunk(false) {
             return SnapshotStep::Chunk(chunk);
         }
-        let is_finished = snapshot.advance(&self.keyspaces, &self.observers.feeds);
+        let is_finished = snapshot.advance_scan(&self.keyspaces, &self.observers.feeds);
         match snapshot.sink.take_chunk(is_finished) {
             Some(chunk) => SnapshotStep::Chunk(chunk),
             None if is_finished => match snapshot.sink.poll_cold_chunk(&self.cold.jobs) {
@@ -359,7 +359,7 @@ impl Store {
     pub fn poll_digest(&mut self, scan: ScanId) -> Option<u128> {
         let digest = find_scan(&mut self.observers.scans.digests, scan);
         let is_walk_finished =
-            !digest.sink.cold.is_waiting(false) && digest.advance(&self.keyspaces, &self.observers.feeds);
+            !digest.sink.cold.is_waiting(false) && digest.advance_scan(&self.keyspaces, &self.observers.feeds);
         let context = (&self.keyspaces, &self.observers.feeds, &self.cold.jobs);
         let sum = digest
             .sink

@@ -7,9 +7,9 @@ use crate::feed::Shard;
 use crate::keyspace::Keyspace;
 use crate::{Epoch, Store};
 
-/// The share of a state delta that one replica scans.
+/// The snapshot shard of a state delta that one replica scans.
 #[derive(Clone, Copy, Debug)]
-pub enum SnapshotShare {
+pub enum SnapshotShard {
     Everything,
     /// The writer tables and the keyspaces with counters. They are meaningful only together, at one frontier.
     Counters,
@@ -17,10 +17,11 @@ pub enum SnapshotShare {
     Lattices(Shard),
 }
 
-/// The sections of a share, in the order of their transfer.
+/// The sections of a snapshot shard, in the order of their transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum SnapshotSection {
-    /// The feed acknowledgements of the share's keys. A key that is installed before them can fire a completed event.
+    /// The feed acknowledgements of the snapshot shard's keys. A key that is installed before them can fire a completed
+    /// event.
     Acknowledgements,
     /// Keyspaces without counters that are sealable or have triggers.
     UrgentLattices,
@@ -65,15 +66,19 @@ fn classify_keyspace(Keyspace { definition, triggers, .. }: &Keyspace) -> Snapsh
 }
 
 impl Store {
-    /// Starts one snapshot for each section of `share`, all at one point in time. The sections of `Everything`, or those
-    /// of `Counters` and of every shard of `Lattices`, together have the keys of `begin_snapshot(since)`. Of a large
-    /// value, they have the parts that changed.
-    pub fn begin_snapshot_sections(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
+    /// Starts one snapshot for each section of `snapshot_shard`, all at one point in time. The sections of
+    /// `Everything`, or those of `Counters` and of every shard of `Lattices`, together have the keys of
+    /// `begin_snapshot(since)`. Of a large value, they have the parts that changed.
+    pub fn begin_snapshot_sections(
+        &mut self,
+        since: Epoch,
+        snapshot_shard: SnapshotShard,
+    ) -> Vec<(SnapshotSection, ScanId)> {
         use SnapshotSection::{Acknowledgements, BulkLattices, Counters, UrgentLattices};
-        let (sections, shard): (&[_], _) = match share {
-            SnapshotShare::Everything => (&[Acknowledgements, UrgentLattices, BulkLattices, Counters], Shard::ALL),
-            SnapshotShare::Counters => (&[Acknowledgements, Counters], Shard::ALL),
-            SnapshotShare::Lattices(shard) => (&[Acknowledgements, UrgentLattices, BulkLattices], shard),
+        let (sections, shard): (&[_], _) = match snapshot_shard {
+            SnapshotShard::Everything => (&[Acknowledgements, UrgentLattices, BulkLattices, Counters], Shard::ALL),
+            SnapshotShard::Counters => (&[Acknowledgements, Counters], Shard::ALL),
+            SnapshotShard::Lattices(shard) => (&[Acknowledgements, UrgentLattices, BulkLattices], shard),
         };
         let begin_section = |&section: &SnapshotSection| {
             let is_selected = |keyspace: &&Keyspace| match section {

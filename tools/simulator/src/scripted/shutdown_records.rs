@@ -64,7 +64,7 @@ fn seals_and_truncation_continue_after_graceful_restarts_with_a_failure_group_do
 }
 
 #[test]
-fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
+fn shutdown_record_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
     run_scripts(&[3], &build_settings(), |script| {
         script.cut(&[2], &[0, 1]);
         script.run_for(4 * SECOND);
@@ -88,7 +88,7 @@ fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
         script.run_for(SECOND);
         stop_nodes(script, &[1]);
         start_nodes(script, &[1]);
-        assert!(!write_and_truncate(script, 0), "a process without a vote has deposited one");
+        assert!(!write_and_truncate(script, 0), "a process without a vote has recorded one");
 
         script.heal(&[2], &[0, 1]);
         script.wait_for_keys();
@@ -96,7 +96,7 @@ fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
 }
 
 #[test]
-fn rollback_to_copies_from_between_a_deposit_and_the_next_start_raises_the_alarm() {
+fn rollback_to_copies_from_between_a_shutdown_record_and_the_next_start_raises_the_alarm() {
     run_scripts(&[3], &Settings::default(), |script| {
         stop_nodes(script, &[2]);
         script.run_for(4 * SECOND);

@@ -1,4 +1,4 @@
-"""`bootstrap` starts a new region whose three founders were replaced before its start.
+"""`bootstrap` starts a new region whose three initial members were replaced before its start.
 
 Steps: add region us with us-1 to us-3, whose machines never run. Add us-4 to us-6 to their failure groups, and declare
 the first three destroyed. Start us-4 to us-6, and run `bootstrap`. CONTROL=1 destroys only us-1, and starts the others.

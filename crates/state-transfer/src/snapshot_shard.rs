@@ -1,4 +1,4 @@
-//! Scans this replica's shares of state deltas, and serves their chunks.
+//! Scans this replica's snapshot shards of state deltas, and serves their chunks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -7,15 +7,15 @@ use bytes::Bytes;
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_store::{
-    ChunkPacker, Epoch, ScanId, Shard, SnapshotSection, SnapshotShare, SnapshotStep, find_chunk_keyspace,
+    ChunkPacker, Epoch, ScanId, Shard, SnapshotSection, SnapshotShard, SnapshotStep, find_chunk_keyspace,
 };
 
 use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{
-    ChunkContent, ChunkGroup, DISCARDED_WIRE_VERSION, DeltaId, DeltaMessage, ShardAssignment, ShareBounds,
+    ChunkContent, ChunkGroup, DISCARDED_WIRE_VERSION, DeltaId, DeltaMessage, ShardAssignment, SnapshotShardBounds,
 };
-use crate::selection::MAX_ASSISTANT_COUNT;
+use crate::selection::MAX_SECONDARY_SOURCE_COUNT;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Each message costs every member a wakeup and a partly filled packet.
@@ -33,12 +33,12 @@ const MAX_GROUP_DURATION: Micros = RESPONSE_TIMEOUT / 2;
 /// Returns how many groups a receiver requests or queues, and how many a source keeps on each side of the first one that
 /// it has not sent. With cold keys, a delta can be several times the memory.
 pub(crate) fn get_buffer_length(host: &impl Host) -> usize {
-    // One window holds a group of each section of each share.
-    (host.get_replicator().get_delta_buffer_bytes() / GROUP_BYTES).max(4 * (1 + MAX_ASSISTANT_COUNT))
+    // One window holds a group of each section of each snapshot shard.
+    (host.get_replicator().get_delta_buffer_bytes() / GROUP_BYTES).max(4 * (1 + MAX_SECONDARY_SOURCE_COUNT))
 }
 
 struct RunningScan {
-    bounds: Arc<ShareBounds>,
+    bounds: Arc<SnapshotShardBounds>,
     sections: VecDeque<(SnapshotSection, ScanId)>,
     packer: ChunkPacker,
     open_chunks: Vec<(Option<u32>, Bytes)>,
@@ -55,7 +55,7 @@ enum Phase {
     Scanned,
 }
 
-struct Share {
+struct SnapshotShardScan {
     phase: Phase,
     groups: BTreeMap<u32, ChunkGroup>,
     produced_count: u32,
@@ -71,7 +71,7 @@ struct Share {
     is_remote: bool,
 }
 
-impl Share {
+impl SnapshotShardScan {
     fn has_work(&self, buffer_length: u32) -> bool {
         matches!(self.phase, Phase::Scanning(_))
             && !self.is_reading_disk
@@ -91,12 +91,12 @@ impl Share {
         self.is_remote && now < self.created_at + REPAIR_PERIOD
     }
 
-    fn begin_scan(&mut self, host: &mut impl Host, (epoch, base): (Epoch, Frontier), share: SnapshotShare) {
+    fn begin_scan(&mut self, host: &mut impl Host, (epoch, base): (Epoch, Frontier), snapshot_shard: SnapshotShard) {
         let wait_ms = (host.get_time() - self.created_at) / MILLISECOND;
-        tracing::info!(?share, epoch, wait_ms, "taking a snapshot for a state delta");
-        let sections = host.begin_snapshot(epoch, share);
+        tracing::info!(share = ?snapshot_shard, epoch, wait_ms, "taking a snapshot for a state delta");
+        let sections = host.begin_snapshot(epoch, snapshot_shard);
         self.phase = Phase::Scanning(Box::new(RunningScan {
-            bounds: Arc::new(ShareBounds {
+            bounds: Arc::new(SnapshotShardBounds {
                 base,
                 visible: host.get_snapshot_position().visible,
                 scan_id: (host.get_replicator().get_incarnation(), sections[0].1.0),
@@ -180,31 +180,36 @@ impl Share {
 }
 
 #[derive(Default)]
-pub(crate) struct ShareServer {
-    shares: BTreeMap<DeltaId, Share>,
+pub(crate) struct SnapshotShardServer {
+    snapshot_shards: BTreeMap<DeltaId, SnapshotShardScan>,
     buffer_length: u32,
     /// The version of the stream table at the last step, and when it was first seen.
     table_version: (u64, Micros),
     next_step_at: Micros,
 }
 
-impl ShareServer {
-    pub fn has_share(&self, id: DeltaId) -> bool {
-        self.shares.contains_key(&id)
+impl SnapshotShardServer {
+    pub fn has_snapshot_shard(&self, id: DeltaId) -> bool {
+        self.snapshot_shards.contains_key(&id)
     }
 
-    /// Whether a receiver can still start the download of the share `id`.
+    /// Whether a receiver can still start the download of the snapshot shard `id`.
     pub fn has_all_groups(&self, id: DeltaId) -> bool {
-        self.shares.get(&id).is_some_and(|share| share.groups.len() == share.produced_count as usize)
+        self.snapshot_shards
+            .get(&id)
+            .is_some_and(|snapshot_shard| snapshot_shard.groups.len() == snapshot_shard.produced_count as usize)
     }
 
-    /// Returns the number of shares that hold memory.
+    /// Returns the number of snapshot shards that hold memory.
     pub fn count_snapshots(&self) -> usize {
-        self.shares.values().filter(|share| !matches!(share.phase, Phase::Waiting(_))).count()
+        self.snapshot_shards
+            .values()
+            .filter(|snapshot_shard| !matches!(snapshot_shard.phase, Phase::Waiting(_)))
+            .count()
     }
 
-    fn use_share(&mut self, now: Micros, id: DeltaId) -> &mut Share {
-        let share = self.shares.entry(id).or_insert_with(|| Share {
+    fn use_snapshot_shard(&mut self, now: Micros, id: DeltaId) -> &mut SnapshotShardScan {
+        let snapshot_shard = self.snapshot_shards.entry(id).or_insert_with(|| SnapshotShardScan {
             phase: Phase::Waiting(None),
             groups: BTreeMap::new(),
             produced_count: 0,
@@ -215,49 +220,60 @@ impl ShareServer {
             used_at: now,
             is_remote: false,
         });
-        share.used_at = now;
-        share
+        snapshot_shard.used_at = now;
+        snapshot_shard
     }
 
     /// `base` is the result of `EpochHistory::find_base`.
-    pub fn begin_scan(&mut self, host: &mut impl Host, id: DeltaId, base: (Epoch, Frontier), share: SnapshotShare) {
-        self.use_share(host.get_time(), id).begin_scan(host, base, share);
+    pub fn begin_scan(
+        &mut self,
+        host: &mut impl Host,
+        id: DeltaId,
+        base: (Epoch, Frontier),
+        snapshot_shard: SnapshotShard,
+    ) {
+        self.use_snapshot_shard(host.get_time(), id).begin_scan(host, base, snapshot_shard);
     }
 
     pub fn record_offer(&mut self, now: Micros, id: DeltaId, is_remote: bool) {
-        self.use_share(now, id).is_remote |= is_remote;
+        self.use_snapshot_shard(now, id).is_remote |= is_remote;
     }
 
     pub fn handle_assignment(&mut self, host: &mut impl Host, assignment: ShardAssignment) {
-        let share = self.use_share(host.get_time(), DeltaId { source: host.get_id(), number: assignment.number });
-        if matches!(share.phase, Phase::Waiting(None)) {
-            share.is_remote = !assignment.owners.is_empty();
+        let snapshot_shard =
+            self.use_snapshot_shard(host.get_time(), DeltaId { source: host.get_id(), number: assignment.number });
+        if matches!(snapshot_shard.phase, Phase::Waiting(None)) {
+            snapshot_shard.is_remote = !assignment.owners.is_empty();
             host.multicast_message(assignment.owners.clone(), DeltaMessage::Keepalive { is_bulk: true });
-            share.phase = Phase::Waiting(Some(assignment));
+            snapshot_shard.phase = Phase::Waiting(Some(assignment));
         }
     }
 
     /// Starts the scan of one assigned shard, if this replica has applied everything that its source had.
     pub fn begin_assigned_scan(&mut self, host: &mut impl Host, history: &EpochHistory) {
-        for share in self.shares.values_mut() {
-            if let Phase::Waiting(Some(assignment)) = &share.phase
+        for snapshot_shard in self.snapshot_shards.values_mut() {
+            if let Phase::Waiting(Some(assignment)) = &snapshot_shard.phase
                 && host.get_table().dominates(&assignment.required)
                 && host.can_take_snapshot()
             {
                 let shard = Shard { index: assignment.shard_index, count: assignment.shard_count };
-                return share.begin_scan(host, history.find_base(&assignment.base, 0), SnapshotShare::Lattices(shard));
+                return snapshot_shard.begin_scan(
+                    host,
+                    history.find_base(&assignment.base, 0),
+                    SnapshotShard::Lattices(shard),
+                );
             }
         }
     }
 
     pub fn handle_chunk_request(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
-        let share = self.use_share(host.get_time(), id);
-        share.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
-        share.send_available_groups(host, id);
+        let snapshot_shard = self.use_snapshot_shard(host.get_time(), id);
+        snapshot_shard.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
+        snapshot_shard.send_available_groups(host, id);
     }
 
     pub fn is_scanning(&self) -> bool {
-        self.shares.values().any(|share| share.has_work(self.buffer_length))
+        self.snapshot_shards.values().any(|snapshot_shard| snapshot_shard.has_work(self.buffer_length))
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
@@ -266,12 +282,14 @@ impl ShareServer {
 
     /// Whether a whole region waits for a scan, which then goes before this replica's own joins and installation.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
-        self.shares.values().any(|share| share.has_work(self.buffer_length) && share.is_urgent(now))
+        self.snapshot_shards
+            .values()
+            .any(|snapshot_shard| snapshot_shard.has_work(self.buffer_length) && snapshot_shard.is_urgent(now))
     }
 
     pub fn produce_chunks(&mut self, host: &mut impl Host) {
         self.buffer_length = get_buffer_length(host) as u32;
-        self.shares.values_mut().for_each(|share| share.update_disk_wait(host));
+        self.snapshot_shards.values_mut().for_each(|snapshot_shard| snapshot_shard.update_disk_wait(host));
         let (now, version) = (host.get_time(), host.get_table().get_version());
         if version != self.table_version.0 {
             self.table_version = (version, now);
@@ -284,23 +302,28 @@ impl ShareServer {
         let due_count = 1 + now.saturating_sub(self.next_step_at) / PACED_STEP_INTERVAL;
         let step_count = if is_paced { CHUNKS_PER_TURN.min(due_count as usize) } else { CHUNKS_PER_TURN };
         self.next_step_at = if is_paced { self.next_step_at + due_count * PACED_STEP_INTERVAL } else { now };
-        for (&id, share) in self.shares.iter_mut().filter(|(_, share)| share.has_work(self.buffer_length)) {
-            (0..step_count).for_each(|_| share.advance_scan(host));
-            share.send_available_groups(host, id);
+        for (&id, snapshot_shard) in
+            self.snapshot_shards.iter_mut().filter(|(_, snapshot_shard)| snapshot_shard.has_work(self.buffer_length))
+        {
+            (0..step_count).for_each(|_| snapshot_shard.advance_scan(host));
+            snapshot_shard.send_available_groups(host, id);
         }
     }
 
-    /// Also releases the shares whose scan has failed, or could not start in time.
-    pub fn release_idle_shares(&mut self, host: &mut impl Host, idle_timeout: Micros) {
+    /// Also releases the snapshot shards whose scan has failed, or could not start in time.
+    pub fn release_idle_snapshot_shards(&mut self, host: &mut impl Host, idle_timeout: Micros) {
         let now = host.get_time();
-        let expired = self.shares.extract_if(.., |_, share| match &share.phase {
+        let expired = self.snapshot_shards.extract_if(.., |_, snapshot_shard| match &snapshot_shard.phase {
             Phase::Scanning(scan) if host.get_store().has_snapshot_failed(scan.sections[0].1) => true,
-            Phase::Waiting(_) => now >= share.created_at + RESPONSE_TIMEOUT,
-            _ => now >= share.used_at + if share.waiting.is_empty() { idle_timeout } else { REPAIR_PERIOD },
+            Phase::Waiting(_) => now >= snapshot_shard.created_at + RESPONSE_TIMEOUT,
+            _ => {
+                now >= snapshot_shard.used_at
+                    + if snapshot_shard.waiting.is_empty() { idle_timeout } else { REPAIR_PERIOD }
+            }
         });
-        for (id, mut share) in Vec::from_iter(expired) {
-            share.answer_all_requests(host, id, ChunkContent::Gone);
-            if let Phase::Scanning(scan) = share.phase {
+        for (id, mut snapshot_shard) in Vec::from_iter(expired) {
+            snapshot_shard.answer_all_requests(host, id, ChunkContent::Gone);
+            if let Phase::Scanning(scan) = snapshot_shard.phase {
                 scan.sections.into_iter().for_each(|(_, scan_id)| host.cancel_scan(scan_id));
             }
         }

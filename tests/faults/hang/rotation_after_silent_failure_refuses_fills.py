@@ -1,7 +1,7 @@
-"""One replica that freezes in a healthy region stops no round, even if another is about to renew its incarnation.
+"""One replica that freezes in a healthy region stops no round, even if another is about to rotate its incarnation.
 
 Steps: kill eu-1, restart eu-3 gracefully, and start eu-1. Wait until every replica is safe to restart, and 2.3 s more.
-Freeze eu-1. Fill a round at the other two. CONTROL=1 leaves eu-3 running, so that it has no incarnation to renew.
+Freeze eu-1. Fill a round at the other two. CONTROL=1 leaves eu-3 running, so that it has no incarnation to rotate.
 Promises: G7, B1, M3.
 Expected: the `FILL` is acknowledged, and the round becomes final.
 """
@@ -14,7 +14,7 @@ from known_support import IS_CONTROL, query_replicas
 
 NAMES = ("eu-2", "eu-3")
 UPDATE = ("FILL", "rounds:3", 0, "bob")
-# eu-3 renews its incarnation 3 s after the region is complete, and takes 1.5 s to detect the failure.
+# eu-3 rotates its incarnation 3 s after the region is complete, and takes 1.5 s to detect the failure.
 FREEZE_DELAY_SECONDS = 2.3
 
 

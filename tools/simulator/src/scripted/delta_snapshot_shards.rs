@@ -77,7 +77,7 @@ fn assert_sessions_continue(script: &mut Script) {
 }
 
 #[test]
-fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event() {
+fn reordered_snapshot_shards_of_changing_sources_lose_no_key_and_fire_no_completed_event() {
     run_scripts(&[3, 3], &build_delta_settings(), |script| {
         define_prizes(script);
         // A fetch can overtake the request for a delta, so a partition may cause none.
@@ -160,11 +160,11 @@ fn replicas_converge_after_a_crash_or_a_second_cut_during_an_early_installation(
 }
 
 #[test]
-fn nothing_is_installed_while_a_share_is_missing_from_the_region() {
+fn nothing_is_installed_while_a_snapshot_shard_is_missing_from_the_region() {
     run_scripts(&[3, 3], &build_delta_settings(), |script| {
         script.cut(&SOURCES, &RECEIVERS);
         write_backlog(script, &[0]);
-        // Replica 2 is the source, and replica 0 one of its assistants.
+        // Replica 2 is the source, and replica 0 one of its secondary sources.
         script.heal(&[1, 2], &RECEIVERS);
         script.wait_until(|script| script.get_status(3).counters.state_delta_bytes > 50_000);
         script.cut(&[1, 2], &RECEIVERS);
@@ -215,27 +215,27 @@ fn remote_delta_of_twice_the_buffer_is_installed_as_it_is_scanned() {
 }
 
 #[test]
-fn region_that_an_assistant_need_not_cover_is_not_adopted_from_its_share() {
-    // The first and the last region have the same source and the same assistant in the second.
+fn region_that_an_secondary_source_need_not_cover_is_not_adopted_from_its_snapshot_shard() {
+    // The first and the last region have the same source and the same secondary source in the second.
     run_scripts(&[3, 6, 3, 3], &build_delta_settings(), |script| {
-        let (source, assistant, writer) = (3, 6, 9);
+        let (source, secondary_source, writer) = (3, 6, 9);
         let [first, second, third, last] = [0..3, 3..9, 9..12, 12..15].map(Vec::from_iter);
         let first_and_third = [&first[..], &third].concat();
         script.cut(&last, &Vec::from_iter(0..12));
         script.cut(&second, &first_and_third);
         write_backlog(script, &[source, writer]);
 
-        // The source gets the backlog of the third region, and the assistant does not.
+        // The source gets the backlog of the third region, and the secondary source does not.
         script.cut(&first, &third);
         let end = script.cluster.get_time() + 8 * SECOND;
-        (0..12).for_each(|node| script.cluster.network.stall_lane((node, assistant), Lane::Repair, end));
+        (0..12).for_each(|node| script.cluster.network.stall_lane((node, secondary_source), Lane::Repair, end));
         script.heal(&second, &third);
         script.wait_until(|script| script.get_status(source).key_count == script.key_count as u64);
 
         // The first region has that backlog, so its snapshot is complete only for the second region.
         script.heal(&first, &second);
         script.wait_until(|script| script.get_status(0).counters.state_deltas == 1);
-        assert!(script.get_status(assistant).key_count < script.key_count as u64);
+        assert!(script.get_status(secondary_source).key_count < script.key_count as u64);
         script.heal(&last, &second);
         script.wait_until(|script| script.get_status(12).counters.state_deltas == 1);
         script.wait_for_keys();
@@ -255,7 +255,7 @@ fn measure_download(script: &mut Script, unreachable: &[NodeIndex]) -> u64 {
 }
 
 #[test]
-fn unreachable_assistant_costs_only_its_own_share() {
+fn unreachable_secondary_source_costs_only_its_own_snapshot_shard() {
     run_scripts(&[3, 3], &build_delta_settings(), |script| {
         let expected_bytes = measure_download(script, &[]);
         let byte_count = measure_download(script, &[0]);

@@ -7,7 +7,7 @@ use crate::store::build_key_error;
 
 /// Why an update is not simply acknowledged, with the batch or as contained in the state.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Exception {
+pub enum ValidationOutcome {
     Rejected(CommandError),
     /// The stream is not admitted, or cannot order a race that the update could finish. The caller submits the update again later.
     Deferred,
@@ -32,13 +32,13 @@ pub enum Exception {
     RepeatsIncrement,
 }
 
-impl From<CommandError> for Exception {
-    fn from(error: CommandError) -> Exception {
-        Exception::Rejected(error)
+impl From<CommandError> for ValidationOutcome {
+    fn from(error: CommandError) -> ValidationOutcome {
+        ValidationOutcome::Rejected(error)
     }
 }
 
 #[cold]
-pub(super) fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> Exception {
+pub(super) fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> ValidationOutcome {
     build_key_error(code, key, problem).into()
 }

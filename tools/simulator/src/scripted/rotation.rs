@@ -57,7 +57,7 @@ fn incarnation_with_a_spare_tag_is_not_rolled_back_by_a_restart() {
 
 /// The sequence of seed 12000296 at `c252d9e`.
 #[test]
-fn seals_resume_after_a_failure_during_the_renewal_of_an_incarnation() {
+fn seals_resume_after_a_failure_during_the_rotation_of_an_incarnation() {
     for victim in [0, 2] {
         run_scripts(&[3], &Settings::default(), |script| {
             while ProcessTag::from_incarnation(get_incarnation(script)).is_some() {

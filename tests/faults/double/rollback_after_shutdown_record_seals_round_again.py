@@ -3,7 +3,7 @@
 Steps: stop eu-1 and eu-2, copy their data directories, and start them. Stop eu-3, restart eu-2 gracefully, and start
 eu-3, which logs streams of the later processes of both. Stop eu-3. Fill a round with a and b, and read it as final.
 Kill eu-1 and eu-2, put the copies back, and start all three. Fill the round with x and y.
-CONTROL=1 restarts eu-2 while eu-3 is running, so that it leaves no deposit.
+CONTROL=1 restarts eu-2 while eu-3 is running, so that it leaves no shutdown record.
 Promise: G17, G5, B12. The copies are not of the last processes, and the third holder has run since.
 Expected: no replica gives another final value than a, b before `accept-loss`, and some replica raises `logs_lost`.
 """
