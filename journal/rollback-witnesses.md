@@ -35,10 +35,10 @@ that tag, and is the usual kind of copy. After two such snapshots were restored,
 - **The present log is as good as that at the start.** The audit refilled it before the reports of another region arrived, in one of four seeds.
 - **A request that comes too early can be dropped.** A forced ballot repeats it only after 1 s, and a removal test stalled. It is now kept.
 - **The verdict can wait for every report**, since a later one may show the `Close` that explains a batch. With a member down, the fetched
-  batches reached the disk within those 1.5 s, and a tester's crash at 1.2 s erased the evidence (`double/early_crash_hides_witnessed_rollback`).
+  batches reached the disk within those 1.5 s, and a tester's crash at 1.2 s erased the evidence (`recovery/early_crash_hides_witnessed_rollback`).
   Only an excess of up to four batches now waits, and only for one mirror.
 - **A vote needs only the reports of its own stream.** A watermark made a replica collect those of another again, and it voted meanwhile as if
-  its log were intact. A tester saw a `Close` without a loss in 5 of 16 clusters (`double/vote_precedes_rollback_verdict`). Every vote now waits.
+  its log were intact. A tester saw a `Close` without a loss in 5 of 16 clusters (`recovery/vote_precedes_rollback_verdict`). Every vote now waits.
 - **A forgotten stream stays forgotten.** A state delta brought one back, whose length at the start then seemed to be 0. One in about 3,000
   schedules raised a false alarm (seed 41000672).
 
@@ -66,4 +66,4 @@ Waiting for the unreachable members would make every power loss during an outage
 one closes the gap. A member that returns later is still asked, and raises `disks_rolled_back` if it has a batch beyond the `Close`.
 A session token from after t can name a lost batch, but a client's token is no proof, so it raises no alarm.
 
-`double/two_snapshots_seal_round_again` is run 2, and is expected to fail.
+`recovery/two_snapshots_seal_round_again` is run 2, and is expected to fail.

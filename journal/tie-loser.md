@@ -29,7 +29,7 @@ A voter counts as failed only if every reachable voter reports it as unreachable
 (0 catalog versions in 20 s), and the coordinator keeps no record of who had the role.
 
 The first version chose a loser only from a group that had failed whole. A tester (a model) then showed the same hang with two failed voters of
-different groups (`hang/crash_with_two_voters_down_fills_log`). Choosing any voter that has failed for 1 s fixes that, but then a routine
+different groups (`availability/crash_with_two_voters_down_fills_log`). Choosing any voter that has failed for 1 s fixes that, but then a routine
 restart in a region of four or five costs two catalog changes, which delay those of an operator. A single failed voter of a larger group
 therefore becomes the loser only after 10 s.
 

@@ -13,4 +13,4 @@ prevents that. It also waits for the losses that [peers report](logs_lost_is_not
 
 **Cost.** One more seal and one small key for each success. It fails while seals are stuck for any other reason.
 
-**Tests.** `double/accept_loss_leaves_alarm`, `other_region_reports_a_loss_whose_streams_cannot_close_and_cannot_accept_it`.
+**Tests.** `recovery/accept_loss_leaves_alarm`, `other_region_reports_a_loss_whose_streams_cannot_close_and_cannot_accept_it`.

@@ -9,4 +9,4 @@
 **Fix.** `quote_bytes` and the error for an unreadable credentials file redact the digits after `latchdb_`. The Python client does
 not quote such a session token.
 
-**Tests.** `crash/access_token_in_errors`.
+**Tests.** `security/access_token_in_errors`.

@@ -8,4 +8,4 @@
   succeeds only after that. No handover is needed: version 4 already formed its majorities without those replicas.
 - **Rejected:** carrying the removals in the activation itself. Every release must be able to decode that change.
 - **Cost:** one catalog variant. If the replica that is asked crashes between the two changes, the ordinary voter change does the work, as before.
-- **Tests:** `hang/activation_counts_removed_voters`.
+- **Tests:** `upgrade/activation_counts_removed_voters`.

@@ -13,4 +13,4 @@ once every member has confirmed it.
 
 **Cost.** None.
 
-**Tests.** `hang/activation_during_schema_change_counts_removed_voters`.
+**Tests.** `upgrade/activation_during_schema_change_counts_removed_voters`.

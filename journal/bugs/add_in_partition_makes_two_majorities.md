@@ -19,7 +19,7 @@
   - Joint majorities from `AddReplicas` on. Members that never start would stop truncation.
   - Resetting `is_voter` after a removal. A restart forgets the earlier members, and removals have no order.
 - **Bugs in the first version:** six removals in quick succession used up the majority before any handover had ended, which
-  `growth/closed_stream_growth.py` showed. `replica remove` now waits until the region can lose a failure group, unless seals may be stuck.
+  `limits/closed_stream_growth.py` showed. `replica remove` now waits until the region can lose a failure group, unless seals may be stuck.
   And the background proposal and an operator's request in a distant region voided each other at every retry, which
   the simulator showed as `replacement_stalled`. A voter change now waits 1.5 to 3 s after a lost proposal.
 - **Cost:**
@@ -27,5 +27,5 @@
     compute the same majorities.
   - Each member change takes two more catalog changes, and up to two checkpoints at each member of its region.
   - Until those end, a removed member counts as a failed one. They wait while seals are stuck.
-- **Tests:** `tests/faults/loss/add_in_partition_makes_two_majorities.py`, `tools/simulator/src/scripted/member_changes.rs`, and
+- **Tests:** `tests/faults/membership/add_in_partition_makes_two_majorities.py`, `tools/simulator/src/scripted/member_changes.rs`, and
   the bounds `ADDED_VOTER` and `REMOVED_VOTER` of the storage model, with four mutants.

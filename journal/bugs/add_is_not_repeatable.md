@@ -9,4 +9,4 @@
 | Two concurrent additions lost an entry of `members.toml`. | Each overwrote the file with what it had read. | Commands lock the cluster directory. |
 
 - **Cost:** a second command waits for the first.
-- **Tests:** `promise/add_is_not_repeatable`.
+- **Tests:** `membership/add_is_not_repeatable`.

@@ -15,4 +15,4 @@ checkpoint, since a replay cannot pass the entries that it has skipped. Three ot
 
 **Cost.** One checkpoint for each change of a writer, and two for a failed write. A full disk no longer gets the space of those files, up to 2 GiB, before a checkpoint has succeeded.
 
-**Tests.** `double/added_members_stop_remote_log`, and the simulator's `scripted::remote_log`.
+**Tests.** `recovery/added_members_stop_remote_log`, and the simulator's `scripted::remote_log`.

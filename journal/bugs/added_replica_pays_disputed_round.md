@@ -12,6 +12,6 @@
   64 bytes for each stream that the region had not forgotten. Seals wait until the admitted streams are closed or current.
 - Such a `Close` also admits each added region that has started: `lossy_close_counts_an_added_region_whose_admission_is_lost`.
 - A ballot that met an accepted value was [fixed later](accepted_close_omits_surviving_streams.md).
-- **Tests:** `tests/faults/double/added_replica_pays_disputed_round.py`, `lossy_close_admits_the_surviving_streams`,
+- **Tests:** `tests/faults/recovery/added_replica_pays_disputed_round.py`, `lossy_close_admits_the_surviving_streams`,
   `second_genesis_close_admits_the_surviving_streams`, and in the sealing model
   `seal_waits_for_a_surviving_stream_whose_admission_is_lost`, whose loss follows the seal.

@@ -14,4 +14,4 @@
 
 **Not reproduced.** A missed wake-up on 120 cold keys, at a seal, or at the destination of a move.
 
-**Tests.** `hang/allof_outwaits_move_of_met_operand`.
+**Tests.** `schema/allof_outwaits_move_of_met_operand`.

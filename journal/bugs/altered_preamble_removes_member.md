@@ -10,5 +10,5 @@
 - **The other fields:** the dialer verifies the destination by its certificate, and each message carries its own wire version.
   An altered lane or connection index closes another connection of the same dialer, which a proxy can do anyway.
 - **Cost:** none. The handshake has the same bytes. A replica of 0.2.0 still sends the unchecked verdict.
-- **Tests:** `tests/faults/crash/altered_preamble_removes_member.py`, and
+- **Tests:** `tests/faults/security/altered_preamble_removes_member.py`, and
   `reports_a_removal_only_to_the_authenticated_removed_member` in `crates/server/src/peer/tests.rs`.

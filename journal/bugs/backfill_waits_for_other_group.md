@@ -15,7 +15,7 @@ that only a group with an incomplete sweep and a large backlog still needs. That
 **Cost.** Groups that are added together each scan the cold files. A slow group can get an unacknowledged event twice. While one
 shard has no consumer, the others of its group get `LAGGING` once the backlog is at the limit.
 
-**Tests.** `wrong/backfill_waits_for_other_group`, `new_groups_get_their_cold_events_in_either_order_and_across_a_restart`, and
+**Tests.** `feeds/backfill_waits_for_other_group`, `new_groups_get_their_cold_events_in_either_order_and_across_a_restart`, and
 the mutation `defer_event_without_sweep`. `new_group_gets_every_cold_event_without_holding_them_all` read until an empty page
 during a pause, which was the bug. It now requires all events before the first empty page.
 

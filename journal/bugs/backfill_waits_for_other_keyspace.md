@@ -8,4 +8,4 @@
 
 **Fix.** That of [backfill_waits_for_other_group](backfill_waits_for_other_group.md).
 
-**Tests.** `hang/backfill_waits_for_other_keyspace`.
+**Tests.** `feeds/backfill_waits_for_other_keyspace`.

@@ -8,4 +8,4 @@
   two restarted holders cannot prove it complete: see [backup_complete_despite_old_disk](backup_complete_despite_old_disk.md).
   The script, and `two_restarted_mirrors_give_only_a_marked_backup`, expected a complete backup before.
 - **Cost:** none beyond that of the other fix.
-- **Tests:** `tests/faults/promise/backup_after_upgrade_needs_every_replica.py`.
+- **Tests:** `tests/faults/upgrade/backup_after_upgrade_needs_every_replica.py`.

@@ -10,6 +10,6 @@
 - **Cost:** while a member is down, a restart in another failure group of its region makes backups fail or be marked until that
   member is started or removed. No rule can avoid that: the reachable disks are the same after a restart as after a rollback. A
   new message, `Report2`, needs wire version 5; under version 4 only the source's own survey counts.
-- **Tests:** `tests/faults/loss/backup_complete_despite_old_disk.py`,
+- **Tests:** `tests/faults/backup/backup_complete_despite_old_disk.py`,
   `backup_fails_if_a_restarted_holder_may_have_an_old_disk_and_the_other_one_is_down` and
   `backup_fails_if_only_a_stopped_member_and_an_old_disk_may_have_known_a_stream` in the simulator.

@@ -7,5 +7,5 @@
 - **Fix:** a destination that is finished and still has `lacks_keys` is an omission, so the backup waits, fails or is marked.
   The copy now travels in urgent sections, because the watermark behind `lacks_keys` covers only those.
 - **Cost:** the copy of a keyspace without triggers or seals can no longer be queued behind urgent updates.
-- **Tests:** `tests/faults/loss/backup_during_move.py`,
+- **Tests:** `tests/faults/backup/backup_during_move.py`,
   `backup_waits_for_the_copy_of_a_move_that_finishes_after_its_peers_have_reported` in the simulator.

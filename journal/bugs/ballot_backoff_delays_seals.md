@@ -12,4 +12,4 @@ at most 4.
 
 **Cost.** None.
 
-**Tests.** `promise/ballot_backoff_delays_seals` and `backoff_ends_with_the_failure_of_the_competing_proposer`.
+**Tests.** `availability/ballot_backoff_delays_seals` and `backoff_ends_with_the_failure_of_the_competing_proposer`.

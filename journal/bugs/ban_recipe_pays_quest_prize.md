@@ -8,4 +8,4 @@
 
 **Fix.** The recipe takes the player from a quest's key, and says that one slot decides all prizes of a player.
 
-**Tests.** `wrong/ban_recipe_pays_quest_prize`.
+**Tests.** `clients/ban_recipe_pays_quest_prize`.

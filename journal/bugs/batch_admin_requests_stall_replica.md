@@ -12,4 +12,4 @@ millisecond, and they get at most half of the engine's time. A connection has at
 
 **Cost.** A report that has waited 3 s gets `OVERLOADED`.
 
-**Tests.** `crash/batch_admin_requests_stall_replica`, and the tests of `report_queue.rs`.
+**Tests.** `limits/batch_admin_requests_stall_replica`, and the tests of `report_queue.rs`.

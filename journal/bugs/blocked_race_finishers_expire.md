@@ -15,4 +15,4 @@ race](blocked_writer_loses_second_race.md), and [caused other gaps](blocked_writ
 
 **Cost.** Those increments wait for the earlier finishers, and share their timeout.
 
-**Tests.** `promise/blocked_race_finishers_expire`, `blocked_finishers_of_a_large_request_leave_few_gaps`.
+**Tests.** `races/blocked_race_finishers_expire`, `blocked_finishers_of_a_large_request_leave_few_gaps`.

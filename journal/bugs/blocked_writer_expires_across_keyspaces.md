@@ -9,4 +9,4 @@ one keyspace, and logged those in between.
 
 **Fix.** That attempt was undone.
 
-**Tests.** `promise/blocked_writer_expires_across_keyspaces`.
+**Tests.** `counters/blocked_writer_expires_across_keyspaces`.

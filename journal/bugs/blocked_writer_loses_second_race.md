@@ -11,4 +11,4 @@ other keyspaces, but let other writers' finishers pass them there.
 
 **Tests.** `wrong/blocked_writer_loses_second_race`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

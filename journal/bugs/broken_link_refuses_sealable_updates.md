@@ -7,4 +7,4 @@
 - **Fix:** probe replies already name the members that their sender does not reach. The first member that reaches both ends passes on each
   batch of one end to the other, as it applies it. The frame is an ordinary one, so the fix needs no wire version.
 - **Cost:** one more hop, and one message for each batch, while a link is broken. The relay starts after the failure timeout.
-- **Tests:** `hang/broken_link_refuses_sealable_updates` (0 of 919 refused), and `broken_link_within_a_region_refuses_no_round` in the simulator.
+- **Tests:** `availability/broken_link_refuses_sealable_updates` (0 of 919 refused), and `broken_link_within_a_region_refuses_no_round` in the simulator.

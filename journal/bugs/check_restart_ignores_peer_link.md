@@ -5,6 +5,6 @@
 - **Cause:** `find_restart_blocker` tested only which holders this replica reaches.
 - **Fix:** probe replies within a region now name unreachable members too, in the existing field. A holder that does not reach the third one blocks.
 - **Cost:** two bytes a reply for each unreachable member. A replica of 0.2.0 names none.
-- **Test:** `promise/check_restart_ignores_peer_link`.
+- **Test:** `membership/check_restart_ignores_peer_link`.
 - **Follow-up:** a learner gets the status of most members from its origin, so such a reply could block it for good (simulator seed 7450). It now
   probes a holder directly until that names no unreachable member.

@@ -21,6 +21,6 @@ updates to an initial keyspace before it has any catalog change.
   wins together. A collision lowers a total by one event, so it causes no false yes. Storing whole IDs would remove it for new keyspaces, at several times the
   memory of a tally and with another encoding in every format. That was not attempted.
 
-**Tests.** `wrong/chosen_event_ids_count_once`, `event_hashes.rs` in the store's tests, and the redelivery in `operations/released_data_opens_whole`.
+**Tests.** `security/chosen_event_ids_count_once`, `event_hashes.rs` in the store's tests, and the redelivery in `upgrade/released_data_opens_whole`.
 
-`wrong/chosen_event_ids_collide_in_old_keyspace` shows the part that is open, and is expected to fail.
+`upgrade/chosen_event_ids_collide_in_old_keyspace` shows the part that is open, and is expected to fail.

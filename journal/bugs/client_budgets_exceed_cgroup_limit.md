@@ -8,4 +8,4 @@
 - **Rejected:** fractions that add up to 1. They would lower the capacity of the store, for peaks that need a full store, a full log and slow clients at once.
   The queues to peers stay fixed, since the window of a state delta depends on their size.
 - **Cost:** the engine adds up the size of each response to queries. Under 8 GiB, clients get `OVERLOADED` sooner.
-- **Tests:** `crash/client_budgets_exceed_cgroup_limit`, and the unit tests of `memory.rs`.
+- **Tests:** `limits/client_budgets_exceed_cgroup_limit`, and the unit tests of `memory.rs`.

@@ -20,4 +20,4 @@ corrected forward, until a region starts with no serving peer. It is used only f
 starts as a whole and the lower median of its clocks is wrong, which takes one slow clock if only two replicas start. A monotonic clock that
 jumps forward looks like a pause to its process, and still moves its peers. A replica of 0.2.0 adopts any reading.
 
-**Tests.** `wrong/clock_skew_changes_race_winner`, and `scripted::probes` in the simulator, with the mutation `starting_peer_moves_clock`.
+**Tests.** `races/clock_skew_changes_race_winner`, and `scripted::probes` in the simulator, with the mutation `starting_peer_moves_clock`.

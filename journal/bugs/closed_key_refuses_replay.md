@@ -21,4 +21,4 @@ A replay cannot be told from a late update. A key that only lost batches had sho
 **Limits.** A keyspace whose `schema seal` has begun is not reopened: its `FinishSeal` may have been proposed before the loss. If the
 region that logged the acceptance is destroyed too, and no survivor has checkpointed it, the hold returns.
 
-**Tests.** `double/closed_key_refuses_replay`, `closed_key_accepts_a_replay_until_the_loss_is_accepted_and_a_final_key_does_not`.
+**Tests.** `recovery/closed_key_refuses_replay`, `closed_key_accepts_a_replay_until_the_loss_is_accepted_and_a_final_key_does_not`.

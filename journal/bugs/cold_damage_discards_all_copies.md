@@ -12,5 +12,5 @@
     old streams are closed without an unaccepted loss, and every member of its region reports two copies.
   - A start that finds damage draws a new log ID, and gives up its vote on the genesis stream.
 - **Cost:** a repair needs room for the quarantined files and their replacements. Two damaged replicas of a region wait for an operator.
-- **Tests:** `loss/cold_damage_discards_all_copies`, `replicas_that_find_damage_together_keep_their_files`,
+- **Tests:** `cold/cold_damage_discards_all_copies`, `replicas_that_find_damage_together_keep_their_files`,
   `corrupt_checkpoint_stays_in_quarantine_until_the_region_is_repaired`.

@@ -11,4 +11,4 @@ included the file failed too.
 
 **Cost.** The keys of the block stay in memory until the repair.
 
-**Tests.** `hang/cold_damage_stops_eviction` and `damaged_block_keeps_only_its_own_keys_in_memory_and_stops_no_merge`.
+**Tests.** `cold/cold_damage_stops_eviction` and `damaged_block_keeps_only_its_own_keys_in_memory_and_stops_no_merge`.

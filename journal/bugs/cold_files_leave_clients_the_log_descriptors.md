@@ -15,4 +15,4 @@ counts as an outage of the disk, from which the file recovers.
 **Cost.** A block of such a file takes two more opens, and the file's removal releases its blocks at once. With the shipped limit of 65,536,
 that begins at about 23,000 files.
 
-**Tests.** `promise/cold_files_leave_clients_the_log_descriptors`, `files_beyond_the_descriptor_limit_are_read_and_removed`.
+**Tests.** `cold/cold_files_leave_clients_the_log_descriptors`, `files_beyond_the_descriptor_limit_are_read_and_removed`.

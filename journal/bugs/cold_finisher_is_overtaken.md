@@ -10,4 +10,4 @@
 
 **Cost.** Such an update waits for one read.
 
-**Tests.** `wrong/cold_finisher_is_overtaken` and `cold_key_that_may_have_finished_awaits_its_load_and_then_its_claim`.
+**Tests.** `races/cold_finisher_is_overtaken` and `cold_key_that_may_have_finished_awaits_its_load_and_then_its_claim`.

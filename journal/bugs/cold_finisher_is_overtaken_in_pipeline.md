@@ -9,4 +9,4 @@
 - **Cost:** later finishers wait for one read. An origin that cannot read the key leaves the claims of that race to the other origins.
 - **A first version** kept one reservation for each key. An independent tester (a model) showed that a repeated event then put the key ahead of one that
   finished before its next new event. Each reservation now has the events that were in memory, and the load selects the first that meets the condition.
-- **Tests:** `wrong/cold_finisher_is_overtaken_in_pipeline`, `wrong/repeated_event_reserves_race_position` and `later_finishers_get_their_claims_after_the_load_of_a_cold_key`.
+- **Tests:** `races/cold_finisher_is_overtaken_in_pipeline`, `races/repeated_event_reserves_race_position` and `later_finishers_get_their_claims_after_the_load_of_a_cold_key`.

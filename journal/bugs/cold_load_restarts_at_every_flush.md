@@ -9,4 +9,4 @@ fire, for as long as other keys were written.
 
 **Fix.** A load is repeated only for the keys that a newer file may contain, and eviction selects no key with a pending load.
 
-**Tests.** `hang/cold_load_restarts_at_every_flush`, `load_is_not_repeated_after_the_eviction_of_another_key`.
+**Tests.** `cold/cold_load_restarts_at_every_flush`, `load_is_not_repeated_after_the_eviction_of_another_key`.

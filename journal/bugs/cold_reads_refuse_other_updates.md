@@ -16,4 +16,4 @@ unless the cache is full.
 **Cost.** A request whose cold keys together exceed that cache can get `LAGGING` for some of them. If other data fills the limit, the store can reach
 about 122% of it.
 
-**Tests.** `hang/cold_reads_refuse_other_updates` and `loads_for_queries_wait_for_eviction_and_cause_no_memory_pressure`.
+**Tests.** `cold/cold_reads_refuse_other_updates` and `loads_for_queries_wait_for_eviction_and_cause_no_memory_pressure`.

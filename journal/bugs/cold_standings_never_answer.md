@@ -12,4 +12,4 @@ key.
 
 **Cost.** A pinned key that exceeds the read cache counts toward the limit for those 30 s.
 
-**Tests.** `hang/cold_standings_never_answer` and `board_stays_in_memory_during_its_indexing_and_for_a_later_retry`.
+**Tests.** `cold/cold_standings_never_answer` and `board_stays_in_memory_during_its_indexing_and_for_a_later_retry`.

@@ -18,5 +18,5 @@ Two other uses of the public hash could be broken by chosen names:
 **Cost.** One more hash for each key lookup, and about 6 bytes for each key with an event. No format changes. Cold keys with one hash
 still share a block, so reading one of them reads all.
 
-**Tests.** `crash/colliding_key_names_crash_every_replica`, `names_with_equal_public_hashes_have_distinct_tags`,
+**Tests.** `security/colliding_key_names_crash_every_replica`, `names_with_equal_public_hashes_have_distinct_tags`,
 `request_that_closes_a_round_blocks_no_other_key_with_the_same_hash` and `location_holds_the_largest_key_index_of_a_single_partition`.

@@ -8,4 +8,4 @@
 
 **Fix.** Below the last bits of the hash, a full leaf is split by key. The order, and so every encoding, is unchanged.
 
-**Tests.** `crash/colliding_members_stall_every_replica`, and `keeps_the_leaves_of_colliding_hashes_small`.
+**Tests.** `security/colliding_members_stall_every_replica`, and `keeps_the_leaves_of_colliding_hashes_small`.

@@ -14,5 +14,5 @@
   with the changed keys alone missed its greater column. Many such members take one merge each.
 - **Not covered** (by reading): a member that applies a blocked
   increment between the survey and its adoption can end with a greater column too, which the comparison of digests reports.
-- **Tests:** `double/concurrent_states_never_converge`, `survivors_merge_states_that_differ_in_both_directions`, `increment_of_a_merged_region_is_not_counted_again`,
+- **Tests:** `recovery/concurrent_states_never_converge`, `survivors_merge_states_that_differ_in_both_directions`, `increment_of_a_merged_region_is_not_counted_again`,
   `three_survivors_merge_states_that_each_have_a_part_of_both_others`.

@@ -13,4 +13,4 @@ region. Neither can then learn of the other's use. Only one decider can close th
 - The writer's owner logs each dot before it is forwarded. Every such increment then takes two commits, and fails with that owner.
 - A writer is valid for one home region. That breaks programs that follow the manual of 0.2.0, to report a mistake that loses nothing.
 
-**Tests.** `promise/concurrently_reused_dot_counts_in_two_regions`, which is expected to fail.
+**Tests.** `counters/concurrently_reused_dot_counts_in_two_regions`, which is expected to fail.

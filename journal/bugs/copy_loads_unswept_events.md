@@ -14,4 +14,4 @@ final yet count as pending, since none is before the end of a repair.
 **Cost.** At that replica, the group is then served like a new one: its backlog is a lower bound, its cursors restart, and it gets `LAGGING` instead
 of an empty page until the sweep ends.
 
-**Tests.** `crash/copy_loads_unswept_events` and `pending_events_of_a_repair_move_to_disk_if_nothing_else_can_and_are_all_delivered`.
+**Tests.** `cold/copy_loads_unswept_events` and `pending_events_of_a_repair_move_to_disk_if_nothing_else_can_and_are_all_delivered`.

@@ -10,4 +10,4 @@
 
 **Cost.** The alarm also follows if that batch was never acknowledged, which no survivor can know. `check-restart` does not pass in that state.
 
-**Tests.** `double/copy_omits_acknowledged_batch`, `log_counts_as_copied_only_with_the_batch_whose_commit_its_replica_never_learned`.
+**Tests.** `recovery/copy_omits_acknowledged_batch`, `log_counts_as_copied_only_with_the_batch_whose_commit_its_replica_never_learned`.

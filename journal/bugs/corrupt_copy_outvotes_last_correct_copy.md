@@ -8,4 +8,4 @@
 - **Rejected:** repairing the replica and keeping its quarantine for good. The correct replica would then change its own final answers.
 - **Cost:** a corrupt replica needs an operator.
 - **Limit:** the wrong majority keeps answering, as in 0.2.0. No replica can tell a copy from an original without a checksum from the origin in each batch.
-- **Tests:** `loss/corrupt_copy_outvotes_last_correct_copy`, `wrong/divergent_replica_is_repaired`.
+- **Tests:** `disks/corrupt_copy_outvotes_last_correct_copy`, `disks/divergent_replica_is_repaired`.

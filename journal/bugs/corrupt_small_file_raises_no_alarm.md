@@ -5,4 +5,4 @@
 - **Cause:** `read_value` treated a checksum mismatch as an absent file.
 - **Fix:** the start quarantines such a file, raises `files_damaged`, and draws a new log ID.
 - **Not changed:** a corrupt or absent `manifest` raises nothing. A power loss can tear it and a full disk removes it, so it proves no damage.
-- **Tests:** `promise/corrupt_small_file_raises_no_alarm`, `start_that_fails_after_any_disk_operation_hides_no_damage`.
+- **Tests:** `disks/corrupt_small_file_raises_no_alarm`, `start_that_fails_after_any_disk_operation_hides_no_damage`.

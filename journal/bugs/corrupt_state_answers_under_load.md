@@ -9,4 +9,4 @@
 - **Unfinished attempt:** a comparison of single keys. A replica hashes a page of keys, a peer hashes them once it has applied that frontier, and
   the first hashes them again once it has applied the peer's. A key whose two local digests are equal must have that digest at the peer too. The draft
   was never connected or run. A false verdict would suspend a healthy replica, and nothing had excluded one during state deltas, merges and moves.
-- **Test:** `wrong/corrupt_state_answers_under_load`, which is expected to fail.
+- **Test:** `disks/corrupt_state_answers_under_load`, which is expected to fail.

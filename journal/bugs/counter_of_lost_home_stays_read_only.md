@@ -13,4 +13,4 @@ which every snapshot joins, whichever regions it adopts. A restore drops an unfi
 
 **Cost.** It needs wire version 5. The destination keeps its keys in memory until the move has ended.
 
-**Tests.** `hang/counter_of_lost_home_stays_read_only`, and `counter_moves` in the store's tests.
+**Tests.** `counters/counter_of_lost_home_stays_read_only`, and `counter_moves` in the store's tests.

@@ -13,4 +13,4 @@ every batch, it proposes to supersede the `Close`. If no holder has the last bat
 
 **Rejected.** A lossy `Close` after any lasting refusal. A timeout cannot tell a loss from overload, and the alarm stops all payouts.
 
-**Tests.** `double/crash_after_outage_hides_rollback`, `close_whose_batches_a_rollback_has_lost_is_superseded`.
+**Tests.** `recovery/crash_after_outage_hides_rollback`, `close_whose_batches_a_rollback_has_lost_is_superseded`.

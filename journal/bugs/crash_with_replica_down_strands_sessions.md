@@ -18,5 +18,5 @@ promise with it, and only B accepts, which stores it. A and C then decide the fi
 
 **Cost.** One small message at each response timeout, from a holder whose last batch is undecided. No format changes, and 0.2.0 ignores it.
 
-**Tests.** `hang/crash_with_replica_down_strands_sessions`, `acknowledged_update_is_readable_after_crashes_with_a_replica_down` in the simulator,
+**Tests.** `sessions/crash_with_replica_down_strands_sessions`, `acknowledged_update_is_readable_after_crashes_with_a_replica_down` in the simulator,
 `commit_after_the_end_of_the_origin_is_safe` and `tail_of_an_accepted_value_commits_no_batch` in the closing model.

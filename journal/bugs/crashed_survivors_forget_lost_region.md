@@ -17,6 +17,6 @@ A start applies up to that much. None of this was measured at 200 machines. A cl
 of no use for that region until its next checkpoint. Making answers wait would put a sync and a hop into every remote threshold and seal, whose latency targets are already missed, and would make
 them depend on two replicas. That was not built.
 
-**Tests.** `double/crashed_survivors_forget_lost_region`, `survivors_keep_the_updates_of_a_region_that_is_lost_together_with_their_power`.
-`double/survivors_with_slow_disks_forget_lost_region` is expected to fail. `double/power_loss_contradicts_no_answer` shows that such survivors raise `logs_lost`,
+**Tests.** `recovery/crashed_survivors_forget_lost_region`, `survivors_keep_the_updates_of_a_region_that_is_lost_together_with_their_power`.
+`recovery/survivors_with_slow_disks_forget_lost_region` is expected to fail. `recovery/power_loss_contradicts_no_answer` shows that such survivors raise `logs_lost`,
 answer no `NEVER` before `accept-loss`, and accept the replay.

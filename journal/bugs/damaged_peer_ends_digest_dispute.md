@@ -6,4 +6,4 @@
 - **Fix:** the lowest bit of a new log ID says whether the data directory was empty. Only such an ID ends a dispute without a vote.
   Waiting until the peer serves would deadlock, because an emptied replica may need the batches of the suspended one.
 - **Cost:** a log ID has 23 random bits instead of 24. A peer that runs 0.2.0 sets the bit at random: its damage can still end a dispute, and emptying it may need a repetition.
-- **Test:** the third check of `wrong/divergent_replica_is_repaired`.
+- **Test:** the third check of `disks/divergent_replica_is_repaired`.

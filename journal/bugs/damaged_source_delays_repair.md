@@ -12,4 +12,4 @@ nothing, since it may be the only source, and the delta may not need the block.
 
 **Cost.** The first attempt can still go to the damaged replica.
 
-**Tests.** `promise/damaged_source_delays_repair` (at most 2.5 s in 12 starts).
+**Tests.** `repair/damaged_source_delays_repair` (at most 2.5 s in 12 starts).

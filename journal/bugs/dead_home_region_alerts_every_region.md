@@ -12,4 +12,4 @@ Only dropping them from `latchdb_ready` would have brought both earlier bugs bac
 
 **Cost.** The alert rules of 0.3.0 no longer notice such a keyspace, and must be replaced.
 
-**Tests.** `promise/dead_home_region_alerts_every_region`, and `deploy/alerts.test.yml`. The scripts of the earlier bugs read the new metric.
+**Tests.** `deployment/dead_home_region_alerts_every_region`, and `deploy/alerts.test.yml`. The scripts of the earlier bugs read the new metric.

@@ -17,4 +17,4 @@ share is complete still restarts the delta: its counters belong to one point in 
 The script's excess over 400 MiB is that part, plus about 5 MiB of key names. It kills the assistant after 60 MiB of two shares, and the kill itself takes longer on a busy
 machine, so runs had 437 to 463 MiB. Resuming a shard would need both replicas to scan in one order, and each walks its own table in the order of insertion.
 
-**Tests.** `promise/dead_secondary_source_restarts_delta` and `unreachable_secondary_source_costs_only_its_own_snapshot_shard`.
+**Tests.** `repair/dead_secondary_source_restarts_delta` and `unreachable_secondary_source_costs_only_its_own_snapshot_shard`.

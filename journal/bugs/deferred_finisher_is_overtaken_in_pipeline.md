@@ -12,4 +12,4 @@ admission has changed. The queue orders parts of one turn by their requests.
 
 **Tests.** `wrong/deferred_finisher_is_overtaken_in_pipeline`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

@@ -8,4 +8,4 @@
 - **Fix:** only the names that a replica writes are tracked, checked for their owner, or converted from storage version 1. Other names in a
   manifest of 0.2.0 are ignored. A debug assertion fails if a new file is written under an unlisted name.
 - **Cost:** none.
-- **Tests:** `crash/deleted_stray_copy_stops_seals`, and `ignores_the_deletion_of_a_copy_under_another_name` in `crates/disk/tests`.
+- **Tests:** `disks/deleted_stray_copy_stops_seals`, and `ignores_the_deletion_of_a_copy_under_another_name` in `crates/disk/tests`.

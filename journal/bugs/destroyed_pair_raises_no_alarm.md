@@ -11,4 +11,4 @@
 
 **Cost.** A barrier also waits while one member cannot reach two others of different failure groups, even if the rest can. One that has waited for such a pair starts again 3 s after its return.
 
-**Tests.** `double/destroyed_pair_raises_no_alarm`.
+**Tests.** `recovery/destroyed_pair_raises_no_alarm`.

@@ -6,5 +6,5 @@
 - **Cause:** the removal gave the whole vote of a failure group to its remaining member at once.
 - **Fix and cost:** a removed voter keeps its share until a handover has ended. See
   [add_in_partition_makes_two_majorities](add_in_partition_makes_two_majorities.md).
-- **Tests:** `tests/faults/loss/destroyed_replica_flips_majority.py`, and `removal_between_two_splits_does_not_move_the_majority`
+- **Tests:** `tests/faults/membership/destroyed_replica_flips_majority.py`, and `removal_between_two_splits_does_not_move_the_majority`
   in `tools/simulator/src/scripted/member_changes.rs`, which keeps the sequence of the seed.

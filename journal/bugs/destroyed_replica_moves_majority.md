@@ -7,5 +7,5 @@
   enough in a region with four failure groups.
 - **Fix and cost:** the shares and the tie-breaker belong to a set of voters, which a removal does not change. See
   [add_in_partition_makes_two_majorities](add_in_partition_makes_two_majorities.md).
-- **Tests:** `tests/faults/loss/destroyed_replica_moves_majority.py`, `removal_of_the_first_member_does_not_move_the_tie_breaker` in
+- **Tests:** `tests/faults/membership/destroyed_replica_moves_majority.py`, `removal_of_the_first_member_does_not_move_the_tie_breaker` in
   `tools/simulator/src/scripted/member_changes.rs`, and the mutant `MoveVoteAtRemoval` of the storage model.

@@ -21,5 +21,5 @@ would refuse the updates of run 1.
 Likewise, let the destroyed replicas and an empty one have over half the votes, and reach no other. The empty one sees what it would see if the unreachable replicas had
 failed, and must then repair itself. So does one with an old disk. Only a current `join-catalog.bin` gives it the missing fact.
 
-**Tests.** `double/destroyed_replicas_keep_running`, `empty_replica_copies_nothing_from_a_minority_that_was_declared_destroyed`.
-`double/destroyed_pair_contradicts_final_value` is run 2, and is expected to fail.
+**Tests.** `recovery/destroyed_replicas_keep_running`, `empty_replica_copies_nothing_from_a_minority_that_was_declared_destroyed`.
+`recovery/destroyed_pair_contradicts_final_value` is run 2, and is expected to fail.

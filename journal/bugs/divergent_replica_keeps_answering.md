@@ -12,4 +12,4 @@
     batch, and outvoted the correct replica. A third replica that lacks an update therefore decides no tie, and an operator must.
 - **Cost:** a region of three with one replica down and one corrupt serves nothing. An idle pair exchanges one more message.
 - **Limit:** digests are compared only after 2 s without updates, so answers before that cannot be prevented.
-- **Tests:** `wrong/divergent_replica_keeps_answering`, `wrong/divergent_replica_is_repaired`.
+- **Tests:** `disks/divergent_replica_keeps_answering`, `disks/divergent_replica_is_repaired`.

@@ -9,4 +9,4 @@ refuse updates, and never completed. Release 0.2.0 does so too.
 
 **Fix.** It skips draining members. Two members that both propose, as in mixed releases, do no harm.
 
-**Tests.** `hang/drained_region_stalls_keyspace_seal`.
+**Tests.** `schema/drained_region_stalls_keyspace_seal`.

@@ -12,4 +12,4 @@ driver omitted that code. Both libraries were correct.
 
 **Cost.** None.
 
-**Tests.** `wrong/duplicate_reply_token_is_undocumented`, which follows the table.
+**Tests.** `sessions/duplicate_reply_token_is_undocumented`, which follows the table.

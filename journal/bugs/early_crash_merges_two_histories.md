@@ -12,4 +12,4 @@
 
 **Cost.** One small write for each region in the life of a directory, and one directory sync at each start.
 
-**Tests.** `wrong/early_crash_merges_two_histories`.
+**Tests.** `membership/early_crash_merges_two_histories`.

@@ -11,4 +11,4 @@ It does not ask at the first handshake: a dialer without a newer catalog waits 3
 
 **Cost.** While a link to a peer fails in one direction, an empty replica receives that peer's control messages only half of the time.
 
-**Tests.** `hang/empty_replica_knows_no_current_address`, `empty_acceptor_requests_the_catalog_once_from_a_member_that_it_cannot_dial`.
+**Tests.** `membership/empty_replica_knows_no_current_address`, `empty_acceptor_requests_the_catalog_once_from_a_member_that_it_cannot_dial`.

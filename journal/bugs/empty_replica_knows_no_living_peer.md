@@ -11,4 +11,4 @@ The dialer needs the same genesis, and with TLS the certificate of a replica tha
 
 **Cost.** An empty replica trusts a replica that was added and removed after its `join-catalog.bin` was written. It already trusted one that was removed after that.
 
-**Tests.** `hang/empty_replica_knows_no_living_peer`, `empty_acceptor_requests_the_catalog_only_from_a_certificate_of_an_unknown_replica`.
+**Tests.** `membership/empty_replica_knows_no_living_peer`, `empty_acceptor_requests_the_catalog_only_from_a_certificate_of_an_unknown_replica`.

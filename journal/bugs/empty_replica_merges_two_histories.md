@@ -9,5 +9,5 @@
   is no holder of the genesis stream logs no such record, so it checkpoints as soon as it serves.
 - **Later:** a [crash before that checkpoint](early_crash_merges_two_histories.md) still lost the binding.
 - **Cost:** none in the protocol: the header has the same fields.
-- **Tests:** `tests/faults/wrong/empty_replica_merges_two_histories.py`, which depends on timing, and
+- **Tests:** `tests/faults/membership/empty_replica_merges_two_histories.py`, which depends on timing, and
   `table_without_a_history_is_bound_to_the_first_that_it_meets` in `crates/stream/src/table/tests.rs`.

@@ -17,5 +17,5 @@ where it was.
 **Rejected.** Subtracting the free entries from the size of the store. They serve only their own keyspace and size, so the limit would not bound the
 process.
 
-**Tests.** `hang/evicted_keys_keep_table_memory`, `tables_shrink_at_any_size_while_updates_and_scans_interrupt_their_compaction`, and
+**Tests.** `cold/evicted_keys_keep_table_memory`, `tables_shrink_at_any_size_while_updates_and_scans_interrupt_their_compaction`, and
 `every_route_gives_the_state_of_the_applied_batches`, whose replicas now compact after most evictions.

@@ -8,4 +8,4 @@
 
 **Fix.** That of the same bug.
 
-**Tests.** `hang/eviction_starves_race_backfill`.
+**Tests.** `cold/eviction_starves_race_backfill`.

@@ -9,4 +9,4 @@ copied keys twice, and one of a retired keyspace succeeded without a row.
 
 **Fix.** An export skips such a destination, and fails if `--keyspace` names it or a retired keyspace.
 
-**Tests.** `wrong/export_during_move_is_partial`.
+**Tests.** `import/export_during_move_is_partial`.

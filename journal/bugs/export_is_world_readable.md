@@ -6,4 +6,4 @@
 
 **Fix.** The partial file is created with 0600, so it is never readable by others.
 
-**Tests.** `crash/export_is_world_readable`.
+**Tests.** `import/export_is_world_readable`.

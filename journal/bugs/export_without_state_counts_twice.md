@@ -8,7 +8,7 @@
 - **Cost:** a program that reads tallies from a CSV export must read the new column. JSON Lines keeps `value`, which payers
   read. A file from which a program removes `state`, or whose column is renamed, equals a baseline from Redis, so no check can
   refuse it.
-- **Tests:** `tests/faults/wrong/export_without_state_counts_twice.py`,
+- **Tests:** `tests/faults/import/export_without_state_counts_twice.py`,
   `recognizes_an_export_whose_state_is_ignored_or_deleted`.
 
-`wrong/json_export_without_state_counts_twice` shows the part that is open, and is expected to fail.
+`import/json_export_without_state_counts_twice` shows the part that is open, and is expected to fail.

@@ -6,5 +6,5 @@
 - **Fix:** `find_refusal` refuses until the `Close` of the genesis stream is applied. `find_local_refusal` is unchanged, because it also
   decides the roles, and the proposer needs a stream. The alarm stays while a founder is unreachable.
 - **Cost:** a new region refuses updates for the few round trips of that `Close`.
-- **Tests:** `tests/faults/promise/failed_bootstrap_accepts_updates.py`, and `region_refuses_updates_until_its_last_initial_member_has_voted` in
+- **Tests:** `tests/faults/membership/failed_bootstrap_accepts_updates.py`, and `region_refuses_updates_until_its_last_initial_member_has_voted` in
   `tools/simulator/src/scripted/history.rs`.

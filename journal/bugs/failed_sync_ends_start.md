@@ -5,4 +5,4 @@
 - **Cause:** a start syncs each file before it relies on it, and treated that failure like any other.
 - **Fix:** a start during which a sync has failed is repeated every second, with an error in the log.
 - **Left:** until then the replica answers no query, since it cannot tell which of its files are durable.
-- **Tests:** `promise/failed_sync_ends_start`.
+- **Tests:** `disks/failed_sync_ends_start`.

@@ -14,4 +14,4 @@ it, have worked for 1 s times the number of its failure group.
 
 **Limit.** Until then, such a copy counts as a snapshot of the last process.
 
-**Tests.** `double/failed_sync_hides_rollback`, `rollback_to_copies_from_between_a_shutdown_record_and_the_next_start_raises_the_alarm`.
+**Tests.** `recovery/failed_sync_hides_rollback`, `rollback_to_copies_from_between_a_shutdown_record_and_the_next_start_raises_the_alarm`.

@@ -16,6 +16,6 @@ Keeping the route while an update is unanswered was rejected: under load one alw
 **Cost.** An update to such a race, even a decided one, can wait for one earlier request of its connection, which at most doubles
 its latency. The connection's later updates wait with it. `BATCH` and HTTP requests are independent, and never wait.
 
-**Tests.** `wrong/failover_reorders_race_finishers` and `updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay`.
+**Tests.** `races/failover_reorders_race_finishers` and `updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay`.
 
 **Later,** the promise of pipeline order [was withdrawn](../race-order.md). The script now sends each finisher with the token of the previous one.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [feed_empty_while_finalizing](feed_empty_while_finalizing.md).
 
-**Tests.** `wrong/feed_empty_after_restart`.
+**Tests.** `feeds/feed_empty_after_restart`.

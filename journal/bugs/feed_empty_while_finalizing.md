@@ -13,5 +13,5 @@ below the watermark, and for a running backfill. After 2 s, a page with events i
 
 **Cost.** A short page waits for that work, and is polled every 10 ms or more meanwhile.
 
-**Tests.** `wrong/feed_empty_while_finalizing`, `short_page_waits_until_every_final_key_is_reported`, and the mutation
+**Tests.** `feeds/feed_empty_while_finalizing`, `short_page_waits_until_every_final_key_is_reported`, and the mutation
 `page_without_due_events`.

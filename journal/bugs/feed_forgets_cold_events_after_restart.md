@@ -9,4 +9,4 @@ keyspace.
 
 **Fix.** That of [feed_omits_event_of_cold_tally](feed_omits_event_of_cold_tally.md).
 
-**Tests.** `wrong/feed_forgets_cold_events_after_restart`.
+**Tests.** `cold/feed_forgets_cold_events_after_restart`.

@@ -4,4 +4,4 @@
 - **Symptom:** a prize did not arrive within 60 s.
 - **Cause:** by default, nginx forwards a response only when a buffer is full.
 - **Fix:** the response has `X-Accel-Buffering: no`.
-- **Tests:** `hang/feed_is_buffered_by_nginx`.
+- **Tests:** `deployment/feed_is_buffered_by_nginx`.

@@ -14,4 +14,4 @@ lets one background job start.
 **Cost.** A short page waits for a disk read. If one of those keys has a damaged block, that replica replies `LAGGING` instead of
 an empty page, and a short page takes 2 s.
 
-**Tests.** `wrong/feed_omits_event_of_cold_tally`, `short_page_waits_only_for_the_loads_that_were_due_at_its_first_evaluation`.
+**Tests.** `cold/feed_omits_event_of_cold_tally`, `short_page_waits_only_for_the_loads_that_were_due_at_its_first_evaluation`.

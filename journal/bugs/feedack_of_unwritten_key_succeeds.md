@@ -9,4 +9,4 @@ stored.
 
 **Fix.** A key without an entry has not fired.
 
-**Tests.** `promise/feedack_of_unwritten_key_succeeds`.
+**Tests.** `feeds/feedack_of_unwritten_key_succeeds`.

@@ -11,4 +11,4 @@ lowered.
 
 **Cost.** 16 bytes for each round that is large or disputed.
 
-**Tests.** `crash/fills_of_full_round_stall_every_replica`, and the lattice's property tests for the timestamp.
+**Tests.** `limits/fills_of_full_round_stall_every_replica`, and the lattice's property tests for the timestamp.

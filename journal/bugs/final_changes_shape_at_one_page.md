@@ -15,4 +15,4 @@ Over HTTP, a client that ignored `next_cursor` missed every member after the fir
 | Return the whole value | One reply could take hundreds of megabytes, and stall the engine. |
 | Always reply with a cursor | Every existing client would misread every reply. |
 
-**Tests.** `wrong/final_changes_shape_at_one_page` and `wrong/first_page_passes_for_whole_answer`.
+**Tests.** `queries/final_changes_shape_at_one_page` and `queries/first_page_passes_for_whole_answer`.

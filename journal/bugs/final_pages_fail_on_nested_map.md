@@ -13,4 +13,4 @@ part. That turns an error into a wrong value.
 
 **Cost.** The nested members of such a page are sorted in one step of the engine.
 
-**Tests.** `promise/final_pages_fail_on_nested_map`; `promise/final_pages_fail_on_huge_nested_map` is expected to fail.
+**Tests.** `queries/final_pages_fail_on_nested_map`; `queries/final_pages_fail_on_huge_nested_map` is expected to fail.

@@ -15,5 +15,5 @@ now ends only once its acceptance is final, which needs a later batch or the `Cl
 
 **Cost.** That of K9. It needs wire version 5.
 
-**Tests.** `double/final_value_changes_after_repetition` also holds through the [earlier checkpoint](survivor_forgets_yes_of_lost_region.md) alone.
+**Tests.** `recovery/final_value_changes_after_repetition` also holds through the [earlier checkpoint](survivor_forgets_yes_of_lost_region.md) alone.
 `repetition_of_a_lost_update_does_not_change_a_final_value` crashes the survivors before that.

@@ -15,4 +15,4 @@ while an earlier request of it has a `FEEDACK`.
 
 **Tests.** `wrong/finisher_after_feedack_is_overtaken`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

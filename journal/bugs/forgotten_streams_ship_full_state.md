@@ -11,4 +11,4 @@ frontier. The receiver still checks every base against its own table.
 
 **Cost.** A new message, `RequestWithForgottenStreams`.
 
-**Tests.** `promise/forgotten_streams_ship_full_state` (0.1 MiB).
+**Tests.** `repair/forgotten_streams_ship_full_state` (0.1 MiB).

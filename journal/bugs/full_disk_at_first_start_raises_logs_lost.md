@@ -10,4 +10,4 @@
 
 **Cost.** One sync of the directory before the first append of each process.
 
-**Tests.** `promise/full_disk_at_first_start_raises_logs_lost`.
+**Tests.** `recovery/full_disk_at_first_start_raises_logs_lost`.

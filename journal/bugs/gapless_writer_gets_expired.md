@@ -14,5 +14,5 @@ the oldest 4,000.
 **Cost.** A window takes up to 256 KB instead of 128 KB, within the same limit for the region. The reuse of a number in a closed gap gets
 `DUPLICATE` instead of `ERR`, like that of any old number.
 
-**Tests.** `promise/gapless_writer_gets_expired`, `sequences_that_another_region_has_logged_are_no_gaps`,
+**Tests.** `counters/gapless_writer_gets_expired`, `sequences_that_another_region_has_logged_are_no_gaps`,
 `compaction_reports_only_dots_that_some_region_has_applied`.

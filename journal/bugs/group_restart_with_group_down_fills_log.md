@@ -10,6 +10,6 @@
 - **Cost:** two catalog changes and up to one checkpoint, only where a tie is possible, as with failure groups of two. A failure between the two changes leaves
   a majority needing both tie-breakers until four of six voters run.
 - **Open:** a group that restarts before the move has finished, or while another region is unreachable, still has no votes until the first one returns.
-- **Tests:** `hang/group_restart_with_group_down_fills_log`, `logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the_first_voter_is_down`,
+- **Tests:** `availability/group_restart_with_group_down_fills_log`, `logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the_first_voter_is_down`,
   `first_voter_changes_only_if_a_restart_would_cause_a_tie` and the model check `moved_tie_breaker_makes_no_second_majority`.
   `logs_are_truncated_after_a_group_restart_that_directly_follows_the_failure_of_the_first_voter` is expected to fail.

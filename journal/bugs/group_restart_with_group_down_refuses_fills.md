@@ -13,5 +13,5 @@
     the successor takes it once those of other failure groups have returned it. A member of the own group is a witness only if the vote needs it.
   - While a member of its region is unreachable, a stopping process stays for 200 ms.
 - **Cost:** those 200 ms, and one field in two messages of version 5.
-- **Tests:** `hang/group_restart_with_group_down_refuses_fills` and `hang/second_group_restart_refuses_fills`. In the simulator,
+- **Tests:** `availability/group_restart_with_group_down_refuses_fills` and `availability/second_group_restart_refuses_fills`. In the simulator,
   `seals_resume_after_a_second_failure_group_has_restarted_at_once` and `seals_resume_after_a_second_failure_group_has_stopped_member_by_member`.

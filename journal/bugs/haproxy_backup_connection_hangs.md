@@ -10,4 +10,4 @@
 
 **Cost.** Those clients reconnect once after an outage. The file lists each replica once more.
 
-**Tests.** `hang/haproxy_backup_connection_hangs`.
+**Tests.** `deployment/haproxy_backup_connection_hangs`.

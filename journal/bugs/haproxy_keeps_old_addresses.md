@@ -6,4 +6,4 @@
 - **Cause:** without a `resolvers` section, HAProxy resolves names once. A process that has been replaced runs no health checks.
 - **Fix:** `deploy/haproxy.cfg` has that section, `init-addr libc,none` and `hard-stop-after 10s`.
 - **Cost:** HAProxy's resolver knows neither `/etc/hosts` nor search domains. Clients reconnect once after a reload.
-- **Tests:** `hang/haproxy_keeps_old_addresses`.
+- **Tests:** `deployment/haproxy_keeps_old_addresses`.

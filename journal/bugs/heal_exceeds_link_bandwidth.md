@@ -36,4 +36,4 @@ Each took one state delta. The only timer in the three traced rows is the 0.25 s
 load. Queries wait for that model, and further ones are dropped meanwhile, which is what only those two runs showed. With 36 million updates on a busy machine, a generator
 was seen to wait for minutes after its last update, with the cluster idle. It now times convergence while the model catches up.
 
-**Tests.** `promise/heal_exceeds_link_bandwidth`, which is expected to fail. `scripts/measure_heals.py` times heals without a limit on the bandwidth.
+**Tests.** `repair/heal_exceeds_link_bandwidth`, which is expected to fail. `scripts/measure_heals.py` times heals without a limit on the bandwidth.

@@ -11,4 +11,4 @@ goes through `ReportQueue`, which gives reports at most half of the engine's tim
 
 **Cost.** A check can wait for two builds of the status.
 
-**Tests.** `crash/health_checks_stall_replica`, and the tests of `report_queue.rs`.
+**Tests.** `limits/health_checks_stall_replica`, and the tests of `report_queue.rs`.

@@ -9,4 +9,4 @@ used up each turn's time for reports.
 
 **Fix.** It runs in addition to at least one other report.
 
-**Tests.** `hang/health_checks_starve_admin_reports`.
+**Tests.** `limits/health_checks_starve_admin_reports`.

@@ -9,4 +9,4 @@ updates whatever the outcome of the request that they had waited for.
 
 **Fix.** The connection refuses the held updates of those keys. One that it reads after the error is not refused, since it may be the retry.
 
-**Tests.** `wrong/held_fill_passes_unknown_fill`.
+**Tests.** `ordering/held_fill_passes_unknown_fill`.

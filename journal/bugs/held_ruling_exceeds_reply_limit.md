@@ -8,4 +8,4 @@
 
 **Fix.** That second shortens the timeout of a ruling too.
 
-**Tests.** `promise/held_ruling_exceeds_reply_limit`.
+**Tests.** `limits/held_ruling_exceeds_reply_limit`.

@@ -10,5 +10,5 @@
 - **Rejected on paper:** comparing only with the admitting replica's own watermark. Two origins that both lack what their mirror has
   would then admit each other's streams as fast as the mirror closes them.
 - **Cost:** none.
-- **Tests:** `hang/home_updates_refused_during_region_cut`, and
+- **Tests:** `availability/home_updates_refused_during_region_cut`, and
   `replica_that_restarts_after_its_region_during_a_cut_accepts_rounds_of_its_home_region` in the simulator.

@@ -8,4 +8,4 @@
 
 **Fix.** A permit is held only while large results are converted to JSON. The buffer budget bounds the results that wait for one.
 
-**Tests.** `hang/http_lagging_sessions_block_large_queries`.
+**Tests.** `sessions/http_lagging_sessions_block_large_queries`.

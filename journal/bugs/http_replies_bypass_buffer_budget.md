@@ -10,4 +10,4 @@
 keeps the reservation of a page until the connection asks for the next. Admin replies have one too. `/status` and `/metrics` have
 none, so that monitoring works at the limit; the connection limit bounds them.
 
-**Tests.** `crash/http_replies_bypass_buffer_budget`.
+**Tests.** `limits/http_replies_bypass_buffer_budget`.

@@ -10,4 +10,4 @@ keyspace.
 **Fix.** `Gateway` takes the client's identity, and looks its rights up again when it submits a request, if the tokens were
 reloaded.
 
-**Tests.** `crash/http_request_outlives_revocation`.
+**Tests.** `security/http_request_outlives_revocation`.

@@ -11,4 +11,4 @@ is no room. The JSON then takes over that reservation.
 
 **Cost.** Beyond the budget, large requests get 429, where some used to queue.
 
-**Tests.** `crash/http_round_results_exhaust_memory`.
+**Tests.** `limits/http_round_results_exhaust_memory`.

@@ -9,4 +9,4 @@ huge intervals gave a replica that was never ready.
 
 **Fix.** Loading the configuration rejects a checkpoint interval above 100 years, and any other above a day.
 
-**Tests.** `crash/huge_checkpoint_interval_panics`.
+**Tests.** `limits/huge_checkpoint_interval_panics`.

@@ -9,4 +9,4 @@
 **Fix.** After commands of over 256 KiB, a connection replaces its parsers and copies the rest of its input. The tokens that it
 keeps count against the buffer budget.
 
-**Tests.** `crash/idle_connections_retain_parser_buffers`.
+**Tests.** `limits/idle_connections_retain_parser_buffers`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to `first` pending events, of about 160 bytes each, are in memory without pacing.
 
-**Tests.** `hang/idle_group_refuses_race_finishers` and `sweep_of_an_open_race_ends_without_a_consumer`.
+**Tests.** `races/idle_group_refuses_race_finishers` and `sweep_of_an_open_race_ends_without_a_consumer`.

@@ -12,4 +12,4 @@ rival that is in transit.
 
 **Cost.** Such rounds need the procedure with `--no-backfill`.
 
-**Tests.** `loss/import_acknowledges_later_ruling`.
+**Tests.** `import/import_acknowledges_later_ruling`.

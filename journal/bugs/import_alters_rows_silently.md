@@ -11,5 +11,5 @@
 - **Also:** a space after the delimiter became part of a slot value. That is now an error outside an export, as it is for a key.
 - **Cost:** files that omit trailing empty cells are refused, as is a text with U+FFFD in an export of 0.2.0. A file that is cut
   within the last cell of a row is [refused too](import_of_truncated_cell_seals_round.md).
-- **Tests:** `tests/faults/wrong/import_alters_rows_silently.py`, `writes_nothing_from_file_with_one_bad_row`,
+- **Tests:** `tests/faults/import/import_alters_rows_silently.py`, `writes_nothing_from_file_with_one_bad_row`,
   `rejects_invalid_utf16_in_both_formats` and `takes_no_total_row_or_repeated_header_as_key`.

@@ -9,5 +9,5 @@
   them.
 - **Cost:** it needs wire version 5, and memory for the rows of those keyspaces. The outcome of a round with `requires_seal` is
   still refused, since no row fires it, and the error now names the condition of its advice.
-- **Tests:** `tests/faults/loss/import_before_trigger_never_pays.py`,
+- **Tests:** `tests/faults/import/import_before_trigger_never_pays.py`,
   `acknowledges_exactly_the_events_that_the_rows_of_a_key_fire_together`.

@@ -9,4 +9,4 @@
 **Fix.** Those two checks need one of the states that an export writes. The rules against double counting still apply to any
 state.
 
-**Tests.** `wrong/import_foreign_state_keeps_padding`.
+**Tests.** `import/import_foreign_state_keeps_padding`.

@@ -5,5 +5,5 @@
 - **Cause:** the import's list of export states lacked `ruling`, `position` and `never`.
 - **Fix:** export and import share one list.
 - **Cost:** none.
-- **Tests:** `tests/faults/wrong/import_ignore_state_drops_rulings.py`,
+- **Tests:** `tests/faults/import/import_ignore_state_drops_rulings.py`,
   `recognizes_an_export_whose_state_is_ignored_or_deleted`.

@@ -9,4 +9,4 @@
 **Fix.** Those of an oversized slot take several requests, before the other rows of their round, which keeps it open. If the round
 has no other slot left to fill, the first request closes it in conflict, and the later values are reported as rejected rows.
 
-**Tests.** `hang/import_of_huge_dispute_fails`.
+**Tests.** `import/import_of_huge_dispute_fails`.

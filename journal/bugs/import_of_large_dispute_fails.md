@@ -9,4 +9,4 @@ is appended to a batch that already has rows.
 
 **Fix.** The limit is 1 MiB.
 
-**Tests.** `hang/import_of_large_dispute_fails`.
+**Tests.** `import/import_of_large_dispute_fails`.

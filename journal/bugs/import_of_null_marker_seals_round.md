@@ -20,4 +20,4 @@ system's field.
 
 **What remains.** The list cannot know a marker such as `pending` or `-1`.
 
-**Tests.** `wrong/import_of_null_marker_seals_round`, `wrong/import_with_state_column_accepts_null_marker` and `takes_a_null_marker_for_data_only_if_it_is_declared_literal`.
+**Tests.** `import/import_of_null_marker_seals_round`, `import/import_with_state_column_accepts_null_marker` and `takes_a_null_marker_for_data_only_if_it_is_declared_literal`.

@@ -9,4 +9,4 @@ rejected.
 
 **Fix.** Repeated rows of such a slot are skipped, so its first request has two values.
 
-**Tests.** `wrong/import_of_repeated_rows_drops_conflict`.
+**Tests.** `import/import_of_repeated_rows_drops_conflict`.

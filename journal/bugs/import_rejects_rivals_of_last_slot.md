@@ -8,4 +8,4 @@
 
 **Fix.** A large slot starts a request of its own, and is divided only where a request is full.
 
-**Tests.** `promise/import_rejects_rivals_of_last_slot`.
+**Tests.** `import/import_rejects_rivals_of_last_slot`.

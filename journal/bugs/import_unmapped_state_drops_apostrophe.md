@@ -9,4 +9,4 @@ column that an option had named.
 
 **Fix.** The value of that column always decides whether a row is from an export.
 
-**Tests.** `wrong/import_unmapped_state_drops_apostrophe`.
+**Tests.** `import/import_unmapped_state_drops_apostrophe`.

@@ -6,4 +6,4 @@
 - **Fix:** a deferred activation is an omission, whose reason says that a restore may deliver old events to a group without
   backfill. Dropping that activation instead would lose its new events, whose marks are gone.
 - **Cost:** none.
-- **Tests:** `tests/faults/promise/incomplete_backup_fails_after_seal.py`.
+- **Tests:** `tests/faults/backup/incomplete_backup_fails_after_seal.py`.

@@ -12,4 +12,4 @@ library then retries them together, in order.
 
 **Cost.** Such an update is refused where it could have been accepted.
 
-**Tests.** `wrong/increment_overtakes_refused_seal`.
+**Tests.** `ordering/increment_overtakes_refused_seal`.

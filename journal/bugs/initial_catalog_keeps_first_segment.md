@@ -1,6 +1,6 @@
 # The initial catalog kept the first log segment for good
 
-**Found by** the setup of `answers/genesis_edit_deletes_checkpoints`, which waits for that segment's deletion.
+**Found by** the setup of `disks/genesis_edit_deletes_checkpoints`, which waits for that segment's deletion.
 
 **Cause.** The newest record of the catalog is never truncated, and was written again only after a later change. Since a new cluster
 activates wire version 5 in its catalog, every replica had such a record in its first segment.
@@ -9,4 +9,4 @@ activates wire version 5 in its catalog, every replica had such a record in its 
 
 **Cost.** One small record for each checkpoint.
 
-**Tests.** `answers/genesis_edit_deletes_checkpoints`.
+**Tests.** `disks/genesis_edit_deletes_checkpoints`.

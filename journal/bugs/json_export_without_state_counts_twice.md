@@ -9,4 +9,4 @@ a JavaScript payer that tests `row.value >= 100` would silently pay nobody.
 
 **What remains.** A row that is reduced to `key` and `value` equals one of another system's baseline, so no import can refuse it.
 
-**Tests.** `wrong/json_export_without_state_counts_twice`.
+**Tests.** `import/json_export_without_state_counts_twice`.

@@ -12,5 +12,5 @@
 - **Regression:** the fix of [destroyed_pair_raises_no_alarm](destroyed_pair_raises_no_alarm.md) made a barrier wait for any two replicas of
   different failure groups that a member could not reach. A report now names the last known processes of each such pair, and the reporter's own last
   16. The wait ends once one of the pair has reported from a log with the named process, since it then reports their streams itself.
-- **Tests:** `hang/keyspace_seal_stalls_behind_other_region`, and in the simulator `seal_and_move_finish_although_no_member_reaches_all_others` and
+- **Tests:** `schema/keyspace_seal_stalls_behind_other_region`, and in the simulator `seal_and_move_finish_although_no_member_reaches_all_others` and
   `seal_finishes_while_an_unreachable_pair_reports_through_another_region`.

@@ -9,4 +9,4 @@
 **Fix.** That of [backfill_waits_for_other_group](backfill_waits_for_other_group.md). An activation now waits only for its own
 group's sweep, which its own acknowledgements advance.
 
-**Tests.** `hang/keyspace_seal_waits_for_unrelated_consumer`.
+**Tests.** `schema/keyspace_seal_waits_for_unrelated_consumer`.

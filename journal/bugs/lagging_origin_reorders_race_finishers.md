@@ -10,6 +10,6 @@ overtakes a blocked finisher.
 **Fix.** None was built. Blocking every increment after a blocked finisher should pass the script, but an earlier finisher that the origin does not
 recognize could still be overtaken. Ordering all increments [commits them one by one](race_increments_commit_one_by_one.md).
 
-**Tests.** `wrong/lagging_origin_reorders_race_finishers`.
+**Tests.** `races/lagging_origin_reorders_race_finishers`.
 
 **Later,** the promise of pipeline order [was withdrawn](../race-order.md). The script now sends each finisher with the token of the previous one, and holds.

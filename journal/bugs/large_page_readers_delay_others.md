@@ -9,4 +9,4 @@ nothing, another client's query took up to 40 and 112 ms in two runs on a loaded
 
 **Fix.** None. Building and writing a page in steps would make a working path faster, and was not tried.
 
-**Tests.** `crash/large_page_readers_delay_others`, which is expected to fail.
+**Tests.** `limits/large_page_readers_delay_others`, which is expected to fail.

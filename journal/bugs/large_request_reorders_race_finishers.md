@@ -13,4 +13,4 @@ first portion were still forwarded or blocked.
 
 **Tests.** `wrong/large_request_reorders_race_finishers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

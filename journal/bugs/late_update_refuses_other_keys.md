@@ -10,4 +10,4 @@
 **Fix.** A late update or an awaited ruling blocks only the updates of its own key. A part that waits at another replica still
 blocks all.
 
-**Tests.** `promise/late_update_refuses_other_keys`.
+**Tests.** `availability/late_update_refuses_other_keys`.

@@ -14,4 +14,4 @@ only if a whole attempt fits into the request timeout. A query keeps an earlier 
 **Cost.** Such an update gets two attempts with the default timeout. While the Rust client waits for one, it can still take its
 replicas for stalled, and send a concurrent update elsewhere.
 
-**Tests.** `hang/late_update_splits_client_session`.
+**Tests.** `clients/late_update_splits_client_session`.

@@ -11,5 +11,5 @@ leaves one region up to 12 ms behind. That is longer than two local commits.
 **Fix.** An origin [applies the token](../race-order.md) before it logs a finisher. `BATCH`, both libraries and forwarded requests now have
 the token of each update.
 
-**Tests.** `wrong/later_finisher_with_token_ranks_first`, `wrong/finisher_on_other_route_ignores_token`,
-`promise/unreachable_token_delays_race_updates`, and `scripted::race_order` in the simulator.
+**Tests.** `races/later_finisher_with_token_ranks_first`, `races/finisher_on_other_route_ignores_token`,
+`races/unreachable_token_delays_race_updates`, and `scripted::race_order` in the simulator.

@@ -13,5 +13,5 @@ tell it from an ordinary result whose commit timed out, so the documented recipe
 
 **Cost.** The retry stays unknown while its client reaches only replicas that lack the earlier fills.
 
-**Tests.** `wrong/listed_retry_disputes_closed_round`, and the tests
+**Tests.** `ordering/listed_retry_disputes_closed_round`, and the tests
 `…retry_of_a_late_fill_is_sent_only_to_a_replica_that_has_the_earlier_fills` of both libraries.

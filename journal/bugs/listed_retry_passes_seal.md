@@ -13,4 +13,4 @@ replica whose state covers it.
 
 **Cost.** Such a retry takes one more round trip, and stays unknown while no such replica is reachable.
 
-**Tests.** `wrong/listed_retry_passes_seal`, and `retry_of_an_update_after_a_seal_is_sent_only_to_a_replica_that_has_the_seal`.
+**Tests.** `ordering/listed_retry_passes_seal`, and `retry_of_an_update_after_a_seal_is_sent_only_to_a_replica_that_has_the_seal`.

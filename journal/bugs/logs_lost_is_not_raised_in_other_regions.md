@@ -10,4 +10,4 @@
 
 **Cost.** One message of wire version 5.
 
-**Tests.** `double/logs_lost_is_not_raised_in_other_regions`, `other_region_reports_a_loss_whose_streams_cannot_close_and_cannot_accept_it`.
+**Tests.** `recovery/logs_lost_is_not_raised_in_other_regions`, `other_region_reports_a_loss_whose_streams_cannot_close_and_cannot_accept_it`.

@@ -9,4 +9,4 @@
 **Fix.** Every catalog change that times out undecided, and `accept-loss`, names the unreachable members and the remedy. A change also says if it waits for `accept-loss`.
 `explain` lists those members for a closed key.
 
-**Tests.** `promise/loss_recovery_names_no_unreachable_member`, which also follows the remedy.
+**Tests.** `recovery/loss_recovery_names_no_unreachable_member`, which also follows the remedy.

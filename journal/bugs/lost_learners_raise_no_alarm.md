@@ -15,4 +15,4 @@ pairs that is quadratic in the size of its region: 507 at 40 members. It stores 
 the instant at which `check-restart` passed, and a witness that had just restarted closed a substitute for the pair. In seed 44005126 at `f2ecfb13`, the repaired replica also
 lost power 60 ms later. Letting `check-restart` wait until the repair is in every `peer_logs` may fix it, and is untried.
 
-**Tests.** `double/lost_learners_raise_no_alarm`, `pair_that_writes_while_all_others_are_down_raises_the_alarm_if_it_loses_both_disks`.
+**Tests.** `recovery/lost_learners_raise_no_alarm`, `pair_that_writes_while_all_others_are_down_raises_the_alarm_if_it_loses_both_disks`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `double/lost_logs_stall_is_unexplained`.
+**Tests.** `recovery/lost_logs_stall_is_unexplained`.

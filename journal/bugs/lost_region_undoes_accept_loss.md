@@ -8,5 +8,5 @@
   Only that change ends the hold.
 - **Cost:** `accept-loss` takes one more catalog change, and must be repeated if it is interrupted. A cluster that 0.2.0
   restored keeps the old rule.
-- **Tests:** `tests/faults/double/lost_region_undoes_accept_loss.py`,
+- **Tests:** `tests/faults/recovery/lost_region_undoes_accept_loss.py`,
   `hold_with_a_logged_end_ends_only_with_it_and_even_without_its_release_key`.

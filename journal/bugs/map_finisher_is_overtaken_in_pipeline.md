@@ -12,9 +12,9 @@ map lacks.
 
 **Cost.** Repeated increments of one new member count as several, so they can wait for a commit needlessly.
 
-**Tests.** `wrong/map_finisher_is_overtaken_in_pipeline`, `promise/member_race_refuses_non_finishers`.
+**Tests.** `wrong/map_finisher_is_overtaken_in_pipeline`, `races/member_race_refuses_non_finishers`.
 
 The first fix treated every increment after a key's first as a finisher. A second tester showed that 8,000 increments of one
 existing member then took 23 s.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

@@ -14,4 +14,4 @@ increment, or none.
 
 **Tests.** `wrong/max_of_later_request_overtakes_finisher`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

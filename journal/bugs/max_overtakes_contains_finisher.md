@@ -10,4 +10,4 @@
 
 **Tests.** `wrong/max_overtakes_contains_finisher`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

@@ -14,4 +14,4 @@ that is no increment is the local stream, or the home region.
 
 **Tests.** `wrong/max_overtakes_counter_finisher`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

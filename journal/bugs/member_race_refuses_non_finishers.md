@@ -9,4 +9,4 @@ finisher.
 
 **Fix.** Only increments that add members count.
 
-**Tests.** `promise/member_race_refuses_non_finishers`.
+**Tests.** `races/member_race_refuses_non_finishers`.

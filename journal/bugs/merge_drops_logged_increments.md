@@ -11,5 +11,5 @@
   lacks no more than the increments whose logs were lost.
 - **Cost:** one more survey of 0.5 s before a merge, and one for each MiB of batches. The first member holds those in memory, and joins
   them in two turns. `QueryRegion` and `ReportRegion` of wire version 5 have one more field each.
-- **Tests:** `double/merge_drops_logged_increments`, `merge_keeps_the_increments_that_a_survivor_has_logged`. The script depends on timing:
+- **Tests:** `recovery/merge_drops_logged_increments`, `merge_keeps_the_increments_that_a_survivor_has_logged`. The script depends on timing:
   at `128832b` it failed in 5 of 8 runs, and the simulator test fails under either of its mutations.

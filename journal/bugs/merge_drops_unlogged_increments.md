@@ -16,4 +16,4 @@ The correct result is then 5, so no function of the sums and the frontiers is co
 
 **What holds.** No survivor's answer decreases, and nothing counts twice. Only increments whose two logs were lost are missing.
 
-**Tests.** `double/merge_drops_unlogged_increments`, which is expected to fail.
+**Tests.** `recovery/merge_drops_unlogged_increments`, which is expected to fail.

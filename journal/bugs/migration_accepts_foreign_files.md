@@ -10,4 +10,4 @@
   this cluster's catalog is a prefix of its own. Its streams look like those of a cut-off pair, which must be kept, and version 1 stores nothing
   else. The same edit of the genesis at two failure groups confirms itself.
 - **Cost:** the migration reads the log once more.
-- **Test:** `loss/migration_accepts_foreign_files`.
+- **Test:** `upgrade/migration_accepts_foreign_files`.

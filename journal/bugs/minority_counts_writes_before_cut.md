@@ -5,4 +5,4 @@
 - **Cause:** the time of the cut was estimated from the streams of the unreachable members, and learners have none.
 - **Fix:** only a process that has never reached a majority uses that estimate.
 - **Left:** a process that restarts during such a cut counts its whole log, and can refuse early.
-- **Tests:** `promise/minority_counts_writes_before_cut`.
+- **Tests:** `repair/minority_counts_writes_before_cut`.

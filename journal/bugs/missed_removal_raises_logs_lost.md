@@ -15,4 +15,4 @@ every member of its region, or after 3.5 s every reachable one, and over half of
 
 **Cost.** Two messages of wire version 5. The alarm for such a pair waits until over half of the region is reachable. Barriers wait meanwhile.
 
-**Tests.** `promise/missed_removal_raises_logs_lost`.
+**Tests.** `recovery/missed_removal_raises_logs_lost`.

@@ -17,4 +17,4 @@ still gives the reason.
 **What remains.** A new command across the cut can get `ERR` while the proposal of an earlier one, which ended with `UNKNOWN`, is undecided. That error
 describes its own attempt. Avoiding it would make every mistyped command in a partition `UNKNOWN`.
 
-**Tests.** `promise/move_is_rejected_at_other_replica` and `repeated_move_is_not_refused_while_its_first_proposal_is_undecided`.
+**Tests.** `schema/move_is_rejected_at_other_replica` and `repeated_move_is_not_refused_while_its_first_proposal_is_undecided`.

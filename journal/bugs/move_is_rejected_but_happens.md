@@ -8,4 +8,4 @@
   A command whose last error is transient also reports `UNKNOWN` if an earlier attempt did.
 - **Rejected:** `UNKNOWN` for every error while any proposal is undecided. A mistyped request would then wait for its timeout whenever seals are stuck.
 - **Limit:** a repetition at another replica, or after a restart, could get `ERR` until a [later fix](move_is_rejected_at_other_replica.md).
-- **Tests:** `promise/move_is_rejected_but_happens` and `repeated_move_is_not_refused_while_its_first_proposal_is_undecided`.
+- **Tests:** `schema/move_is_rejected_but_happens` and `repeated_move_is_not_refused_while_its_first_proposal_is_undecided`.

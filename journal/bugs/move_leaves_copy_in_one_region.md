@@ -9,5 +9,5 @@
   request is `RequestStreams` with a check that names no group.
 - **Cost:** in a cluster of several regions, both keyspaces refuse updates for one checkpoint longer, and the members checkpoint
   at the same time. A replica of 0.2.0 answers without a checkpoint.
-- **Tests:** `tests/faults/loss/move_leaves_copy_in_one_region.py`, `moved_keys_survive_the_loss_of_the_region_that_copied_them`
+- **Tests:** `tests/faults/schema/move_leaves_copy_in_one_region.py`, `moved_keys_survive_the_loss_of_the_region_that_copied_them`
   in the simulator.

@@ -6,4 +6,4 @@
 - **Rejected:** letting an intact member copy. The source is retired once two failure groups have checkpointed the copy, and a damaged replica's
   checkpoint is no copy, so a region of three would wait there instead. Letting one of two damaged replicas discard its state
   [lost data](cold_damage_discards_all_copies.md).
-- **Test:** `hang/move_waits_for_two_damaged_replicas`, which is expected to fail.
+- **Test:** `schema/move_waits_for_two_damaged_replicas`, which is expected to fail.

@@ -12,5 +12,5 @@ race can therefore be open with cold keys. An update to such a key is acknowledg
 
 **Cost.** Of two finishers in one pipeline, a cold one could rank behind a later one in memory, until [a later fix](cold_finisher_is_overtaken_in_pipeline.md). That needed an open race after such an eviction, or a race that was added to cold keys.
 
-**Tests.** `crash/move_with_race_exceeds_memory_limit`, `tally_leaves_memory_in_an_open_race_only_while_the_claims_may_be_missing` and
+**Tests.** `schema/move_with_race_exceeds_memory_limit`, `tally_leaves_memory_in_an_open_race_only_while_the_claims_may_be_missing` and
 `cold_key_that_may_have_finished_awaits_its_load_and_then_its_claim`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a writer cannot add to the destination, even if the restore omitted no region, so its unknown increments there cannot be replayed.
 
-**Tests.** `wrong/moved_counter_retry_counts_after_restore`.
+**Tests.** `backup/moved_counter_retry_counts_after_restore`.

@@ -12,4 +12,4 @@ if the region of the source had forgotten the dot. Either way it counted twice.
 
 **Cost.** In the destination, such a writer's reuse of a dot gets `DUPLICATE` instead of `ERR`, and the writer expires when any region forgets it.
 
-**Tests.** `wrong/moved_counter_retry_gets_false_error`, `retry_of_an_increment_of_the_source_does_not_count_at_the_destination`.
+**Tests.** `schema/moved_counter_retry_gets_false_error`, `retry_of_an_increment_of_the_source_does_not_count_at_the_destination`.

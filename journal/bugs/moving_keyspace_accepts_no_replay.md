@@ -12,11 +12,11 @@
 
 **Failed attempts.**
 
-- Accepting replays while `Void` is proposed needs a second barrier before `FinishMove`. A move then waited for a replica that was cut off during the copy, which `loss/backup_during_move` showed.
+- Accepting replays while `Void` is proposed needs a second barrier before `FinishMove`. A move then waited for a replica that was cut off during the copy, which `backup/backup_during_move` showed.
 - Without the pause for a suspected loss, the copy could end between `declare-destroyed` and the lossy `Close`, and its `Void` blocked the replay.
 
 **Cost.** It needs wire version 5. After a loss, a move takes a second copy, and up to two more catalog versions.
 
 **Limit.** If `Void` or `FinishMove` was proposed first, there is no replay. The copy then has every update to the source.
 
-**Tests.** `double/moving_keyspace_accepts_no_replay`, `move_copies_a_replay_to_its_source`, `source_of_a_move_accepts_no_replay_once_the_end_of_the_move_is_proposed`.
+**Tests.** `recovery/moving_keyspace_accepts_no_replay`, `move_copies_a_replay_to_its_source`, `source_of_a_move_accepts_no_replay_once_the_end_of_the_move_is_proposed`.

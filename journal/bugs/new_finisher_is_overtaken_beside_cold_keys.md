@@ -11,6 +11,6 @@ later finishers are logged meanwhile.
 them instead of one, and one damaged block would fail them all. The connection would also have to hold that request, and holding those of every
 race [changed a winner](race_hold_changes_winner.md). What is left to try is a hold that ends once the earlier request only waits for seals.
 
-**Tests.** `wrong/new_finisher_is_overtaken_beside_cold_keys`.
+**Tests.** `races/new_finisher_is_overtaken_beside_cold_keys`.
 
 **Later,** the promise of pipeline order [was withdrawn](../race-order.md). The script now sends each finisher with the token of the previous one, and holds.

@@ -15,4 +15,4 @@ Sending the forwarder's whole frontier instead would have made every sealable up
 
 **Cost.** An invented or forgotten writer that was used outside its own region got `REFUSED`, until a [later fix](unknown_writer_is_refused_in_other_region.md).
 
-**Tests.** `wrong/new_writer_expired_after_heal` and `increment_of_an_unknown_writer_goes_to_its_issuer_before_the_home_region`.
+**Tests.** `counters/new_writer_expired_after_heal` and `increment_of_an_unknown_writer_goes_to_its_issuer_before_the_home_region`.

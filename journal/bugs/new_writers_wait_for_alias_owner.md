@@ -11,6 +11,6 @@
   a state delta could then bring it ahead of the `Close` that justifies it.
 - **Cost:** 8 more bytes for such a writer, in its registration and in snapshots. A writer names one stream, so with two stalled home regions it
   works in one of them. A stall shows only after some update, and `WRITER` hands out writers that are up to 3.5 s old.
-- **Tests:** `hang/new_writers_wait_for_alias_owner`; `new_writer_of_another_region_counts_once_while_the_owner_of_aliases_is_stalled` and
+- **Tests:** `counters/new_writers_wait_for_alias_owner`; `new_writer_of_another_region_counts_once_while_the_owner_of_aliases_is_stalled` and
   `only_the_alias_stream_of_a_writer_registers_its_alias` in the simulator; `stream_writers/alias_stream` in `tools/models`
   (1,842,430 states), whose mutant counts a dot twice.

@@ -12,4 +12,4 @@ activated meanwhile, so a barrier starts again when its groups change.
 
 **Cost.** During a hold, such a `schema apply --no-backfill` completes only after `accept-loss`, and so do retirements.
 
-**Tests.** `wrong/no_backfill_during_hold`.
+**Tests.** `feeds/no_backfill_during_hold`.

@@ -12,4 +12,4 @@ threshold.
 **Rejected.** Measuring from the start with the default threshold too. That is 35% of the machine's memory, so an empty cluster on a machine with much
 memory and a small disk would always have an alarm.
 
-**Tests.** `promise/no_disk_alarm_before_eviction`.
+**Tests.** `cold/no_disk_alarm_before_eviction`.

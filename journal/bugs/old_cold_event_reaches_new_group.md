@@ -12,4 +12,4 @@ pending load gets a copy too.
 
 **Cost.** One read for each such key.
 
-**Tests.** `wrong/old_cold_event_reaches_new_group`.
+**Tests.** `cold/old_cold_event_reaches_new_group`.

@@ -10,4 +10,4 @@
 
 **Cost.** None beyond the limit of that fix.
 
-**Tests.** `promise/old_disk_raises_logs_lost_for_repaired_disks`, and the simulator's check `false_loss_alarm`.
+**Tests.** `recovery/old_disk_raises_logs_lost_for_repaired_disks`, and the simulator's check `false_loss_alarm`.

@@ -7,4 +7,4 @@
   Once the loss was accepted, the activation no longer waited for those batches. The marks were gone, so nothing could tell an old event from a new one.
 - **Fix:** the activation is proposed only once every member has checkpointed the acknowledgements. Any disk that has the activation thus has them too.
 - **Cost:** on a keyspace that has keys, `--no-backfill` takes 1 to 2 s and one checkpoint longer, and all members checkpoint at about the same time. A replica of 0.2.0 answers without a checkpoint.
-- **Tests:** `double/old_event_after_double_loss`, `group_receives_no_old_event_after_all_disks_but_one_are_lost`, and the mutation `activation_without_checkpoints`.
+- **Tests:** `recovery/old_event_after_double_loss`, `group_receives_no_old_event_after_all_disks_but_one_are_lost`, and the mutation `activation_without_checkpoints`.

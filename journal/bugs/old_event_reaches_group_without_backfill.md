@@ -14,7 +14,7 @@ answers the activation's barrier only once those batches are decided.
 
 **Cost.** A copy of the keys of a few batches, until the activation.
 
-**Tests.** `wrong/old_event_reaches_group_without_backfill`, `logged_update_that_is_applied_after_a_mark_makes_the_event_old`, and
+**Tests.** `feeds/old_event_reaches_group_without_backfill`, `logged_update_that_is_applied_after_a_mark_makes_the_event_old`, and
 the mutation `mark_hides_logged_update`.
 
 A copy of every marked key would also catch a key whose old updates were split between two sides, of which neither met the

@@ -16,5 +16,5 @@ use of a forgotten one. A bounded table cannot tell that from a retry under a fo
 
 **Cost.** The table of a home region can have twice as many entries.
 
-**Tests.** `promise/old_writer_expires_in_home_region`, `writers_of_a_home_region_expire_no_foreign_writer`.
+**Tests.** `counters/old_writer_expires_in_home_region`, `writers_of_a_home_region_expire_no_foreign_writer`.
 `home_region_does_not_register_a_foreign_writer_again_after_forgetting_it` now fills the table with aliases.

@@ -19,4 +19,4 @@ the batch.
 **Cost.** A large request with a `SEAL` or `FILL` takes several commits, and its rest can be shed with `OVERLOADED` like that of
 any other.
 
-**Tests.** `crash/one_fill_lifts_the_batch_limit` and `divided_request_keeps_the_order_of_each_key`.
+**Tests.** `limits/one_fill_lifts_the_batch_limit` and `divided_request_keeps_the_order_of_each_key`.

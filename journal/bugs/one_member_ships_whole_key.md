@@ -16,4 +16,4 @@ now ships 0.2 MiB. No format changes: the result is a piece of the value, which 
 **Limits.** Checkpoints and cold files keep one epoch for a key. So a source that has restarted or evicted a key since it changed it still ships all of it. So
 does a delta with a changed `slots` or `top` value, whose size the schema bounds.
 
-**Tests.** `promise/one_member_ships_whole_key`, `delta_has_only_the_changed_parts_of_large_values` and `resumed_iteration_of_changes_has_every_later_entry`.
+**Tests.** `repair/one_member_ships_whole_key`, `delta_has_only_the_changed_parts_of_large_values` and `resumed_iteration_of_changes_has_every_later_entry`.

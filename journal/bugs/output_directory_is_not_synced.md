@@ -5,4 +5,4 @@
 - **Cause:** `create_empty_directory` synced no parent. `reissue_certificate` synced no directory, and `DiskFileSystem::open` skipped the
   parent of an existing `data/`.
 - **Fix:** all of them use `create_durable_directory`, which also syncs the name of the deepest existing directory.
-- **Test:** `loss/output_directory_is_not_synced`.
+- **Test:** `backup/output_directory_is_not_synced`.

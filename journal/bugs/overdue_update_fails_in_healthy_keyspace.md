@@ -11,4 +11,4 @@ although their keyspace had a home region whose seals took milliseconds.
 
 **Cost.** A pipeline can spend 1 s more for each further scope whose stall it is the first to meet.
 
-**Tests.** `promise/overdue_update_fails_in_healthy_keyspace`.
+**Tests.** `availability/overdue_update_fails_in_healthy_keyspace`.

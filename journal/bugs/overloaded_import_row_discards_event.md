@@ -14,7 +14,7 @@ acknowledgement also waits for the stream's admission if its rows may have to.
 **Cost.** At the limit, such an import is refused even if its rows need no memory. If memory fills between two batches of one
 request, the acknowledgement precedes rows that are then refused, until the import is repeated.
 
-**Tests.** `loss/overloaded_import_row_discards_event`.
+**Tests.** `import/overloaded_import_row_discards_event`.
 
 Holding an acknowledgement back until a row of its key enters the batch was rejected on paper: a deferred row would later be
 logged without it.

@@ -21,6 +21,6 @@ the encoder copied it byte by byte for each repeated ballot. Both now take one f
 **Cost.** A request to such a keyspace takes many batches, and its rest can be shed with `OVERLOADED`. Fragments are a new part of
 the framing. After the upgrade, each replica stalls for some seconds while it joins the old batch.
 
-**Tests.** `crash/oversized_batch_stalls_seals_forever`, `crash/oversized_batch_of_0_2_0_is_replicated`,
+**Tests.** `limits/oversized_batch_stalls_seals_forever`, `upgrade/oversized_batch_of_0_2_0_is_replicated`,
 `marks_of_inactive_groups_count_toward_the_batch_limit`, `marks_are_added_once_for_each_key` and
 `delivers_an_oversized_message_in_fragments`.

@@ -11,4 +11,4 @@ keeps its source from evicting.
 
 **Cost.** A slow receiver occupies one of its source's three snapshots for as long as it progresses.
 
-**Tests.** `hang/paced_delta_is_released_by_source`.
+**Tests.** `repair/paced_delta_is_released_by_source`.

@@ -17,4 +17,4 @@
   lagging owner never dominated the requester. The delta for a marker now adopts no region, and pauses none.
 - **Not covered** (by reading): a replica that restarts between its promise and the `Close` adds a marker that no `Close` has admitted.
   The promised one is then closed as a [lost stream](lost_stream_blocks_survivors.md), which holds finality only until `accept-loss`.
-- **Tests:** `double/partial_delta_outlives_loss`, `every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost`.
+- **Tests:** `recovery/partial_delta_outlives_loss`, `every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost`.

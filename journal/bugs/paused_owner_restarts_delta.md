@@ -11,4 +11,4 @@
 
 **Cost.** None beyond that.
 
-**Tests.** `promise/paused_owner_restarts_delta` (303 MiB for 300).
+**Tests.** `repair/paused_owner_restarts_delta` (303 MiB for 300).

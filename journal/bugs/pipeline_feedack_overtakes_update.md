@@ -12,6 +12,6 @@ later updates wait for it.
 
 **Cost.** One more commit for such a request. A pipeline with a `FEEDACK` in flight hashes the keys of its updates.
 
-**Tests.** `wrong/pipeline_feedack_overtakes_update`,
+**Tests.** `ordering/pipeline_feedack_overtakes_update`,
 `acknowledgement_of_an_unfired_event_keeps_its_order_with_the_updates_of_its_key` and
 `pipeline_replies_as_if_commands_ran_one_at_a_time`.

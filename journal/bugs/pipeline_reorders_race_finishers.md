@@ -18,4 +18,4 @@ The order could still differ in a [failover](failover_reorders_race_finishers.md
 
 **Tests.** `wrong/pipeline_reorders_race_finishers` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `wrong/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.

@@ -13,5 +13,5 @@ queries before later updates, as the replica does only for a query that need not
 **Cost.** An update behind a waiting query of its key, or behind `FEED .. WAIT`, is executed only after that wait, and so are the
 commands after it. Their replies waited before too.
 
-**Tests.** `wrong/pipeline_update_overtakes_query`, `update_waits_for_the_answer_to_an_earlier_query_of_its_key` and
+**Tests.** `ordering/pipeline_update_overtakes_query`, `update_waits_for_the_answer_to_an_earlier_query_of_its_key` and
 `pipeline_replies_as_if_commands_ran_one_at_a_time`.

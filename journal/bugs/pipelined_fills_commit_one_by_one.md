@@ -11,5 +11,5 @@ a round trip of 150 ms, and delayed every later command.
 
 **Cost.** None.
 
-**Tests.** `promise/pipelined_fills_commit_one_by_one` and
+**Tests.** `ordering/pipelined_fills_commit_one_by_one` and
 `updates_with_different_tokens_share_a_request_and_get_their_own_tokens`.

@@ -11,4 +11,4 @@ updates still get a new timeout each: counting theirs from the arrival would ref
 
 **Cost.** None.
 
-**Tests.** `promise/pipelined_lag_timeouts_add_up`.
+**Tests.** `ordering/pipelined_lag_timeouts_add_up`.

@@ -15,4 +15,4 @@ to; the others run as usual. Passing each update's arrival time was rejected on 
 **Cost.** A new kind of forwarded request in wire version 5.
 An overdue update to a closed key of a reachable home region got `UNKNOWN` too, until a [later fix](overdue_update_fails_in_healthy_keyspace.md).
 
-**Tests.** `promise/pipelined_late_update_timeouts_add_up`, and `resp/tests/shared_limits.rs`.
+**Tests.** `ordering/pipelined_late_update_timeouts_add_up`, and `resp/tests/shared_limits.rs`.

@@ -13,4 +13,4 @@ keeps the error.
 
 **Cost.** The queries after the first that did not fit are evaluated twice.
 
-**Tests.** `promise/pipelined_pages_overloaded`, and `resp/tests/shared_limits.rs`.
+**Tests.** `ordering/pipelined_pages_overloaded`, and `resp/tests/shared_limits.rs`.

@@ -21,5 +21,5 @@ two limits, a pool that sends the retry on another connection could never seal t
 precede the TCP segment with the `SEAL`. And a refused `SEAL` let the updates behind it pass, which then entered the final value.
 The conformance suite then showed that a `RULE` that got `LAGGING` blocked the `SEAL` that it needs.
 
-**Tests.** `wrong/pipelined_seal_omits_unknown_increment`, `wrong/update_passes_refused_seal`, `wrong/seal_in_later_segment_omits_increment`,
+**Tests.** `ordering/pipelined_seal_omits_unknown_increment`, `ordering/update_passes_refused_seal`, `ordering/seal_in_later_segment_omits_increment`,
 `token_of_a_cut_off_region_fails_only_its_finishers_and_their_seals` and `seal_of_a_cold_tally_waits_for_the_event_that_its_stub_has_accepted`.

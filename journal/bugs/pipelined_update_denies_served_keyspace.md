@@ -11,4 +11,4 @@
 
 **Cost.** The same.
 
-**Tests.** `wrong/pipelined_update_denies_served_keyspace`.
+**Tests.** `schema/pipelined_update_denies_served_keyspace`.

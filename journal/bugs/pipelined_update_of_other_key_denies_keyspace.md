@@ -11,5 +11,5 @@
 
 **Cost.** One more hash for an update behind an unanswered query.
 
-**Tests.** `wrong/pipelined_update_of_other_key_denies_keyspace` and
+**Tests.** `schema/pipelined_update_of_other_key_denies_keyspace` and
 `update_of_an_unknown_keyspace_waits_for_the_answer_to_any_earlier_query`.

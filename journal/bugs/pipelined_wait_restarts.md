@@ -12,5 +12,5 @@ also waits for `EPOLLRDHUP`.
 
 **Cost.** None. A command that is still in the socket's buffer has no known arrival time, so its `WAIT` starts when it is read.
 
-**Tests.** `promise/pipelined_wait_restarts`, whose second check has the half-close, and
+**Tests.** `ordering/pipelined_wait_restarts`, whose second check has the half-close, and
 `later_input_does_not_restart_the_wait_of_a_command_behind_a_blocked_one`.

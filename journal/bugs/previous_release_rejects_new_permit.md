@@ -5,4 +5,4 @@
 - **Cause:** the permit had gained the key `file_id`, and 0.2.0 rejects unknown keys.
 - **Fix:** that value is a comment in the first line.
 - **Cost:** none.
-- **Test:** `tests/faults/promise/previous_release_rejects_new_permit.py`.
+- **Test:** `tests/faults/upgrade/previous_release_rejects_new_permit.py`.

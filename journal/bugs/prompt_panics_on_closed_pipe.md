@@ -8,4 +8,4 @@
 
 **Fix.** It replaces that too.
 
-**Tests.** `crash/prompt_panics_on_closed_pipe`.
+**Tests.** `deployment/prompt_panics_on_closed_pipe`.

@@ -13,4 +13,4 @@ and the coalescer reports the outcome of each finished update before any excepti
 
 **Cost.** None.
 
-**Tests.** `wrong/python_acknowledged_update_raises_refusal` and clients/python/tests/test_update_order.py.
+**Tests.** `clients/python_acknowledged_update_raises_refusal` and clients/python/tests/test_update_order.py.

@@ -13,5 +13,5 @@ other clients.
 
 **Cost.** One more round trip for such a request. While no reachable replica covers the token, the `Fill` is refused.
 
-**Tests.** `wrong/python_call_returns_to_preferred_region`, and
+**Tests.** `clients/python_call_returns_to_preferred_region`, and
 `test_fill_of_a_later_request_is_refused_by_a_replica_that_lacks_the_earlier_fills`.

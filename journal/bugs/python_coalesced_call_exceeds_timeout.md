@@ -14,5 +14,5 @@ them stay in one task, in order.
 A tester saw that once, with 8,000 concurrent fills of 60 kB on an overloaded machine. A batch that keeps a key together can still
 take two timeouts.
 
-**Tests.** `promise/python_coalesced_call_exceeds_timeout`, and
+**Tests.** `clients/python_coalesced_call_exceeds_timeout`, and
 `test_concurrent_calls_keep_the_updates_of_a_sealed_key_in_one_batch`.

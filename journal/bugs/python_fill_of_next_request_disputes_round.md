@@ -10,4 +10,4 @@ the current request.
 **Fix.** It also sees those of the call's earlier requests. A later request can still start at another replica, if the first has
 failed in between.
 
-**Tests.** `wrong/python_fill_of_next_request_disputes_round`.
+**Tests.** `clients/python_fill_of_next_request_disputes_round`.

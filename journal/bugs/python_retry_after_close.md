@@ -10,4 +10,4 @@ that flag.
 
 **Fix.** It considers only the attempts of the current call.
 
-**Tests.** `hang/python_retry_after_close`.
+**Tests.** `clients/python_retry_after_close`.

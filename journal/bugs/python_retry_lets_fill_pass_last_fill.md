@@ -12,5 +12,5 @@ unknown, and was retried alone in a region where the round was empty.
 
 **Cost.** Such a retry is larger.
 
-**Tests.** `wrong/python_retry_lets_fill_pass_last_fill` and `retry_of_a_fill_repeats_the_earlier_fills_of_its_key` in both
+**Tests.** `clients/python_retry_lets_fill_pass_last_fill` and `retry_of_a_fill_repeats_the_earlier_fills_of_its_key` in both
 libraries.

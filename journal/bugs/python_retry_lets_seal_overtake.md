@@ -16,5 +16,5 @@ for those in an earlier request of a large call.
 
 **Cost.** One more round trip for a call that has a `Seal` after another update of its key.
 
-**Tests.** `wrong/python_retry_lets_seal_overtake`, clients/python/tests/test_update_order.py, and in Rust
+**Tests.** `clients/python_retry_lets_seal_overtake`, clients/python/tests/test_update_order.py, and in Rust
 `seal_is_not_sent_while_an_earlier_update_of_its_key_is_unknown` and `retry_of_an_update_after_a_seal_repeats_the_seal`.

@@ -7,4 +7,4 @@
 - **Fix:** after such a rejection, the Python client waits for a lookup and tries once more. The Rust client, which reconnects in the background, reports
   a rejection only if a lookup confirms the address.
 - **Rejected:** making every certificate error transient. A wrong `ca_file` would then look like an outage.
-- **Tests:** `promise/python_stale_address_raises_noauth`, `test_connecting.py`, and `confirms_only_addresses_that_the_host_still_has`.
+- **Tests:** `clients/python_stale_address_raises_noauth`, `test_connecting.py`, and `confirms_only_addresses_that_the_host_still_has`.

@@ -8,4 +8,4 @@
 
 **Fix.** The region is a part of that key.
 
-**Tests.** `hang/python_writer_outlives_region_change`.
+**Tests.** `clients/python_writer_outlives_region_change`.

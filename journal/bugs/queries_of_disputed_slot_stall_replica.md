@@ -9,4 +9,4 @@
 **Fix.** `FILLED`, `DISPUTED`, `OUTCOME` and the validation of a `RULE` skip from slot to slot. `CONFLICTS` is charged for every
 value, also if its reply is too large.
 
-**Tests.** `crash/queries_of_disputed_slot_stall_replica`.
+**Tests.** `limits/queries_of_disputed_slot_stall_replica`.

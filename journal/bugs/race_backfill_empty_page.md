@@ -13,4 +13,4 @@ free position. A flagged race, and any race of a sealed keyspace, replies `LAGGI
 **Cost.** After a restart or a state delta in a partition, the feed of a race with an undecided finisher gets `LAGGING` instead of
 an empty page, until the heal.
 
-**Tests.** `wrong/race_backfill_empty_page`.
+**Tests.** `races/race_backfill_empty_page`.

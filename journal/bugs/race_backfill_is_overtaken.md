@@ -16,5 +16,5 @@ Queueing the new finishers behind the old ones was not built: that queue would b
 **Cost.** A finishing update waits for the backfill, and gets `UNKNOWN` or `REFUSED` if that outlasts its timeout.
 Other updates continue. An origin of 0.2.0 does not wait.
 
-**Tests.** `wrong/race_backfill_is_overtaken`, and `no_key_finishes_until_the_keys_that_preceded_the_race_have_their_claims`, with the mutation
+**Tests.** `races/race_backfill_is_overtaken`, and `no_key_finishes_until_the_keys_that_preceded_the_race_have_their_claims`, with the mutation
 `finish_during_backfill`.

@@ -11,4 +11,4 @@ ended only at an instant with no undecided key, including later finishers.
 **Fix.** `RaceWait` fixes the last candidate once the keys are evaluated, and then the newest timestamp of their claims. The wait
 ends when finality passes that.
 
-**Tests.** `promise/race_feed_lags_after_restart`.
+**Tests.** `races/race_feed_lags_after_restart`.

@@ -19,6 +19,6 @@ cause of `REFUSED`. A client library is not affected, since it sends each batch 
 
 A later run got 1,748 `OK`, 251 `REFUSED` and one `UNKNOWN` in 7.07 s. The script sends two pipelines of 1,000, so that time covers two timeouts.
 
-**Tests.** `promise/race_finishers_of_two_writers_are_refused`.
+**Tests.** `races/race_finishers_of_two_writers_are_refused`.
 
 **Later,** the promise of pipeline order [was withdrawn](../race-order.md). No finisher waits for another, and the unchanged script holds.

@@ -9,4 +9,4 @@ those of outcome triggers. The hold also keeps claims undecided.
 
 **Fix.** A group that waits for a claim or a ruling is left out too, and a plain threshold waits for neither.
 
-**Tests.** `hang/race_group_blocks_activation_in_hold`.
+**Tests.** `races/race_group_blocks_activation_in_hold`.

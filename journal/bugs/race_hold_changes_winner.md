@@ -14,6 +14,6 @@ Ending the hold once the earlier request only waits for seals was not built: a r
 
 **What remains.** A finisher that is held ranks by the time of its logging. Other connections can overtake it while the earlier request waits.
 
-**Tests.** `wrong/race_hold_changes_winner` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
+**Tests.** `races/race_hold_changes_winner` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
 
 **Later,** the promise of pipeline order [was withdrawn](../race-order.md). No update is held because of a race.

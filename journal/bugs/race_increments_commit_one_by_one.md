@@ -12,4 +12,4 @@ change of the issuer.
 
 **Cost.** A connection with several writers has one request in flight for such a keyspace.
 
-**Tests.** `promise/race_increments_commit_one_by_one`.
+**Tests.** `races/race_increments_commit_one_by_one`.

@@ -8,4 +8,4 @@
 
 **Fix.** A trigger whose positions are all decided for other keys does not keep a key in memory. The sweep of a new group does not load such a key.
 
-**Tests.** `hang/race_losers_never_leave_memory` and `only_the_winners_of_a_decided_race_stay_in_memory`.
+**Tests.** `cold/race_losers_never_leave_memory` and `only_the_winners_of_a_decided_race_stay_in_memory`.

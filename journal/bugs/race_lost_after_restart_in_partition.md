@@ -14,5 +14,5 @@ rejects the old one as `ClaimOnlyOnAdmittedStream`. The model checks that a fini
 
 **Cost.** None. Replicas of 0.2.0 decide these claims like any other.
 
-**Tests.** `wrong/race_lost_after_restart_in_partition`, and `region_that_restarts_in_a_partition_ranks_its_finishers_without_admission`, with
+**Tests.** `races/race_lost_after_restart_in_partition`, and `region_that_restarts_in_a_partition_ranks_its_finishers_without_admission`, with
 the mutation `claim_only_on_admitted_stream`.

@@ -9,4 +9,4 @@
 **Fix and cost.** Those of [finishers without a counted stream](race_order_lost_while_seals_wait.md): the region refuses only a finishing update. It
 cannot know the wins that other regions hold, so a key that needs those finishes at the heal.
 
-**Tests.** `wrong/race_lost_in_unadmitted_new_region`, and those of that fix.
+**Tests.** `races/race_lost_in_unadmitted_new_region`, and those of that fix.

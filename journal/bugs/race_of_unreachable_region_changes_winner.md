@@ -4,4 +4,4 @@
 - **Symptom:** during a cut from a third region, a finisher of a healthy race lost to one that was sent 1 s later.
 - **Cause:** a pipeline held an update to a remote race behind a request for any other remote race, until that timed out.
 - **Fix:** only a request for the same keyspace holds it.
-- **Tests:** `wrong/race_of_unreachable_region_changes_winner`.
+- **Tests:** `races/race_of_unreachable_region_changes_winner`.

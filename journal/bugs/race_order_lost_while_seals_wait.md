@@ -19,5 +19,5 @@ its key. No format changes.
 when it replies [does not acknowledge](race_position_lost_after_acknowledgement.md) its own. Otherwise the key finishes once a counted origin has both, like a key
 whose updates are split by a partition.
 
-**Tests.** `wrong/race_order_lost_while_seals_wait`, `uncounted_origin_defers_only_the_update_that_would_finish_a_key_of_any_type`, and
+**Tests.** `races/race_order_lost_while_seals_wait`, `uncounted_origin_defers_only_the_update_that_would_finish_a_key_of_any_type`, and
 `uncounted_origin_refuses_only_the_lap_that_would_finish_a_key`, with the mutations `finish_on_uncounted_stream` and `finish_with_unapplied_updates`.

@@ -11,5 +11,5 @@
 **Cost.** A schema file with such a trigger needs a group. A cluster that already has one still starts, restores and accepts that file. Its order was never recorded, so
 the race begins with its first group.
 
-**Tests.** `wrong/race_without_group_loses_order`, `rejects_invalid_or_changed_tournament_settings` and
+**Tests.** `races/race_without_group_loses_order`, `rejects_invalid_or_changed_tournament_settings` and
 `existing_race_without_a_group_still_loads_and_can_be_applied_again`.

@@ -19,4 +19,4 @@ with such a tie gets the same error, unless it has the option `UNRANKED`. The hi
 
 **Cost.** A program that lists such a map must add the option. `FINAL` of a capped map of up to 16 members sorts it twice.
 
-**Tests.** `wrong/rank_orders_capped_tallies_by_name`, the conformance steps "tallies at their cap", and `rejects_ranks_of_several_tallies_at_their_cap`.
+**Tests.** `queries/rank_orders_capped_tallies_by_name`, the conformance steps "tallies at their cap", and `rejects_ranks_of_several_tallies_at_their_cap`.

@@ -13,4 +13,4 @@ of an evicted value.
 
 **Rejected.** Dropping a ranking with its key. Each page of a cold board could then sort it again.
 
-**Tests.** `crash/ranking_cache_pins_evicted_members` and `ranking_counts_the_members_that_it_keeps_in_memory`.
+**Tests.** `cold/ranking_cache_pins_evicted_members` and `ranking_counts_the_members_that_it_keeps_in_memory`.

@@ -8,4 +8,4 @@
   fails again, and the label is still readable. While the label fails too, a cold block is read again for about a minute.
 - **Cost:** a bad sector is reported after 4 to 8 s instead of at once. After an outage of over a minute at two replicas of a region, the
   keys that were being read stay unavailable there until a restart.
-- **Tests:** `loss/read_error_discards_all_copies`, `reports_no_damage_after_a_read_outage_of_any_start_and_length`.
+- **Tests:** `disks/read_error_discards_all_copies`, `reports_no_damage_after_a_read_outage_of_any_start_and_length`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `promise/read_only_disk_fails_cold_reads`.
+**Tests.** `cold/read_only_disk_fails_cold_reads`.

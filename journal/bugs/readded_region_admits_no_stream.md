@@ -7,5 +7,5 @@
   region counts. `request_admission` already asked for `Scope::Global` there.
 - **Fix:** it uses `Scope::Global` if the regional watermark is infinite.
 - **Cost:** none.
-- **Tests:** `tests/faults/hang/readded_region_admits_no_stream.py`, and `origins_of_a_rebuilt_region_admit_each_other` in
+- **Tests:** `tests/faults/membership/readded_region_admits_no_stream.py`, and `origins_of_a_rebuilt_region_admit_each_other` in
   `tools/simulator/src/scripted/member_changes.rs`.

@@ -7,4 +7,4 @@
   two copies. That is derived from the members, so it holds after a restart with an empty disk.
 - **Cost:** a replica that starts, or learns of a removal, while such a region is unreachable copies that region's updates before `check-restart` passes.
 - **Not changed:** `may_truncate_region` has the same test for members. It truncates only what a majority has checkpointed, so two copies remain.
-- **Test:** `loss/readded_region_data_is_not_audited`.
+- **Test:** `membership/readded_region_data_is_not_audited`.

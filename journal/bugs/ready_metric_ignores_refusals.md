@@ -5,4 +5,4 @@
 - **Cause:** the metric was `is_ready`, which omits both, since `check-restart` must pass in those states.
 - **Fix:** the status has the new field `is_refusing_some_updates`, and the metric is 0 while that is set. A keyspace that an operator is sealing, moving or
   retiring does not count.
-- **Tests:** `promise/ready_metric_ignores_refusals`.
+- **Tests:** `deployment/ready_metric_ignores_refusals`.

@@ -12,4 +12,4 @@ another source. The shard of such an assistant goes to the source. After 2 s of 
 **Cost.** If no source has a better base, the delta starts 2 s later, and with fewer assistants. One window of a rejected assistant's share still crosses. A
 source whose base is only minutes too old, after a restart from an old checkpoint, is still accepted in a cluster with a long history.
 
-**Tests.** `promise/rebuilt_source_ships_full_state` (0.1 MiB).
+**Tests.** `repair/rebuilt_source_ships_full_state` (0.1 MiB).

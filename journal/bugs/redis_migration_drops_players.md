@@ -5,4 +5,4 @@
 - **Cause:** `sort -u` removes lines that collate equally. The pipeline also hid a failed scan.
 - **Fix:** the manual sorts with `LC_ALL=C`, stops at the first failed command, and has the operator compare the row count.
 - **Cost:** none.
-- **Tests:** `tests/faults/loss/redis_migration_drops_players.py`.
+- **Tests:** `tests/faults/import/redis_migration_drops_players.py`.

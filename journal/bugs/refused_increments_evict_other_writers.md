@@ -12,4 +12,4 @@ old. They recognize it by the start of its message, since an error has no other 
 
 **Cost.** If only the owner of a writer is not admitted, a client can keep that writer for up to 30 s. Its retries go to other replicas meanwhile.
 
-**Tests.** `promise/refused_increments_evict_other_writers`, `refusal_of_a_key_takes_no_new_writer`, `test_failure_of_a_key_retires_no_new_writer`.
+**Tests.** `counters/refused_increments_evict_other_writers`, `refusal_of_a_key_takes_no_new_writer`, `test_failure_of_a_key_retires_no_new_writer`.

@@ -13,4 +13,4 @@ of that acknowledgement.
 
 **Cost.** One more round trip for such a retry.
 
-**Tests.** `wrong/refused_late_fill_disputes_round`.
+**Tests.** `ordering/refused_late_fill_disputes_round`.

@@ -13,5 +13,5 @@
 **The race.** A claim that carried the key's value would not work for counters, and would repeat whole keys at every
 origin. A claim that fired by itself would pay a key whose `ATLEAST` can become `NEVER`. Instead the survivors now [write the remote batches](crashed_survivors_forget_lost_region.md).
 
-**Tests.** `double/refused_ruling_wins_after_loss`, `refused_ruling_does_not_win_after_the_loss_of_the_winner`. The race is in
-`double/crashed_survivors_forget_lost_region`.
+**Tests.** `recovery/refused_ruling_wins_after_loss`, `refused_ruling_does_not_win_after_the_loss_of_the_winner`. The race is in
+`recovery/crashed_survivors_forget_lost_region`.

@@ -15,4 +15,4 @@
 - **Considered, and not built:** the only way out is not to forget, so two failure groups of every region would have to sync each sealable batch of
   every other region before its origins pass it. That adds a sync to every seal, and multiplies the logs by the number of regions. An earlier checkpoint
   only narrows the window, and made short cuts write checkpoints when it was tried.
-- **Scripts:** `hang/region_restart_in_cut_refuses_rounds` and `hang/region_without_remote_entries_never_recovers`. `hang/region_without_remote_entries_refuses_rounds` is expected to fail.
+- **Scripts:** `availability/region_restart_in_cut_refuses_rounds` and `availability/region_without_remote_entries_never_recovers`. `availability/region_without_remote_entries_refuses_rounds` is expected to fail.

@@ -8,5 +8,5 @@
   acknowledgements for the closed keys of which no row was rejected.
 - **Cost:** none. A key that is open at its first row is acknowledged even if it closes before its last one: the rows have then
   helped to fire the event.
-- **Tests:** `tests/faults/loss/rejected_import_row_discards_event.py`,
+- **Tests:** `tests/faults/import/rejected_import_row_discards_event.py`,
   `acknowledges_the_event_of_a_closed_key_only_if_it_contains_all_of_its_rows`.

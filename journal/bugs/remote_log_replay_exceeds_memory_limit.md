@@ -11,4 +11,4 @@
 
 **Cost.** The entries beyond that come from their own region. If that is lost at the same time, they are lost too.
 
-**Tests.** `crash/remote_log_replay_exceeds_memory_limit`.
+**Tests.** `limits/remote_log_replay_exceeds_memory_limit`.

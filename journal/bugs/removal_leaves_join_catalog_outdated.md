@@ -9,4 +9,4 @@
 **Fix.** `remove`, `remove-region` and `declare-destroyed` require it. The directory may be lost together with a region, and recovery must not depend on it,
 so `--no-cluster-directory` proceeds with a warning. The operator still has to copy the file to the machines.
 
-**Tests.** `wrong/removal_leaves_join_catalog_outdated`. The other tests pass `--no-cluster-directory` where they had no option, so they still run with outdated files.
+**Tests.** `membership/removal_leaves_join_catalog_outdated`. The other tests pass `--no-cluster-directory` where they had no option, so they still run with outdated files.

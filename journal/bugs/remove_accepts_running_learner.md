@@ -6,4 +6,4 @@
 - **Fix (version 5):** every reachable member of the region must have named it as unreachable in a probe reply of the last second. Release 0.2.0
   does not report that within a region.
 - **Left:** `declare-destroyed` still relies on its operator's word and on the probes of one replica.
-- **Tests:** `promise/remove_accepts_running_learner`.
+- **Tests:** `membership/remove_accepts_running_learner`.

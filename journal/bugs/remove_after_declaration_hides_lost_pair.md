@@ -10,4 +10,4 @@
 
 **Cost.** A removal that is interrupted, and repeated at another process, stays unconfirmed. A member that missed it can then raise a [false alarm](missed_removal_raises_logs_lost.md) after one lost disk.
 
-**Tests.** `double/remove_after_declaration_hides_lost_pair`.
+**Tests.** `recovery/remove_after_declaration_hides_lost_pair`.

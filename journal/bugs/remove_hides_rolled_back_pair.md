@@ -10,4 +10,4 @@
 
 **Cost.** After a rollback, `replica remove` of another failure group's member waits until that member has reported two copies.
 
-**Tests.** `double/remove_hides_rolled_back_pair`.
+**Tests.** `recovery/remove_hides_rolled_back_pair`.

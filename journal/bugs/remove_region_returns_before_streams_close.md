@@ -9,5 +9,5 @@
 - **Fix (any version):** `check-restart` fails in every region while an open stream has two removed holders or a region without members, and
   at the proposer of any other `Close` that needs every member.
 - **Cost:** if two holders of a stream fail after the drain, the command waits until they return or are declared destroyed.
-- **Tests:** `hang/remove_region_returns_before_streams_close`; `removed_region_has_closed_its_streams_without_a_loss` and
+- **Tests:** `membership/remove_region_returns_before_streams_close`; `removed_region_has_closed_its_streams_without_a_loss` and
   `no_replica_is_safe_to_restart_while_a_close_needs_every_member` in the simulator.

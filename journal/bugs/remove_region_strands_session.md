@@ -6,4 +6,4 @@
 - **Fix (version 5):** the region [closes its streams itself](remove_region_returns_before_streams_close.md), so each `Close` covers every
   committed batch, and is applied and checkpointed elsewhere before the removal.
 - **Left:** a drain still cannot be cancelled.
-- **Tests:** `hang/remove_region_strands_session`, and `removed_region_has_closed_its_streams_without_a_loss` in the simulator.
+- **Tests:** `membership/remove_region_strands_session`, and `removed_region_has_closed_its_streams_without_a_loss` in the simulator.

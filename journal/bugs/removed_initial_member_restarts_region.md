@@ -11,5 +11,5 @@
 
   If every founder of an unstarted region is removed, `replica add` gives permits to their replacements.
 - **Cost:** `declare-destroyed` of a founder no longer starts a new region. It needs `bootstrap` like any other.
-- **Tests:** `tests/faults/loss/removed_initial_member_restarts_region.py`, and
+- **Tests:** `tests/faults/membership/removed_initial_member_restarts_region.py`, and
   `empty_disks_do_not_force_the_start_of_a_region_with_a_removed_initial_member` in `tools/simulator/src/scripted/history.rs`.

@@ -14,7 +14,7 @@ there, and for a restore. No answer uses that finality. A loss that the replica 
 **Still open.** The compressed chunks with counters are queued until the download is complete, outside the store: 160 MB in this script. The
 destination of a move keeps its keys with counters in memory until the move ends.
 
-That queue has the script `crash/repair_queues_all_counter_chunks`, which is expected to fail. Installing counters early is no fix: if the source then fails,
+That queue has the script `repair/repair_queues_all_counter_chunks`, which is expected to fail. Installing counters early is no fix: if the source then fails,
 the raised columns cannot be taken back, and the replica could only restart from its checkpoint. Writing the queue to disk would be one, and was not built.
 
-**Tests.** `crash/repair_loads_all_cold_counters` and `key_with_counters_leaves_during_an_installation_only_if_no_increment_can_follow`.
+**Tests.** `cold/repair_loads_all_cold_counters` and `key_with_counters_leaves_during_an_installation_only_if_no_increment_can_follow`.

@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** Those of [the same bug in a move](move_with_race_exceeds_memory_limit.md): the claims are in the last section of a state delta.
 
-**Tests.** `crash/repair_loads_all_cold_tallies_of_race`, and those of that fix.
+**Tests.** `cold/repair_loads_all_cold_tallies_of_race`, and those of that fix.

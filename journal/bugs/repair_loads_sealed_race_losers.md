@@ -9,4 +9,4 @@ stub, and stayed whole.
 
 **Fix.** That of [the same bug in a backfill](sweep_loads_whole_sealed_keyspaces.md).
 
-**Tests.** `crash/repair_loads_sealed_race_losers`.
+**Tests.** `cold/repair_loads_sealed_race_losers`.

@@ -19,4 +19,4 @@ Installing counters early was rejected: after a failed download, the replica cou
 **Cost.** The excess is written and read once. If a write fails or the disk has only its reserve left, the excess stays in memory as before, and the replica
 logs a warning. If a spooled range stays unreadable for 10 s, the replica exits, and restarts from its checkpoint.
 
-**Tests.** `crash/repair_queues_all_counter_chunks` and `spooled_acknowledgements_are_installed_before_their_keys`.
+**Tests.** `repair/repair_queues_all_counter_chunks` and `spooled_acknowledgements_are_installed_before_their_keys`.

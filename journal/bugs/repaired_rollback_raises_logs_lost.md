@@ -15,4 +15,4 @@ copy of that process counts for it.
 
 **Limit.** A false alarm remains possible if the replica restarts again, and a cut-off witness then names a lost process that no other peer has named.
 
-**Tests.** `promise/repaired_rollback_raises_logs_lost`.
+**Tests.** `recovery/repaired_rollback_raises_logs_lost`.

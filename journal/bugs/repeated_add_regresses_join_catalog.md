@@ -6,4 +6,4 @@
 - **Fix:** the file keeps the longer catalog and the removals of both. `add` and `set-address` first wait until the replica has everything
   that the file records, so that `members.toml` loses no member either.
 - **Cost:** those two fail at a replica that stays behind.
-- **Tests:** `promise/repeated_add_regresses_join_catalog`, and `merges_the_longer_catalog_with_the_removals_of_both`.
+- **Tests:** `membership/repeated_add_regresses_join_catalog`, and `merges_the_longer_catalog_with_the_removals_of_both`.

@@ -6,4 +6,4 @@
 - **Fix:** every process that has caught up leaves a deposit. That of a process without a vote only reserves an incarnation, which needs no majority.
   For the same reason, a change of the voters now revokes only the votes of the deposits that a witness holds.
 - **Cost:** such a stop takes one more `Close`.
-- **Tests:** `hang/repeated_group_restart_refuses_fills`, `seals_resume_after_repeated_restarts_of_a_failure_group_without_votes` and the unit tests of `deposit.rs`.
+- **Tests:** `availability/repeated_group_restart_refuses_fills`, `seals_resume_after_repeated_restarts_of_a_failure_group_without_votes` and the unit tests of `deposit.rs`.

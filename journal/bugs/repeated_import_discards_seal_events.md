@@ -5,4 +5,4 @@
 - **Cause:** `acknowledge_baseline` evaluated every trigger on a fresh cell, and each cell of a sealed keyspace is final.
 - **Fix:** it evaluates only thresholds.
 - **Cost:** none.
-- **Tests:** `tests/faults/loss/repeated_import_discards_seal_events.py`, `repeated_import_keeps_the_events_of_a_keyspace_seal`.
+- **Tests:** `tests/faults/import/repeated_import_discards_seal_events.py`, `repeated_import_keeps_the_events_of_a_keyspace_seal`.

@@ -14,5 +14,5 @@ but changes no status.
 **Cost.** With an unreachable holder, a repeated increment waits for at least two audits, which are 250 ms apart in a small
 region.
 
-**Tests.** `hang/repeated_increment_starves_on_broken_link` and
+**Tests.** `counters/repeated_increment_starves_on_broken_link` and
 `retry_is_acknowledged_without_an_alarm_while_an_unreachable_origin_commits`.

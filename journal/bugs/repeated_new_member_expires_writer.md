@@ -9,4 +9,4 @@ finisher, and blocked the increment, while later sequences of its writer went on
 
 **Fix.** It counts distinct paths.
 
-**Tests.** `promise/repeated_new_member_expires_writer`.
+**Tests.** `counters/repeated_new_member_expires_writer`.

@@ -12,4 +12,4 @@ Release 0.2.0 acknowledged all.
 
 **Cost.** None.
 
-**Tests.** `promise/repeated_seals_are_forwarded_one_by_one` and `updates_after_a_forwarded_seal_go_to_the_home_region_with_it`.
+**Tests.** `ordering/repeated_seals_are_forwarded_one_by_one` and `updates_after_a_forwarded_seal_go_to_the_home_region_with_it`.

@@ -9,4 +9,4 @@ after each commit.
 
 **Fix.** A `SEAL` does not wait for an earlier one that is in the same batch, or in the state.
 
-**Tests.** `hang/repeated_seals_commit_one_by_one`.
+**Tests.** `ordering/repeated_seals_commit_one_by_one`.

@@ -26,7 +26,7 @@ A repeated increment waits for an audit, normally under 100 ms. If a holder is u
 
 Repetitions to closed keys are logged more often, which widens the window of K6 after the loss of a region.
 
-**Tests.** `loss/repetition_acknowledged_on_no_disk`, the model `repetitions`,
+**Tests.** `disks/repetition_acknowledged_on_no_disk`, the model `repetitions`,
 `resent_update_survives_the_undetected_loss_of_its_region`,
 `resent_increment_is_acknowledged_only_after_the_copies_of_its_lost_holders_are_replaced`,
 `repeated_ruling_is_logged_again_once_it_has_won` and `counted_dot_needs_confirmed_copies_with_or_without_its_fingerprint`.

@@ -9,4 +9,4 @@
   bytes are copied instead.
 - **Gaps of the first fix,** which a second tester found: the Python client rejected a `ca.pem` with only an intermediate authority. An authority's extended
   key usage and path length were not checked, and `localhost` violated its name constraints. The loopback names are now left out in that case.
-- **Tests:** `promise/python_rejects_intermediate_authority`, `promise/replaced_authority_issues_invalid_certificates`, and the unit tests of `setup/authority.rs`.
+- **Tests:** `clients/python_rejects_intermediate_authority`, `deployment/replaced_authority_issues_invalid_certificates`, and the unit tests of `setup/authority.rs`.

@@ -12,4 +12,4 @@ other regions during a replay. It fetches only what its inbox can hold.
 **Cost.** At that size, a replay is only as fast as eviction. A replica that falls behind its own region while it serves, as after a pause, still
 applies at full speed.
 
-**Tests.** `crash/replay_exceeds_memory_limit`.
+**Tests.** `limits/replay_exceeds_memory_limit`.

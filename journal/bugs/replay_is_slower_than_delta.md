@@ -20,4 +20,4 @@ hole cost a round trip, and it took 10.1 s. Parts now follow the mean of all chu
 **Cost.** Up to 32 MiB of one stream are in flight, instead of 8. After a timeout, the later parts may be fetched twice.
 
 **Tests.** `fetch_of_a_few_large_batches_is_not_repeated_during_a_retransmission`, `large_backlog_is_fetched_once_with_several_fetches_in_flight` and
-`promise/replay_is_slower_than_delta`.
+`repair/replay_is_slower_than_delta`.

@@ -13,4 +13,4 @@
 
 **Cost.** That of those fixes.
 
-**Tests.** `check_catch_up` in `hang/stalled_peer_connection_is_kept`: ready after 3.2 s, where release 0.2.0 was not after 25 s.
+**Tests.** `check_catch_up` in `availability/stalled_peer_connection_is_kept`: ready after 3.2 s, where release 0.2.0 was not after 25 s.

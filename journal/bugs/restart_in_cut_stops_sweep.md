@@ -9,4 +9,4 @@ which the cut prevented.
 
 **Fix.** They count only while the replica is catching up.
 
-**Tests.** `hang/restart_in_cut_stops_sweep` and `keys_that_are_not_final_stop_no_sweep_after_a_restart`.
+**Tests.** `cold/restart_in_cut_stops_sweep` and `keys_that_are_not_final_stop_no_sweep_after_a_restart`.

@@ -14,4 +14,4 @@ have to outlast a checkpoint of every region.
 
 **Cost.** One checkpoint.
 
-**Tests.** `hang/restart_reinstates_restore_hold`.
+**Tests.** `backup/restart_reinstates_restore_hold`.

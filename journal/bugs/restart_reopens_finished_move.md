@@ -8,5 +8,5 @@
   that frontier.
 - **Cost:** one more catalog change for each move. Such a restart can still defer the end of a restore's hold, a keyspace seal
   and the activation of a group again, until the other region returns.
-- **Tests:** `tests/faults/hang/restart_reopens_finished_move.py`, `moved_keys_survive_the_loss_of_the_region_that_copied_them`
+- **Tests:** `tests/faults/schema/restart_reopens_finished_move.py`, `moved_keys_survive_the_loss_of_the_region_that_copied_them`
   in the simulator.

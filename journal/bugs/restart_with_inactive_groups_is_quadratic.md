@@ -12,4 +12,4 @@ group.
 
 **Cost.** None.
 
-**Tests.** `hang/restart_with_inactive_groups_is_quadratic`.
+**Tests.** `feeds/restart_with_inactive_groups_is_quadratic`.

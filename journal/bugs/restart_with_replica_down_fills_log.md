@@ -19,6 +19,6 @@
   cut off again. Both are within the fault model, and A and B cannot tell them apart. In the second, a `FILL` that A acknowledges contradicts a final value,
   and a truncation leaves two counter columns that can never be merged. To rule the second out, B and C would have to refuse instead, although neither has failed.
 - **Cost:** two messages. Such a stop takes one more `Close`. The other replica must be unreachable or stopping before this one exits.
-- **Tests:** `hang/restart_with_replica_down_fills_log`, `hang/restart_with_replica_down_refuses_fills`, `scripted/deposits.rs` in the simulator, the unit
-  tests of `deposit.rs`, and the storage model, in which a wiped replica now counts its own last frontier. `hang/crash_with_replica_down_refuses_fills` is
+- **Tests:** `availability/restart_with_replica_down_fills_log`, `availability/restart_with_replica_down_refuses_fills`, `scripted/deposits.rs` in the simulator, the unit
+  tests of `deposit.rs`, and the storage model, in which a wiped replica now counts its own last frontier. `availability/crash_with_replica_down_refuses_fills` is
   expected to fail.

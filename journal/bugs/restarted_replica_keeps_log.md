@@ -12,4 +12,4 @@ With the default interval, a killed replica kept 40 MB for about 130 s after its
 has checkpointed what the restarted replica has, and a checkpoint is due after 60 to 120 s. That is a delay, and not a leak: a log that
 fills a quarter of its limit asks for those checkpoints at once. Nothing was changed.
 
-A restart while another member is down is a different case: `hang/restart_with_replica_down_fills_log`.
+A restart while another member is down is a different case: `availability/restart_with_replica_down_fills_log`.

@@ -10,4 +10,4 @@ in memory.
 
 **Fix.** None was tried. It needs those epochs in the checkpoint and the cold files, and so a new storage version.
 
-**Tests.** `promise/restarted_source_ships_whole_key`, which is expected to fail.
+**Tests.** `repair/restarted_source_ships_whole_key`, which is expected to fail.

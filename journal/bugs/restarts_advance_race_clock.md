@@ -13,4 +13,4 @@ round trip was long, and only on the way out. Every peer adopted the excess, and
 
 **What remains.** A route whose outward delay is always over 9/16 of the round trip still makes a replica's estimate too high.
 
-**Tests.** `wrong/restarts_advance_race_clock` and `probes_that_waited_for_one_connection_do_not_advance_the_clock`.
+**Tests.** `races/restarts_advance_race_clock` and `probes_that_waited_for_one_connection_do_not_advance_the_clock`.

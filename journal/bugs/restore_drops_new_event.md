@@ -7,5 +7,5 @@
   fired unmarked, and its later mark was ignored.
 - **Fix:** the preview follows the snapshot, as its batches would follow that state.
 - **Cost:** none. A backup that 0.2.0 wrote in this state keeps the fault.
-- **Tests:** `tests/faults/loss/restore_drops_new_event.py`,
+- **Tests:** `tests/faults/backup/restore_drops_new_event.py`,
   `restored_group_without_backfill_gets_the_new_event_of_a_key_in_an_undecided_batch` in the simulator.

@@ -8,5 +8,5 @@
   Cancelling it would have retired the name that applications already use.
 - **Cost:** a cluster that 0.2.0 restored amid a move needs `schema cancel-move`, as the error of `schema move` says. The script
   now detects the move by a refused update, since `FILLED` of a destination waits for the copy.
-- **Tests:** `tests/faults/wrong/restore_during_move_refuses_replay.py`,
+- **Tests:** `tests/faults/backup/restore_during_move_refuses_replay.py`,
   `restored_cluster_finishes_a_move_and_accepts_the_replay` in the simulator.

@@ -6,5 +6,5 @@
 - **Fix:** while finality is held, the first member cancels each retirement, and `schema retire` of a keyspace with groups needs
   `--discard-events`.
 - **Cost:** the operator repeats the retirement after `accept-loss`.
-- **Tests:** `tests/faults/loss/restore_finishes_retirement.py`, `restored_cluster_cancels_a_retirement_and_accepts_the_replay`
+- **Tests:** `tests/faults/backup/restore_finishes_retirement.py`, `restored_cluster_cancels_a_retirement_and_accepts_the_replay`
   in the simulator.

@@ -6,4 +6,4 @@
   `decode_piece` kept only the one with more dots.
 - **Fix:** a table that moves to another region drops its aliases. They served only retired keyspaces.
 - **Cost:** none.
-- **Tests:** `tests/faults/wrong/restore_merges_writer_aliases.py`.
+- **Tests:** `tests/faults/backup/restore_merges_writer_aliases.py`.

@@ -8,5 +8,5 @@
   the start of an initial region only once it has that region's restored batch, from its disk or from a peer. Until then,
   the alarm `region_not_started` and `bootstrap` give the reason.
 - **Cost:** one more file in a restored directory. Directories that 0.2.0 restored lack it.
-- **Tests:** `tests/faults/wrong/restore_starts_without_restored_data.py`, and `restored_region_starts_only_with_the_restored_data` in
+- **Tests:** `tests/faults/backup/restore_starts_without_restored_data.py`, and `restored_region_starts_only_with_the_restored_data` in
   `tools/simulator/src/scripted/history.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `wrong/restored_move_waits_for_race` and `copy_during_a_hold_waits_for_the_claims_but_not_for_their_decision`.
+**Tests.** `backup/restored_move_waits_for_race` and `copy_during_a_hold_waits_for_the_claims_but_not_for_their_decision`.

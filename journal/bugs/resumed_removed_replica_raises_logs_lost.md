@@ -10,4 +10,4 @@
 
 **Limit.** A replica that is removed while it still reaches a member can cause the alarm in the same way.
 
-**Tests.** `promise/resumed_removed_replica_raises_logs_lost`.
+**Tests.** `recovery/resumed_removed_replica_raises_logs_lost`.

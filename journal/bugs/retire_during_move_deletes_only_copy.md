@@ -10,4 +10,4 @@ again.
 
 **Fix.** The plan makes the same check. The seal, the move and the changes of `schema apply` already did.
 
-**Tests.** `loss/retire_during_move_deletes_only_copy`.
+**Tests.** `schema/retire_during_move_deletes_only_copy`.

@@ -11,4 +11,4 @@ accept updates until they learn of it too.
 
 **Cost.** One further checkpoint and rotation of the log after such records.
 
-**Tests.** `promise/retired_keys_stay` and `record_of_a_retired_keyspace_raises_the_retirement_version`.
+**Tests.** `schema/retired_keys_stay` and `record_of_a_retired_keyspace_raises_the_retirement_version`.

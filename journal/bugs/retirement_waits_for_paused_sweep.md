@@ -9,4 +9,4 @@ keyspace refused all updates.
 
 **Fix.** Any unacknowledged event cancels the retirement. Only its completion needs a complete count.
 
-**Tests.** `hang/retirement_waits_for_paused_sweep`.
+**Tests.** `schema/retirement_waits_for_paused_sweep`.

@@ -10,4 +10,4 @@ replica that lacks the results.
 
 **Fix.** An acknowledged `Seal` does so too, in both libraries.
 
-**Tests.** `wrong/retry_disputes_round_closed_by_seal`.
+**Tests.** `ordering/retry_disputes_round_closed_by_seal`.

@@ -16,5 +16,5 @@ separate calls have no order across a failover.
 
 **Cost.** Such a `Fill` is reported as unknown after one attempt.
 
-**Tests.** `wrong/retry_disputes_round_that_others_began` and `unknown_fill_after_an_acknowledged_one_of_its_key_is_not_retried`
+**Tests.** `ordering/retry_disputes_round_that_others_began` and `unknown_fill_after_an_acknowledged_one_of_its_key_is_not_retried`
 in both libraries.

@@ -12,4 +12,4 @@ rejected: the requester would wait for regions that it may not reach.
 
 **Cost.** The increment gets `UNKNOWN` if its first replica cannot apply that batch in time.
 
-**Tests.** `wrong/returned_increment_is_missing_from_session`.
+**Tests.** `sessions/returned_increment_is_missing_from_session`.

@@ -18,4 +18,4 @@ counted, trusts another table, and the forwarder trusts only a fingerprint.
 
 **Open.** A reuse [before the first increment is applied](concurrently_reused_dot_counts_in_two_regions.md).
 
-**Tests.** `promise/reused_dot_counts_in_two_regions`, `dot_that_one_region_has_logged_is_rejected_for_the_keyspaces_of_another`.
+**Tests.** `counters/reused_dot_counts_in_two_regions`, `dot_that_one_region_has_logged_is_rejected_for_the_keyspaces_of_another`.

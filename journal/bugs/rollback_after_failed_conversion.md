@@ -6,4 +6,4 @@
 - **Cause:** 0.1.0 recognizes a later version only by `identity`, which was converted last.
 - **Fix:** the migration writes the marker `migration`, and converts `identity` first. The marker makes the next start continue.
 - **Cost:** the way back to 0.1.0 ends when the conversion begins.
-- **Tests:** `loss/rollback_after_failed_conversion`, `migration_converts_no_file_before_the_identity`.
+- **Tests:** `upgrade/rollback_after_failed_conversion`, `migration_converts_no_file_before_the_identity`.

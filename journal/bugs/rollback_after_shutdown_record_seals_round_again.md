@@ -7,4 +7,4 @@
 - **Fix:** the stopping process adds a tag for it to the file `log_id` before it sends the deposit. A successor whose file lacks that tag keeps its own incarnation.
 - **Rejected:** letting the successor write the tag. If none takes the incarnation, as after the shutdown of a whole region, an intact disk would count as rolled back.
 - A copy that is taken between that stop and the next start has the tag, so the successor [replaces it](failed_sync_hides_rollback.md) once its region is complete.
-- **Tests:** `double/rollback_after_shutdown_record_seals_round_again`.
+- **Tests:** `recovery/rollback_after_shutdown_record_seals_round_again`.

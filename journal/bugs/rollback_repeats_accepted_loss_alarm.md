@@ -7,4 +7,4 @@
   another lossy `Close` awaited its acceptance. Nothing records that, so the old disk has the substitute closed.
 - **Fix:** `accept-loss` also fills a catalog key for each replica that is removed by then, and a pair of two such replicas is dropped. Dropping every pair of removed
   replicas once some loss is accepted would hide a later loss. A pair of two wiped members still repeated the alarm, until [`peer_logs` got a version](../outdated-peer-logs.md).
-- **Tests:** `promise/rollback_repeats_accepted_loss_alarm`. Seeds 20018101 and 20020564 fail at `d0034f9`, and pass there with the change.
+- **Tests:** `recovery/rollback_repeats_accepted_loss_alarm`. Seeds 20018101 and 20020564 fail at `d0034f9`, and pass there with the change.

@@ -13,4 +13,4 @@ drops its old records of copied logs. A first attempt kept those, which vouched 
 
 The witness [stores](rolling_restart_hides_rolled_back_pair.md) the previous process.
 
-**Tests.** `double/rolled_back_pair_raises_no_alarm`.
+**Tests.** `recovery/rolled_back_pair_raises_no_alarm`.

@@ -10,4 +10,4 @@
 
 **Cost.** About 10 bytes in that file for each peer, and one write of it at each restart of a peer.
 
-**Tests.** `double/rolling_restart_hides_rolled_back_pair`, `double/early_restart_hides_rolled_back_pair`.
+**Tests.** `recovery/rolling_restart_hides_rolled_back_pair`, `recovery/early_restart_hides_rolled_back_pair`.

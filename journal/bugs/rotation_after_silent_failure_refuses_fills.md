@@ -7,4 +7,4 @@
   failed. The renewal counted as a restart, so the `Close` of their streams needed all three holders.
 - **Fix:** the process has lost no record of its previous incarnation, so it still votes and proposes as that holder, until a write fails.
   The models need no change, since their incarnation is a process with its memory.
-- **Tests:** `hang/rotation_after_silent_failure_refuses_fills`, `seals_resume_after_a_failure_during_the_rotation_of_an_incarnation`.
+- **Tests:** `availability/rotation_after_silent_failure_refuses_fills`, `seals_resume_after_a_failure_during_the_rotation_of_an_incarnation`.

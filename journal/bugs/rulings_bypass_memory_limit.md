@@ -12,4 +12,4 @@
 
 **Rejected.** Accepting any ruling that names existing candidates. Those may be on disk, so their total has no bound.
 
-**Tests.** `crash/rulings_bypass_memory_limit` and `only_a_small_ruling_is_accepted_at_the_memory_limit`.
+**Tests.** `limits/rulings_bypass_memory_limit` and `only_a_small_ruling_is_accepted_at_the_memory_limit`.

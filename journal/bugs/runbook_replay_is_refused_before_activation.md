@@ -9,4 +9,4 @@ afterwards. Closed keys were final by then, so the replay got `SEALED`.
 
 **Fix.** Below version 5, the command says before its confirmation that the replay must come first, as the runbook now does.
 
-**Tests.** `loss/runbook_replay_is_refused_before_activation`.
+**Tests.** `upgrade/runbook_replay_is_refused_before_activation`.

@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Tests.** `promise/rust_merged_queries_overloaded`, and the scripted test named there.
+**Tests.** `clients/rust_merged_queries_overloaded`, and the scripted test named there.

@@ -12,4 +12,4 @@
 **Cost.** Such a call has a second request timeout. The others still wait up to 2 s, for which the replica holds the shared
 request.
 
-**Tests.** `promise/rust_merged_query_fails_with_neighbor` and `only_the_failed_query_of_a_shared_request_is_repeated`.
+**Tests.** `clients/rust_merged_query_fails_with_neighbor` and `only_the_failed_query_of_a_shared_request_is_repeated`.

@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Tests.** `wrong/rust_retry_lets_seal_overtake`, and the two scripted tests named there.
+**Tests.** `clients/rust_retry_lets_seal_overtake`, and the two scripted tests named there.

@@ -20,4 +20,4 @@ after it has applied that, and the first member begins the seal of any request t
 
 **Cost.** The validation of an update tests one more flag of its keyspace. During a replay, late wins are accepted too. A seal takes one more commit. If a concurrent move completes, its destination is open, and the command fails.
 
-**Tests.** `wrong/seal_in_partition_accepts_late_wins` and `wrong/concurrent_change_reopens_sealing_keyspace`.
+**Tests.** `schema/seal_in_partition_accepts_late_wins` and `schema/concurrent_change_reopens_sealing_keyspace`.

@@ -12,4 +12,4 @@ left at once, while the `SEAL` waited for a load, and left alone.
 
 **Cost.** None.
 
-**Tests.** `wrong/seal_overtakes_forwarded_tally` and `updates_of_a_cold_key_go_to_its_home_region_together`.
+**Tests.** `ordering/seal_overtakes_forwarded_tally` and `updates_of_a_cold_key_go_to_its_home_region_together`.

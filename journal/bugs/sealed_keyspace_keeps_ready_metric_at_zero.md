@@ -4,4 +4,4 @@
 - **Symptom:** the critical alert fired in every region for good, although each accepted every update that was still possible.
 - **Cause:** only retired keyspaces were exempt from the check of home regions.
 - **Fix:** sealed keyspaces are exempt too.
-- **Tests:** `promise/sealed_keyspace_keeps_ready_metric_at_zero`.
+- **Tests:** `deployment/sealed_keyspace_keeps_ready_metric_at_zero`.

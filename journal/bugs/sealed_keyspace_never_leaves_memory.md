@@ -14,5 +14,5 @@ before the seal takes effect, so they also leave during one.
 
 **Rejected.** Giving the keys a close timestamp. That changes the digest, and a stub would then fire `sealed` for an incomplete round.
 
-**Tests.** `hang/sealed_keyspace_never_leaves_memory`, and `sealed_keyspaces_leave_memory_and_keep_their_answers_events_and_digest`, which compares
+**Tests.** `cold/sealed_keyspace_never_leaves_memory`, and `sealed_keyspaces_leave_memory_and_keep_their_answers_events_and_digest`, which compares
 random schedules with a store that evicts nothing.

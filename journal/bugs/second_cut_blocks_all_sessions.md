@@ -19,4 +19,4 @@ schedule of five regions did not converge in 10 s. In those two cases the delta 
 **Limits.** Leaving the positions of a delta out of tokens would let reads move backward. Giving such a token an issuer would too: a client would take it to
 cover the token of a replica that has applied those batches completely. [A delta of over `inbox_bytes`](second_cut_during_large_delta_blocks_sessions.md) has its own fix.
 
-**Tests.** `hang/second_cut_blocks_all_sessions` and `second_cut_after_a_delta_with_keys_of_a_third_region_blocks_no_session`.
+**Tests.** `repair/second_cut_blocks_all_sessions` and `second_cut_after_a_delta_with_keys_of_a_third_region_blocks_no_session`.

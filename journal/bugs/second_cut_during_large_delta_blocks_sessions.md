@@ -12,4 +12,4 @@ during the cut. Leaving those out of tokens would let reads move backward.
 **Cost.** At a serving replica, the download of such a delta no longer overlaps its installation, and needs its size in free disk space. Without that space, the
 replica installs early as before.
 
-**Tests.** `hang/second_cut_during_large_delta_blocks_sessions`.
+**Tests.** `repair/second_cut_during_large_delta_blocks_sessions`.

@@ -9,4 +9,4 @@
 **Failed attempt.** Without that early installation, the replica had installed nothing 60 s after the heal, which is worse. Keeping every chunk in memory would bring back
 [an unbounded queue](repair_queues_all_counter_chunks.md). For a full inbox or a second delta, waiting [was tried too](second_cut_blocks_all_sessions.md). Those two cases have no script.
 
-**Tests.** `hang/second_cut_with_full_disk_blocks_sessions`, which is expected to fail.
+**Tests.** `repair/second_cut_with_full_disk_blocks_sessions`, which is expected to fail.

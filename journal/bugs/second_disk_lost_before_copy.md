@@ -14,4 +14,4 @@ throughout, and the second replica was restarted in between.
 
 The record first covered [only the batches that the peer knew to be committed](copy_omits_acknowledged_batch.md).
 
-**Tests.** `double/second_disk_lost_before_copy`, `copy_counts_only_for_the_named_process_and_after_the_stream_was_opened`.
+**Tests.** `recovery/second_disk_lost_before_copy`, `copy_counts_only_for_the_named_process_and_after_the_stream_was_opened`.

@@ -7,5 +7,5 @@
 - **Fix:** a replica that has applied the first region's restored batch raises finality to the limits of the hold, and opens the
   destinations of old moves. It does not before, since the catalog can arrive without the keys.
 - **Cost:** none.
-- **Tests:** `tests/faults/wrong/second_restore_reopens_final_keys.py`,
+- **Tests:** `tests/faults/backup/second_restore_reopens_final_keys.py`,
   `backup_of_a_restored_cluster_keeps_its_final_keys_before_every_region_has_started` in the simulator.

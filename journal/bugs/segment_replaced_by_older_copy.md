@@ -6,4 +6,4 @@
 - **Fix:** `DataDirectory` remembers the first 12 bytes of the last synced write of each file. It reads the previous ones back after each sync,
   and the current ones four times a second. On a mismatch it invalidates the log ID, and the process exits.
 - **Cost:** one more read from the page cache for each sync of the log.
-- **Tests:** `loss/segment_replaced_by_older_copy`, `appends_nothing_after_a_segment_is_overwritten_with_an_older_copy`.
+- **Tests:** `disks/segment_replaced_by_older_copy`, `appends_nothing_after_a_segment_is_overwritten_with_an_older_copy`.

@@ -12,4 +12,4 @@ nothing new from other regions.
 
 **Cost.** One comparison of two tokens for each response without an issuer.
 
-**Tests.** `wrong/session_export_forgets_reads` and `exported_token_covers_a_read_before_an_acknowledgement_without_an_issuer`.
+**Tests.** `sessions/session_export_forgets_reads` and `exported_token_covers_a_read_before_an_acknowledgement_without_an_issuer`.

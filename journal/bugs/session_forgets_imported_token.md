@@ -11,4 +11,4 @@ keyspace, before it has joined the token's queued bulk sections.
 
 **Cost.** While a replica has a backlog, such a connection sends its token with each query.
 
-**Tests.** `wrong/session_forgets_imported_token` and `keeps_an_imported_token_while_responses_have_no_issuer`.
+**Tests.** `sessions/session_forgets_imported_token` and `keeps_an_imported_token_while_responses_have_no_issuer`.

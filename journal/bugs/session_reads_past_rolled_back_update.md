@@ -4,7 +4,7 @@
 - **Symptom:** two disks are rolled back in the way that [no replica can detect](../rollback-witnesses.md#what-has-no-fix), and exactly one batch of the
   session's token is lost. The session reads nil instead of `LAGGING`.
 - **Cause:** the token names sequence L + 1. The stream closes without a loss at length L, so its `Close` has that sequence. Tokens name only a lossy `Close` under an alias.
-- **Tests:** `double/session_reads_past_rolled_back_update`.
+- **Tests:** `recovery/session_reads_past_rolled_back_update`.
 
 No option was built:
 

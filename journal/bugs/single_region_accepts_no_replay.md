@@ -13,4 +13,4 @@ Every other key stays pending, and accepts the replay as soon as the new members
 
 **Cost.** It needs wire version 5. After such an addition, other catalog changes become final before `accept-loss` too. `schema seal`, the copy of a move and the votes of the new members still wait for it.
 
-**Tests.** `double/single_region_accepts_no_replay`, `region_with_one_failure_group_gets_members_and_a_replay_before_the_loss_is_accepted`.
+**Tests.** `recovery/single_region_accepts_no_replay`, `region_with_one_failure_group_gets_members_and_a_replay_before_the_loss_is_accepted`.

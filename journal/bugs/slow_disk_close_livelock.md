@@ -12,4 +12,4 @@ two syncs of every holder once one has restarted.
 
 **Cost.** If the proposer of a late round runs but makes no progress, the next one waits longer.
 
-**Tests.** `hang/slow_disk_close_livelock` and `competing_ballots_back_off_until_a_slow_disk_can_vote`.
+**Tests.** `disks/slow_disk_close_livelock` and `competing_ballots_back_off_until_a_slow_disk_can_vote`.

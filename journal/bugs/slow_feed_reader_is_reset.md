@@ -9,9 +9,9 @@
 reopens the window only once a large part of the receive buffer is free.
 
 **Fix.** None keeps both promises. Until its window reopens, a slow reader sends the same packets as one that reads nothing, and
-that one must be closed after 60 s (`growth/http_stalled_readers`), since it holds memory. A `failure` message cannot pass a
+that one must be closed after 60 s (`limits/http_stalled_readers`), since it holds memory. A `failure` message cannot pass a
 closed window. Two designs were rejected on paper. Queueing `failure` and leaving the socket to the kernel only lowers the rate,
 since the kernel drops such a socket too. Bounding the unacknowledged events of a stream stops a consumer that acknowledges later
 or never, which the manual allows.
 
-**Tests.** `promise/slow_feed_reader_is_reset`, which is expected to fail.
+**Tests.** `feeds/slow_feed_reader_is_reset`, which is expected to fail.

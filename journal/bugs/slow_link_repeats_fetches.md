@@ -14,4 +14,4 @@ A repetition is small on every route. While a fetch that has timed out is answer
 
 **Limits.** At 0.4 MiB/s, 10 MiB took 47 s, and 16.5 MiB crossed. State deltas were tried only at 5 MiB/s, where nothing was repeated. Their timeout is still 1 s for a group of 256 KiB.
 
-**Tests.** `hang/slow_link_repeats_fetches` and `backlog_crosses_a_slow_link_about_once`.
+**Tests.** `repair/slow_link_repeats_fetches` and `backlog_crosses_a_slow_link_about_once`.

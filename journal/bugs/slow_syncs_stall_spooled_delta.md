@@ -10,4 +10,4 @@
 
 **Cost.** A failed writeback is noticed only when the range is read. If it is then wrong for 10 s, the replica exits.
 
-**Tests.** `promise/slow_syncs_stall_spooled_delta`.
+**Tests.** `repair/slow_syncs_stall_spooled_delta`.

@@ -19,4 +19,4 @@ Stopping it lifts the limit. A pipeline of queries that takes over 3.5 s to eval
 and rounds. That machine is not ready and replies `LAGGING`. Its backlog is bounded by three times `inbox_bytes`, which by default is 3/16 of the
 machine's memory and not part of `memory_limit_bytes`, and a state delta replaces it.
 
-**Tests.** `crash/slowest_replica_backlog_grows`, `backlog_of_the_slowest_replica_stops_growing` and `queries_that_are_queued_for_too_long_are_refused`.
+**Tests.** `repair/slowest_replica_backlog_grows`, `backlog_of_the_slowest_replica_stops_growing` and `queries_that_are_queued_for_too_long_are_refused`.

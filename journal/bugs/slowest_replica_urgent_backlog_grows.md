@@ -9,4 +9,4 @@
 **Rejected attempt.** Shedding urgent updates too kept the backlog to 1.1 million. But the region then applied 2.0 million updates instead of 10.0 million, in one run each.
 One slow machine would thus stop most prizes and rounds, which a stopped one does not.
 
-**Tests.** `promise/slowest_replica_urgent_backlog_grows`, which is expected to fail.
+**Tests.** `repair/slowest_replica_urgent_backlog_grows`, which is expected to fail.

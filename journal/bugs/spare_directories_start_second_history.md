@@ -15,8 +15,8 @@
   `bootstrap` of every local cluster would prevent that.
 - **Cost:** `bootstrap` is needed after a reboot between `init` and the first start, and for unused permits of 0.2.0. A cluster of
   0.1.0 that never started must be initialized again.
-- **Tests:** `tests/faults/wrong/spare_directories_start_second_history.py`, and `copies_of_the_permits_start_no_region_without_bootstrap` in
+- **Tests:** `tests/faults/membership/spare_directories_start_second_history.py`, and `copies_of_the_permits_start_no_region_without_bootstrap` in
   `crates/latchdb/tests/server/bootstrap.rs`. The script used to start the original 0.1.0 directories with the new release, which
   cannot tell them from the spare ones. It now starts them with 0.1.0, and has no fallback to `bootstrap`.
 
-`wrong/bootstrap_of_copied_permits_starts_second_history` shows the part that is open, and is expected to fail.
+`membership/bootstrap_of_copied_permits_starts_second_history` shows the part that is open, and is expected to fail.

@@ -12,5 +12,5 @@ without that. It asks for acknowledgements in a reserved byte of the preamble, w
 **Cost.** Up to two bytes a second on each busy connection. The messages to a replica that is paused for over 3 s are dropped and repaired, where
 the kernel used to buffer some. A graceful stop waits up to 0.5 s for its peers to close. A connection to or from release 0.2.0 keeps the bug.
 
-**Tests.** `hang/stalled_peer_connection_is_kept`, `redials_when_a_proxy_reads_the_bytes_of_any_lane_and_delivers_none` and
+**Tests.** `availability/stalled_peer_connection_is_kept`, `redials_when_a_proxy_reads_the_bytes_of_any_lane_and_delivers_none` and
 `keeps_a_connection_that_is_idle_or_waits_for_the_engine_or_leads_to_the_previous_release`.

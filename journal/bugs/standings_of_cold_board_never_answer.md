@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** Those of [the same bug above the threshold](cold_standings_never_answer.md). Here the load itself made eviction urgent.
 
-**Tests.** `hang/standings_of_cold_board_never_answer`, and those of that fix.
+**Tests.** `cold/standings_of_cold_board_never_answer`, and those of that fix.

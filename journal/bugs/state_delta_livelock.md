@@ -16,4 +16,4 @@ the other owners' caches. Each failed download halves the range, in case the sou
 **Cost.** A download has at most half of `inbox_bytes` of one share in flight. A receiver that trails the fastest of its region by more than the
 owners' caches hold downloads that share again, alone. Waiting for it would make the whole region as slow as it is.
 
-**Tests.** `hang/state_delta_livelock` (450 MiB for 450) and `queue_accepts_messages_in_place_of_those_that_are_written`.
+**Tests.** `repair/state_delta_livelock` (450 MiB for 450) and `queue_accepts_messages_in_place_of_those_that_are_written`.

@@ -20,4 +20,4 @@ The probability that an old disk has a given tag by chance is 16 times greater: 
 which only a [witness](../rollback-witnesses.md) reveals.
 An earlier renewal would only shorten that interval: until the third disk has recorded something new, the three disks are those of an outage that never ended.
 
-**Tests.** `double/stop_before_rotation_hides_rollback`, `scripted::renewal`. The control of [`double/crash_after_outage_hides_rollback`](crash_after_outage_hides_rollback.md) waits for `check-restart`, and fails at `d0034f9`.
+**Tests.** `recovery/stop_before_rotation_hides_rollback`, `scripted::renewal`. The control of [`recovery/crash_after_outage_hides_rollback`](crash_after_outage_hides_rollback.md) waits for `check-restart`, and fails at `d0034f9`.

@@ -11,5 +11,5 @@ over 4 s, so each failed download doubles the timeout for reachable sources, up 
 
 **Cost.** After failed downloads, a reachable source whose disk hangs is abandoned later.
 
-**Tests.** `hang/superseded_cold_file_restarts_delta`. Its first version kept reads at 2 MB/s, at which one uninterrupted scan of the 60 MB of
+**Tests.** `cold/superseded_cold_file_restarts_delta`. Its first version kept reads at 2 MB/s, at which one uninterrupted scan of the 60 MB of
 files did not end within its 40 s. It now lifts that limit after 20 s, and allows no restart at all.

@@ -15,5 +15,5 @@ unless every region is reachable and peers in two failure groups have confirmed 
 
 A crash before that checkpoint is complete is [a bug of its own](crashed_survivors_forget_lost_region.md).
 
-**Tests.** `double/survivor_forgets_yes_of_lost_region`, `two_survivors_checkpoint_as_soon_as_a_region_is_unreachable`,
+**Tests.** `recovery/survivor_forgets_yes_of_lost_region`, `two_survivors_checkpoint_as_soon_as_a_region_is_unreachable`,
 `survivors_keep_the_updates_of_a_region_that_is_lost_after_their_shutdown_or_before_their_crash`.

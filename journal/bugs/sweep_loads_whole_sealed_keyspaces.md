@@ -10,4 +10,4 @@ were acknowledged. A sweep is paced by the number of its events.
 **Fix.** Such a key keeps the stub of a closed one, without a close timestamp. Only an incomplete round has none, and its only possible event is
 `disputed`.
 
-**Tests.** `crash/sweep_loads_whole_sealed_keyspaces` and `open_key_of_a_sealed_keyspace_keeps_only_a_stub_for_its_pending_event`.
+**Tests.** `cold/sweep_loads_whole_sealed_keyspaces` and `open_key_of_a_sealed_keyspace_keeps_only_a_stub_for_its_pending_event`.

@@ -5,4 +5,4 @@
 - **Cause:** each side had a majority and found the first voter unreachable, so each took that role back after 1 s.
 - **Fix:** a replica does not take the role from a voter that got it while unreachable, until it has reached that voter.
 - **Cost:** if that voter's group fails before the heal, the role stays with it.
-- **Tests:** `promise/tie_breaker_alternates_in_partial_cut`.
+- **Tests:** `membership/tie_breaker_alternates_in_partial_cut`.

@@ -23,4 +23,4 @@ restarts often misses changes, and paired logs that had never run together. The 
 
 A witness that was down or isolated [noted no pair at first](lost_learners_raise_no_alarm.md).
 
-**Tests.** `double/two_lost_disks_raise_no_alarm`, `double/waiting_seal_precedes_loss_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.
+**Tests.** `recovery/two_lost_disks_raise_no_alarm`, `recovery/waiting_seal_precedes_loss_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.

@@ -22,5 +22,5 @@ for 16,384 starts of two holders counts as lost.
 
 **What has no fix.** [Witnesses](../rollback-witnesses.md) now reveal such a snapshot before the `Close`. That entry proves that nothing does without one.
 
-**Tests.** `double/two_old_disks_seal_round_again`, `double/other_region_reveals_rollback`, `two_rolled_back_disks_raise_the_alarm`, `log_is_lost_if_its_history_lacks_the_named_process`.
-`double/two_snapshots_seal_round_again` has no witness, and is expected to fail.
+**Tests.** `recovery/two_old_disks_seal_round_again`, `recovery/other_region_reveals_rollback`, `two_rolled_back_disks_raise_the_alarm`, `log_is_lost_if_its_history_lacks_the_named_process`.
+`recovery/two_snapshots_seal_round_again` has no witness, and is expected to fail.

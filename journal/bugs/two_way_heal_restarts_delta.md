@@ -15,4 +15,4 @@
 The installation took 9.2 to 10.0 s. Its 250 MiB exceed the memory limit of 128 MiB, so it runs at the rate of eviction, which writes and syncs one batch of 2.8 MiB at a time, on
 low-priority threads.
 
-**Tests.** `hang/two_way_heal_restarts_delta` (254 MiB for 250).
+**Tests.** `repair/two_way_heal_restarts_delta` (254 MiB for 250).

@@ -11,4 +11,4 @@ first commit. Its `Close` then needs the dead holder. It is in no stream table, 
 **Fix.** The error names the origin and the way out. The refusal remains: the restarted origin may have an old disk, so only the
 dead holder can show that it logged no batch.
 
-**Tests.** `hang/uncommitted_stream_blocks_removal` depends on timing. `removal_names_the_origin_of_an_uncommitted_stream_that_blocks_it` is deterministic.
+**Tests.** `membership/uncommitted_stream_blocks_removal` depends on timing. `removal_names_the_origin_of_an_uncommitted_stream_that_blocks_it` is deterministic.

@@ -9,4 +9,4 @@ had a ruling of a global round.
 
 **Fix.** The rulings of each scope have their own part.
 
-**Tests.** `promise/undecided_ruling_refuses_other_keys`.
+**Tests.** `queries/undecided_ruling_refuses_other_keys`.

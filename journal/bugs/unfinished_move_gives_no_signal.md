@@ -13,4 +13,4 @@ changes."
 **Cost.** A planned move of over a minute fires `LatchdbRegionRefusesUpdates`. The metric still stays 1 while a home region is
 reachable but cannot commit; that region fires the alert itself.
 
-**Tests.** `promise/unfinished_move_gives_no_signal`.
+**Tests.** `schema/unfinished_move_gives_no_signal`.

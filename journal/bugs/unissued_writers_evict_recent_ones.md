@@ -15,4 +15,4 @@ the single registration of its alias rests.
 
 **Cost.** One pipeline of 256 `WRITER` commands takes 34 commits instead of 9.
 
-**Tests.** `promise/unissued_writers_evict_recent_ones`.
+**Tests.** `counters/unissued_writers_evict_recent_ones`.

@@ -13,4 +13,4 @@
 
 **What remains.** The reply is `REFUSED` while that region is unreachable, or if it remembers a writer that a home region with a lower memory limit has forgotten.
 
-**Tests.** `promise/unknown_writer_is_refused_in_other_region`.
+**Tests.** `counters/unknown_writer_is_refused_in_other_region`.

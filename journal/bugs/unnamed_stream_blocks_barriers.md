@@ -6,4 +6,4 @@
   batch alone. After its restart no replica could name that stream, so none closed it, and every barrier waited for the `Close`.
 - **Fix:** a holder also logs the descriptor with a batch if it stores no other batch of that stream.
 - **Cost:** one descriptor in such a record. The format is unchanged. A log that an earlier release wrote may still lack it.
-- **Tests:** `tests/faults/double/unnamed_stream_blocks_barriers.py`, `second_mirror_closes_a_stream_whose_first_batch_it_has_not_logged`.
+- **Tests:** `tests/faults/recovery/unnamed_stream_blocks_barriers.py`, `second_mirror_closes_a_stream_whose_first_batch_it_has_not_logged`.

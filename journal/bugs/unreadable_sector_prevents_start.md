@@ -6,4 +6,4 @@
 - **Fix:** a segment with a permanent read error is read in pages, and its unreadable pages count as corrupt. The original is hard-linked into
   quarantine before the intact records replace it. Any file with an unreadable label is quarantined.
 - **Cost:** each unreadable page delays the start by 4 s. After eight, the remainder of the segment counts as unreadable.
-- **Tests:** `crash/unreadable_sector_prevents_start`, `quarantines_a_segment_with_an_unreadable_page_and_keeps_its_other_records`.
+- **Tests:** `disks/unreadable_sector_prevents_start`, `quarantines_a_segment_with_an_unreadable_page_and_keeps_its_other_records`.

@@ -7,5 +7,5 @@
   streams, and does not need the coordinator's own links to them.
 - **Fix:** it proposes regardless of other regions.
 - **Cost:** during a partition between regions, the proposal is a pending key until the heal. `replica remove` then waits 3.5 s for it.
-- **Tests:** `tests/faults/hang/unstarted_region_blocks_voter_change.py`, and `voters_change_while_an_added_region_has_not_started` in
+- **Tests:** `tests/faults/membership/unstarted_region_blocks_voter_change.py`, and `voters_change_while_an_added_region_has_not_started` in
   `tools/simulator/src/scripted/member_changes.rs`.

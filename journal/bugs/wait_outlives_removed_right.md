@@ -11,4 +11,4 @@ reload.
 
 **Cost.** With a tokens file, each unanswered query request keeps a reference to its queries and its identity.
 
-**Tests.** `crash/wait_outlives_removed_right`.
+**Tests.** `security/wait_outlives_removed_right`.

@@ -10,4 +10,4 @@ holder as the only witness, the region stopped sealing, also without an alarm.
 
 **Fix.** A restarted holder asks the [witnesses](../rollback-witnesses.md) before it votes.
 
-**Tests.** `double/witnessed_snapshots_seal_round_again`, which fails on 0.3.0, and `scripted::witnesses`.
+**Tests.** `recovery/witnessed_snapshots_seal_round_again`, which fails on 0.3.0, and `scripted::witnesses`.

@@ -35,4 +35,4 @@ That design, worked out against the code:
 It changes batches, checkpoints, backups and two peer messages, and was left out because no independent test of those could precede the release.
 It also refuses the hand-over of a retry to a token with fewer rights, which cannot be told from the misuse.
 
-**Tests.** `crash/writer_id_works_with_other_token`, which is expected to fail.
+**Tests.** `security/writer_id_works_with_other_token`, which is expected to fail.

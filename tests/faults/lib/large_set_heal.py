@@ -3,8 +3,8 @@
 import os
 import time
 
+from convergence import IS_CONTROL, measure_convergence, overwrite_scores, pass_time_with_updates, write_with_retries
 from harness import EU_NAMES, Cluster, Verdict, require_equal
-from heal_support import IS_CONTROL, measure_convergence, overwrite_scores, pass_time_with_updates, write_with_retries
 
 SET_COUNT, MEMBER_COUNT, MEMBER_BYTES = 20, 10_000, 1000
 STORE_MIB = SET_COUNT * MEMBER_COUNT * MEMBER_BYTES >> 20

@@ -3,8 +3,8 @@
 import time
 from collections.abc import Sequence
 
+from fault_steps import IS_CONTROL, list_alarms, query_replicas
 from harness import Cluster, Verdict
-from known_support import IS_CONTROL, list_alarms, query_replicas
 from resp import Error
 
 WINS_QUERY = ("ATLEAST", "wins:ada", 100)

@@ -7,9 +7,9 @@ import sys
 import time
 from pathlib import Path
 
+from fault_steps import create_writer, declare_destroyed, retry_update
 from harness import EU_NAMES, US_NAMES, Cluster, Verdict, build_tallies, run_checks
-from known_support import create_writer, declare_destroyed, retry_update
-from members_support import add_replicas, get_cluster_directory, write_topology
+from membership_changes import add_replicas, get_cluster_directory, write_topology
 from release_fixtures import SCHEMA, SETTINGS, save_fixture, write_initial_data
 
 ADDED_SCHEMA = """

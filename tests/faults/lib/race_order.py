@@ -5,8 +5,8 @@ import json
 from collections.abc import Sequence
 from typing import Any
 
+from fault_steps import read_events
 from harness import Cluster, Verdict, require_equal, wait_until
-from known_support import read_events
 from resp import Command, Connection, Error
 
 

@@ -2,8 +2,8 @@
 
 import resource
 
+from convergence import build_options, fill_rounds, query_own_update
 from harness import Cluster, Verdict, require_equal, wait_until
-from heal_support import build_options, fill_rounds, query_own_update
 
 SETTINGS = {"replication.inbox_bytes": 4 << 20}
 

@@ -7,8 +7,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from convergence import IS_CONTROL, build_options
 from harness import Cluster, Verdict
-from heal_support import IS_CONTROL, build_options
 
 RATE, LOAD_SECONDS, MAX_BACKLOG_COUNT = 500_000, 20, 3_000_000
 RUN_SECONDS, PAUSE_SECONDS = 0.002, 0.078
