@@ -5,6 +5,8 @@ Fill a round at eu-2, and time its final value. Six clusters do that at once, si
 CONTROL=1 delays no sync.
 Promise: G7. After a replica crashes, seals resume unaided, normally within 3 s.
 Expected: the round is final within 5 s of the crash, at which time both other replicas are healthy.
+
+Tags: promise
 """
 
 import os

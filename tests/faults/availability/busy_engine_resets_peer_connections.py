@@ -4,6 +4,8 @@ Steps: stop only the engine thread of eu-3 with ptrace for 10 s, and meanwhile w
 CONTROL=1 writes 600 kB, which the acceptor's queue holds, so its TCP window stays open.
 Promise: none; crates/server/src/peer/inbound.rs says that a busy engine is not a stalled connection.
 Expected: no peer logs that TCP has timed a connection to eu-3 out. It needs the right to trace a child process.
+
+Tags: promise
 """
 
 import ctypes

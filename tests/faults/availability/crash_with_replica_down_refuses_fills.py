@@ -6,6 +6,8 @@ Promise: B1: two failure groups are reachable.
 Expected: some replica acknowledges the `FILL`.
 Cause: eu-2 may have closed the stream of eu-1 together with eu-3, and returned with an old disk. See
 journal/bugs/restart_with_replica_down_fills_log.md for why no rule can accept the update.
+
+Tags: hang
 """
 
 from fault_steps import IS_CONTROL, query_replicas, restart_after_kill

@@ -4,6 +4,8 @@ Steps: as in first_voter_crash_with_group_down_fills_log, but stop eu-4, and 5 s
 Control: eu-2 is killed instead.
 Promises: B1, B10, R8: three failure groups are reachable, and docs/guarantees.md lists no such delay of truncation.
 Expected: every update is acknowledged.
+
+Tags: hang
 """
 
 import time

@@ -6,6 +6,8 @@ s. The second check stops eu-1 and eu-4, and kills eu-2, to which the tie-breake
 member of the first voter's failure group instead.
 Promise: B1, B10, R8: two failure groups are reachable, and docs/guarantees.md lists no such delay of truncation.
 Expected: every update is acknowledged.
+
+Tags: hang, slow
 """
 
 import time

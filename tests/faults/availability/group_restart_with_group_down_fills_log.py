@@ -5,6 +5,8 @@ sooner. Stop eu-1 and eu-4, and allow up to 10 s for the change of the voters. R
 command. Write 16 MB at eu-3, repeating refused updates for up to 20 s. CONTROL=1 stops eu-2 and eu-5 instead.
 Promise: B1, B10, R8: two failure groups are reachable.
 Expected: every update is acknowledged.
+
+Tags: hang
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: in a region of six, stop eu-3 and eu-6, and wait until seals work. Restar
 with one command. Fill a round for 10 s. CONTROL=1 restarts the two one after the other.
 Promise: B1, G7.
 Expected: the round is acknowledged, and becomes final.
+
+Tags: hang
 """
 
 import time

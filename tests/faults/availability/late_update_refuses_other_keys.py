@@ -5,6 +5,8 @@ and a result of an open round; a win that fires a prize, and its `FEEDACK`.
 CONTROL=1 sends the same commands one at a time.
 Promise: Q21 ("A pipeline behaves as if its commands ran one at a time"), G14.
 Expected: the late score gets `UNKNOWN`, and every other command `OK`.
+
+Tags: promise
 """
 
 import os

@@ -5,6 +5,8 @@ timeout. Behind it, pipeline a query and then a `RULE` of a disputed round, and 
 key. Both have the home region eu, whose seals do not wait.
 CONTROL=1 leaves the partition out.
 Promise: Q21. Expected: the `RULE` and the `SEAL` get `OK`, and the late `MAX` gets `SEALED`.
+
+Tags: promise
 """
 
 from fault_steps import IS_CONTROL

@@ -4,6 +4,8 @@ Steps: record RESP, HTTP and Python clients over TLS in two regions, while repli
 CONTROL=1 injects no fault.
 Promise: G1 to G6, and the others that tests/promise_check/README.md lists.
 Expected: no violation, and at least one check of each main rule.
+
+Tags: promise
 """
 
 import subprocess

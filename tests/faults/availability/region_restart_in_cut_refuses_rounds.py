@@ -4,6 +4,8 @@ Steps: seal rounds at us-1. Cut region us off, and kill and start all of eu 1 s 
 CONTROL=1 omits the restart.
 Promise: G14: updates continue while a region is cut off.
 Expected: some replica of eu acknowledges the `FILL`.
+
+Tags: hang
 """
 
 import time

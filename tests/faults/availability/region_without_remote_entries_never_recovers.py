@@ -4,6 +4,8 @@ Steps: seal a round at us-1. Cut region us off, kill eu, delete its `remote-N` f
 for that round to eu for 3 s. Then heal the cut, or destroy us and accept the loss. CONTROL=1 keeps the files.
 Promise: G5, docs/guarantees.md#only-delayed ("That region returns, or is declared destroyed").
 Expected: the other value is never acknowledged, and a new round becomes final afterwards.
+
+Tags: hang
 """
 
 from fault_steps import declare_destroyed, query_replicas

@@ -5,6 +5,8 @@ new round to eu for 10 s. CONTROL=1 keeps the files.
 Promise: G14: updates continue while a region is cut off.
 Expected: some replica of eu acknowledges the `FILL`.
 Cause: eu has announced a watermark past batches of us that it has forgotten, and that may have closed any key.
+
+Tags: hang
 """
 
 from fault_steps import query_replicas

@@ -6,6 +6,8 @@ after it first answers, while it is catching up, and start eu-2 again. Send a `F
 Promise: B1, and docs/guarantees.md: seals do not wait for a holder that restarted "gracefully and after the first
 failed".
 Expected: some replica acknowledges the `FILL`.
+
+Tags: hang
 """
 
 import time

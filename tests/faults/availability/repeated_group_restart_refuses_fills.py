@@ -4,6 +4,8 @@ Steps: in a region of six, stop eu-1 and eu-4. Twice, restart the group of eu-3 
 and wait until a round becomes final. CONTROL=1 stops eu-2 and eu-5 instead of eu-1 and eu-4.
 Promise: B1, G7, docs/guarantees.md#only-delayed ("unless gracefully and after the first failed").
 Expected: each round is acknowledged, and becomes final.
+
+Tags: hang
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: stop eu-3 gracefully. Once its process has exited, restart eu-2 gracefull
 20 s. A `TALLY` shows that both can still commit. CONTROL=1 waits 3 s between the two stops.
 Promise: B1, G7.
 Expected: the round is acknowledged, and becomes final.
+
+Tags: hang
 """
 
 import time

@@ -5,6 +5,8 @@ restart eu-2 gracefully. Write 24 MB at eu-1 at about 1 MB/s, repeating refused 
 Control: eu-2 is not restarted.
 Promise: B1, B10, R8: two failure groups are reachable.
 Expected: every update is acknowledged.
+
+Tags: hang
 """
 
 import time

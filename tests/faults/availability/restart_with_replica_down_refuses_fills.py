@@ -5,6 +5,8 @@ score of an open sealable leaderboard, to eu-1 and eu-2 for 15 s. A `TALLY` show
 CONTROL=1 leaves the restart out.
 Promise: B1.
 Expected: some replica of the region acknowledges each update.
+
+Tags: hang
 """
 
 import os

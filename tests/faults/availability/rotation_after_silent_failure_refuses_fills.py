@@ -4,6 +4,8 @@ Steps: kill eu-1, restart eu-3 gracefully, and start eu-1. Wait until every repl
 Freeze eu-1. Fill a round at the other two. CONTROL=1 leaves eu-3 running, so that it has no incarnation to rotate.
 Promises: G7, B1, M3.
 Expected: the `FILL` is acknowledged, and the round becomes final.
+
+Tags: hang
 """
 
 import signal

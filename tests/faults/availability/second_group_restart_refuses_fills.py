@@ -6,6 +6,8 @@ apart, and then starts both.
 Promise: B1, G7, docs/guarantees.md#only-delayed: seals wait if "one is unreachable and another has restarted, unless
 gracefully after the first failed".
 Expected: the round is acknowledged, and becomes final.
+
+Tags: hang
 """
 
 import os

@@ -8,6 +8,8 @@ Then only the repair connections stall, so probes work, and eu-3 restarts after 
 Promises: G2 (identical within 10 s of the heal, whatever the partition's length) and G13 (lost or one-way messages).
 Expected: eu-3 answers yes to the threshold within 10 s of the heal.
 With CONTROL=1, the proxy closes the stalled connections at the heal.
+
+Tags: hang
 """
 
 import os

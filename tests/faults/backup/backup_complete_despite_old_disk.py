@@ -5,6 +5,8 @@ and put the copy back. Heal, start eu-2, and run `latchdb backup` at eu-3. The d
 Control: eu-2 keeps its current data directory.
 Promise: O13, G9.
 Expected: the backup fails, or has 100 wins.
+
+Tags: loss
 """
 
 import json

@@ -3,6 +3,8 @@
 Steps: with regions eu and us, run `schema seal`. Kill every replica, start only eu, and take a backup with
 `--allow-incomplete`. CONTROL=1 leaves the seal out.
 Promise: O13 ("With --allow-incomplete, it then writes what the replica has"). Expected: a marked backup.
+
+Tags: promise
 """
 
 import os

@@ -6,6 +6,8 @@ In the second check, the loss is accepted and the replicas restart before that.
 CONTROL=1 restores both regions.
 Promises: G6 and Q7 (a retry never counts twice), O11, O15.
 Expected: `DUPLICATE` or `EXPIRED`, and a total of 5.
+
+Tags: wrong
 """
 
 import os

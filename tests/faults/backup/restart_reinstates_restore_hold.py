@@ -3,6 +3,8 @@
 Steps: restore a backup to regions eu and us, run `replica accept-loss`, and see a round with the home region
 eu become final. Kill every replica, start only eu, and fill another round. CONTROL=1 uses the original cluster instead.
 Promises: G14, O16. Expected: both rounds are final, and no alarm asks for `accept-loss` again.
+
+Tags: hang
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: with regions eu, us and ap, one writer of ap increments a counter whose h
 us (dots 2 and 3). Retire the keyspace of us, take a backup, and restore it into eu and ap. Replay dot 1, as
 docs/operations.md#restore says. CONTROL=1 restores into all three regions.
 Promises: G6, Q6, Q7, O15. Expected: DUPLICATE or OK, and the counter stays at 60.
+
+Tags: wrong
 """
 
 import os

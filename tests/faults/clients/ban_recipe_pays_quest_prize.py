@@ -5,6 +5,8 @@ wins three matches of one day, and the payer asks `is_payable` about the event o
 Control: the event is that of `veteran`, whose key has only the player's name.
 Promise: C18; docs/data-modelling.md#withhold-a-cheaters-prize.
 Expected: `is_payable` returns False.
+
+Tags: wrong
 """
 
 import contextlib

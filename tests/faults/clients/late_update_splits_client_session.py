@@ -6,6 +6,8 @@ ask for thresholds.
 CONTROL=1 leaves the late score out.
 Promise: G14 and README.md#guarantees ("Updates and threshold answers continue in a partition").
 Expected: the thresholds are answered during the cut.
+
+Tags: hang
 """
 
 import contextlib

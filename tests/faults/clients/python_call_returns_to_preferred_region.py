@@ -6,6 +6,8 @@ of a round, has an update that waits for 3.5 s, and writes another value to slot
 CONTROL=1 makes that call at once, so that both requests are within the demotion.
 Promise: Q21, C8 and docs/python-client.md#batches ("any number of items", "in order for each key").
 Expected: the last update is not acknowledged, and the final value has only the first two.
+
+Tags: wrong
 """
 
 import os

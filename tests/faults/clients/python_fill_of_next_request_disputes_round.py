@@ -5,6 +5,8 @@ slots of a round, update 8,190 other keys, and then write another value to slot 
 CONTROL=1 updates 8,189 other keys, so that the call is one request.
 Promise: Q21 and docs/python-client.md#batches ("any number of items", "in order for each key", "is not retried").
 Expected: the last update is `SEALED` or unknown, and the final value has only the first two.
+
+Tags: wrong
 """
 
 import os

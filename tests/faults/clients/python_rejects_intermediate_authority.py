@@ -4,6 +4,8 @@ Steps: a company's root signs an authority for this cluster alone. Put that into
 `set-address`, and restart. Send an update with the Python client. CONTROL=1 also puts the root into `ca.pem`.
 Promise: docs/security.md ("an authority that signs only for this cluster").
 Expected: the update succeeds. It needs `openssl` 3.
+
+Tags: promise
 """
 
 import shutil

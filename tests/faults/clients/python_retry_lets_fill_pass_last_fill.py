@@ -5,6 +5,8 @@ both slots of a round, and then writes another value to slot 1. Heal.
 CONTROL=1 submits `[Max(1), Seal, Max(2)]` in the same partition, for which the client keeps the order.
 Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key").
 Expected: the last update is `SEALED` or unknown, and the final value has only the first two.
+
+Tags: wrong
 """
 
 import os

@@ -5,6 +5,8 @@ eu-2 for 6 s. Meanwhile call `submit_updates([Increment(key, 5), Seal(key)])`.
 Control: no replica is paused.
 Promise: C8 and Q21: a key's updates apply in request order, and no update passes a `SEAL`.
 Expected: if the key becomes final, its value is 6.
+
+Tags: wrong
 """
 
 import threading

@@ -5,6 +5,8 @@ former address of another, and the names resolve correctly. The client then send
 on unused addresses.
 Promise: docs/python-client.md ("retries an update at other replicas until request_timeout_seconds").
 Expected: the update succeeds. It gets no permanent error.
+
+Tags: promise
 """
 
 import contextlib

@@ -7,6 +7,8 @@ builds in CARGO_TARGET_DIR, or else in a temporary directory.
 Control: the second call uses another session, so the library does not merge the two.
 Promise: G14 (thresholds continue while a region is cut off), C7 ("Retries the affected items").
 Expected: every call on `wins:ada` returns `Yes` within 5 s.
+
+Tags: promise, slow
 """
 
 import os

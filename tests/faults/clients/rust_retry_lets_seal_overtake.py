@@ -6,6 +6,8 @@ once. eu-1 and eu-2 are paused for 6 s. Meanwhile it submits one batch: incremen
 Control: no replica is paused.
 Promise: C8 and Q21: a key's updates apply in request order.
 Expected: if the key becomes final, its value is 6.
+
+Tags: wrong
 """
 
 import os

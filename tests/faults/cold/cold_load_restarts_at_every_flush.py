@@ -6,6 +6,8 @@ sessions with that update's token send `ATLEAST` and `FEED` to every replica. Th
 Promises: R3 (eviction changes no answer; a request for a cold key waits for one read), G4 and F2.
 Expected: every replica replies 1, and delivers the event, while the client writes.
 With CONTROL=1, the client writes the same events to another keyspace, which is flushed as often.
+
+Tags: hang
 """
 
 import os

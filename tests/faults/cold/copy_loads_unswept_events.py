@@ -4,6 +4,8 @@ Steps: under a memory limit of 24 MiB, fill 500,000 rounds, which move to disk. 
 consumer has not started. Restart eu-3 with an empty disk, and write a new key of another keyspace there. CONTROL=1 adds
 no trigger.
 Promises: G9, R3, R1, O23. Expected: the store of eu-3 returns below the limit, as at its peers, and accepts the key.
+
+Tags: crash
 """
 
 import os

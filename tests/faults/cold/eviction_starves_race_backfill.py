@@ -5,6 +5,8 @@ of another keyspace, all of which are acknowledged. A race is added, and a new k
 With CONTROL=1, the same load goes to a keyspace that is never evicted.
 Promise: docs/data-modelling.md#races (finishers are refused only while the trigger is evaluated on the existing keys).
 Expected: the evaluation ends, which takes about 1 s, and the finisher gets OK.
+
+Tags: hang
 """
 
 import itertools

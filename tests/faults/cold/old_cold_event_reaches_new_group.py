@@ -7,6 +7,8 @@ Heal, start the pair, and repeat `schema apply` until it succeeds.
 Promises: F9, R3, docs/guarantees.md#groups-without-backfill ("includes cut-off replicas that have restarted since").
 Expected: group "late" has only the event of the new key.
 With CONTROL=1, nothing is evicted.
+
+Tags: wrong
 """
 
 import time

@@ -6,6 +6,8 @@ Query one cold key of each keyspace.
 Promises: G12 (on a failed sync, a replica answers queries), R3.
 Expected: every query is answered.
 CONTROL=1: the directory stays writable.
+
+Tags: promise
 """
 
 import os

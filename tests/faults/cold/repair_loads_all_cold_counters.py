@@ -7,6 +7,8 @@ store past 88% of the limit is installed only as fast as data is evicted"), and 
 receiver queues `inbox_bytes` of one state delta").
 Expected: the store stays below three times the limit.
 With CONTROL=1, the boards are of type `map(max)`.
+
+Tags: crash
 """
 
 import os

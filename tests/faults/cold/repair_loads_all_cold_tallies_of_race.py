@@ -6,6 +6,8 @@ Promises: G9 (a replica with an empty disk repairs itself), and docs/operations.
 the store past 88% of the limit is installed only as fast as data is evicted").
 Expected: the store stays below three times the limit.
 With CONTROL=1, the trigger has no `first`.
+
+Tags: crash
 """
 
 import os

@@ -5,6 +5,8 @@ Steps: with memory_limit_bytes = 16 MiB, write six seasons of 500 sets of 18 KB,
 its store. With CONTROL=1, each key gets a `SEAL` before the seal of its keyspace.
 Promises: G9, R1, R3 (a delta that would take the store past 88% of the limit proceeds only as fast as data is evicted).
 Expected: the store of eu-3 stays below twice the limit.
+
+Tags: crash
 """
 
 import os

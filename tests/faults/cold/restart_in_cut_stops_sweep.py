@@ -5,6 +5,8 @@ which cannot become final. Restart the replicas of `eu` one by one. A consumer t
 With CONTROL=1, no replica restarts.
 Promises: F10, F2, R3 ("A new consumer group receives the events of cold keys as fast as it acknowledges them").
 Expected: the consumer receives the events of all 20,000 final rounds during the cut.
+
+Tags: hang
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: with eviction_threshold_bytes = 0, write keys to a `max` keyspace that is
 With CONTROL=1, the keyspace is `sealable`.
 Cause: such a `counter`, `max` or `min` keyspace keeps its numbers in the key table, which has no cold form.
 Promise: R3. Expected: every key is cold within 10 s.
+
+Tags: promise
 """
 
 from fault_steps import IS_CONTROL

@@ -4,6 +4,8 @@ Steps: with memory_limit_bytes = 16 MiB, write and seal 8 keyspaces of 6 MB, alt
 Restart eu-3 with an empty disk. Take a backup, and restore it under the same limit.
 Promises: R1, R3, G9.
 Expected: every replica has the same digest and final values, and no store reaches twice the limit.
+
+Tags: promise, no_control
 """
 
 import json

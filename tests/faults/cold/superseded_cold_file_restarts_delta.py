@@ -6,6 +6,8 @@ eu-3 returns with an empty disk. The limit ends 20 s later.
 Promises: G9 (a replica with an empty disk repairs itself) and G2.
 Expected: eu-3 becomes ready within 40 s, and restarts no download and no share.
 With CONTROL=1, the tallies get no further events.
+
+Tags: hang
 """
 
 import os

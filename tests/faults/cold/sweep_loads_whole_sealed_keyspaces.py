@@ -5,6 +5,8 @@ to disk. Add a trigger with `--backfill` to each season, whose consumer has not 
 `SEAL` before the seal of its keyspace.
 Promises: R1, R3, F10.
 Expected: every store stays below the limit, and a new key of another keyspace is accepted.
+
+Tags: crash
 """
 
 import os

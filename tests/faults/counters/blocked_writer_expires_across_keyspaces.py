@@ -6,6 +6,8 @@ keyspace without a race. Only the first of those in `kills` meets the threshold.
 With CONTROL=1, eu-1 issues both writers.
 Promises: Q7 (`EXPIRED` needs a retry beyond 4,096 gaps), C11.
 Expected: every increment is acknowledged.
+
+Tags: promise
 """
 
 import json

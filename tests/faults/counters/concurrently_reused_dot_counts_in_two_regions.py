@@ -6,6 +6,8 @@ Control: neither keyspace has a home region.
 Promise: Q6: the reuse of a dot for another key, path or amount gets an error.
 Expected: at most one of the increments gets `OK`.
 Cause: each region logs its increment before it has applied that of the other.
+
+Tags: promise
 """
 
 from fault_steps import IS_CONTROL

@@ -5,6 +5,8 @@ keyspace to region eu. Add 5 to the open counter, and replace the disk of eu-3.
 Control: region us is not lost.
 Promise: the runbook's steps for a lost region.
 Expected: the move succeeds, and every replica has 55 and a final 50.
+
+Tags: hang
 """
 
 from fault_steps import IS_CONTROL, declare_destroyed, retry_update

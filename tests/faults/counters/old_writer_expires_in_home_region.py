@@ -6,6 +6,8 @@ Promises: Q7 and docs/guarantees.md#counter-retries (the 20,000 most recently us
 remembered).
 Expected: `OK`.
 With CONTROL=1, the clients of us take those writers instead.
+
+Tags: promise
 """
 
 import os

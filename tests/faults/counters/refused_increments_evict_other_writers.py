@@ -7,6 +7,8 @@ Control: `schema seal` is left out, so the same calls succeed.
 Promise: Q7 and C2: only a retry beyond the 20,000 most recently used writers gets `EXPIRED`. Two clients exist, and
 none of the new writers is ever used for an increment that counts.
 Expected: the repeated increment gets `OK`.
+
+Tags: promise, slow
 """
 
 import asyncio

@@ -4,6 +4,8 @@ Steps: acknowledge one increment at eu-1, in a healthy region. Let every replica
 link between eu-1 and eu-2, wait 4 s, and repeat the increment at eu-1 for 15 s. CONTROL=1 cuts no link.
 Promises: G1, G6, C2, M5.
 Expected: every repetition gets `OK`, as new increments do, and eu-1 raises no `single_copy`.
+
+Tags: hang
 """
 
 import os

@@ -6,6 +6,8 @@ eu-1, which alternate between that member and the existing member of `bob`. No k
 With CONTROL=1, `ada` has the member before the request.
 Promises: Q7 (`EXPIRED` needs a retry beyond 4,096 gaps), C11, docs/data-modelling.md#races ("accepts all others").
 Expected: every increment is acknowledged.
+
+Tags: promise
 """
 
 import json

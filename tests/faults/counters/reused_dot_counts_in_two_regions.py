@@ -5,6 +5,8 @@ sequence 1 for a keyspace whose home is us. No fault is needed.
 Control: the second keyspace has no home region.
 Promise: Q6: the reuse of a dot for another key, path or amount gets an error.
 Expected: the second increment gets an error, and does not count.
+
+Tags: promise
 """
 
 from fault_steps import IS_CONTROL

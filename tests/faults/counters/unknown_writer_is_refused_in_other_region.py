@@ -4,6 +4,8 @@ Steps, without any fault: `shots` has the home region us. Take a writer at eu-1,
 is indistinguishable from a forgotten writer. Increment `shots` with it at us-1 and at ap-1.
 With CONTROL=1, increment it at eu-1 and eu-2.
 Promise: docs/commands.md#updates. Expected: the permanent `EXPIRED`, since no retry can succeed.
+
+Tags: promise
 """
 
 from fault_steps import IS_CONTROL

@@ -3,6 +3,8 @@
 Steps: kill region ap, which is the home of one keyspace. With CONTROL=1, that home is eu.
 Promises: M9, M6.
 Expected: `latchdb_ready` is 1 in eu, and `latchdb_keyspace_refusing_updates` names the keyspace exactly if it refuses updates.
+
+Tags: promise
 """
 
 import time

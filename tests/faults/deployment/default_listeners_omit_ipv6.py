@@ -4,6 +4,8 @@ Steps: in a network namespace that has only loopback, run `init` with host names
 The names resolve to ::1. CONTROL=1 resolves them to 127.0.0.1.
 Promise: docs/operations.md#set-up-a-cluster.
 Expected: `replica check-restart` succeeds within 20 s. It needs root or user namespaces, and `ip`.
+
+Tags: promise
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: write 100 wins in eu. Add region ap, and start it while it cannot reach e
 and the wins there. CONTROL=1 omits the partition.
 Promises: O23, M1.
 Expected: a replica that passes /ready has the 100 wins.
+
+Tags: promise
 """
 
 import time

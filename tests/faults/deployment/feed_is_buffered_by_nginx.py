@@ -5,6 +5,8 @@ fire one prize. CONTROL=1 adds `proxy_buffering off`, as the response header `X-
 Promise: C13.
 Expected: the event arrives within 60 s.
 nginx is `$NGINX_BINARY`, or `nginx` on the PATH.
+
+Tags: hang
 """
 
 import contextlib

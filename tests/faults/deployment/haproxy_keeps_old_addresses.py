@@ -6,6 +6,8 @@ stopped and its name does not resolve. Third check: reload HAProxy, and freeze t
 CONTROL=1 keeps the addresses and the name, and does not reload.
 Promise: C10.
 Expected: `TALLY` through HAProxy succeeds within 45 s in the first two. In the third, the connection ends by then.
+
+Tags: hang
 """
 
 import os

@@ -5,6 +5,8 @@ a closed pipe as standard error.
 Control: standard error is /dev/null.
 Promise: O28: a command completes if its output pipe closes, and a failed one exits with 1.
 Expected: exit status 0 or 1.
+
+Tags: crash
 """
 
 import os

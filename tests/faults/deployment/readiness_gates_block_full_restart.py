@@ -6,6 +6,8 @@ replica passes it. Third check: start a new cluster on empty volumes under both 
 CONTROL=1 has neither gate, like `podManagementPolicy: Parallel` and `publishNotReadyAddresses: true`.
 Promise: G8, docs/monitoring.md#kubernetes.
 Expected: all replicas pass `/ready` within 30 s.
+
+Tags: hang
 """
 
 import re

@@ -4,6 +4,8 @@ Steps: first, cut region us off from the home region of a keyspace. Second, fill
 Each time, send an update to every replica of the region, and read the metric. CONTROL=1 omits the cut and the limit.
 Promises: M9, M6.
 Expected: a replica that refuses the update has `latchdb_ready` 0, or its keyspace in `latchdb_keyspace_refusing_updates`.
+
+Tags: promise
 """
 
 import time

@@ -7,6 +7,8 @@ of root and intermediate authorities with other key formats and subjects, for a 
 CONTROL=1 gives the authority the old one's subject, and derives its key identifier as `init` does.
 Promise: O23, S6, docs/security.md ("from which new replicas get theirs").
 Expected: the replica starts. It needs `openssl` 3.
+
+Tags: promise
 """
 
 import hashlib

@@ -4,6 +4,8 @@ Steps: fill a round of a keyspace whose home is us, and run `schema seal`. Lose 
 `declare-destroyed`, `accept-loss` and `schema move`, which refuses a sealed keyspace. With CONTROL=1, the home is eu.
 Promises: M9, M6. The critical alert LatchdbRegionRefusesUpdates must end once the runbook is complete.
 Expected: `latchdb_ready` is 1 in eu, and no keyspace counts as refusing, since the sealed one would accept no update in any case.
+
+Tags: promise
 """
 
 import time

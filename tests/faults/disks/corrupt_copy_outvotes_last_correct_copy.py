@@ -6,6 +6,8 @@ round from eu-1. Resume eu-2, stop the updates, and restart each replica that ex
 With CONTROL=1, the record is not changed.
 Promises: G1, G5, G9, and "The state of one replica is corrupt under valid checksums" in docs/guarantees.md#survived.
 Expected: the acknowledged value is still on some disk, or is the reply of some replica.
+
+Tags: loss, slow
 """
 
 import itertools

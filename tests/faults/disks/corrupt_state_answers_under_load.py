@@ -6,6 +6,8 @@ With CONTROL=1, the record is not changed.
 Cause: replicas compare digests only at equal frontiers, after 2 s without updates. Only the checksum from the
 batch's origin reveals the change before that.
 Promises: G5, G9. Expected: eu-1 gives the right final value, or no answer.
+
+Tags: wrong
 """
 
 import itertools

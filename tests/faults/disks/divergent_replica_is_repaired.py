@@ -6,6 +6,8 @@ is down during the round, so it can decide nothing. Finally the operator empties
 eu-2 restarts during the tie with a corrupt `identity` file, which gives it a new log ID.
 Promises: G5, B11, G9.
 Expected: no replica gives the wrong value after the comparison. In the end all have the right one.
+
+Tags: wrong, slow
 """
 
 import signal

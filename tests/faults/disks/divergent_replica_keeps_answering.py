@@ -5,6 +5,8 @@ fault before the write would. Start it, and wait until it has compared its diges
 Control: the record is not changed.
 Promise: G5, B11, G9.
 Expected: eu-1 then gives the right final value, or no answer.
+
+Tags: wrong
 """
 
 import time

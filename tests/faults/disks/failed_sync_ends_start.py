@@ -4,6 +4,8 @@ Steps: write a tally, kill eu-2, make its syncs fail, and start it. Let the sync
 CONTROL=1 omits the failure.
 Promise: G12.
 Expected: the process keeps running, becomes ready, and has the tally, without an alarm.
+
+Tags: promise
 """
 
 import time

@@ -8,6 +8,8 @@ the two destroyed.
 Control: the second update is a new one (other event IDs, another dot) instead of a repetition.
 Promise: B9, G1, G6, G8.
 Expected: every second update that got `OK` still counts.
+
+Tags: loss
 """
 
 import time

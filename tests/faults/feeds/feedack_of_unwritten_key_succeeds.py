@@ -4,6 +4,8 @@ Steps: write best:ada, and seal the keyspace. The `sealed` trigger has one event
 CONTROL=1 does not seal the keyspace, and seals best:ada instead.
 Promise: F6: `FEEDACK` of an unfired key gets `LAGGING`, or `ERR` if the key is final.
 Expected: `ERR` or `LAGGING`.
+
+Tags: promise
 """
 
 import os

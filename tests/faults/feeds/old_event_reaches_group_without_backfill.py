@@ -6,6 +6,8 @@ start the pair, and repeat `schema apply` until it succeeds.
 Control: the pair is not killed.
 Promise: F9, and docs/cli.md#schema: without backfill, keys that have already fired are not delivered.
 Expected: group "late" has only the event of the new key.
+
+Tags: wrong
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: stop eu-3, and add a trigger with 200 groups with `--no-backfill`, whose 
 tallies to eu-1. Kill eu-1 and eu-2, and start all three replicas. CONTROL=1 starts eu-3 and kills no replica.
 Promises: R9, G7, G8.
 Expected: within 40 s, every replica has all tallies, and acknowledges an update.
+
+Tags: hang
 """
 
 import os

@@ -2,6 +2,8 @@
 
 Steps: export to a file with umask 022. CONTROL=1 writes a backup.
 Expected: mode 0600.
+
+Tags: crash
 """
 
 import os

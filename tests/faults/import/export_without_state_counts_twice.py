@@ -5,6 +5,8 @@ Steps: write 50 wins, export them as CSV, and drop the column `state`. Import th
 Control: the column is kept.
 Promise: O19, B5.
 Expected: the import is refused, or the 100-win threshold is not met.
+
+Tags: wrong
 """
 
 import csv

@@ -6,6 +6,8 @@ Promise: F2 and F7 (`decided` fires when `OUTCOME` has values, and is delivered 
 that the rows fire by themselves, and the ruling's value is in no row.
 Expected: the feed of the `decided` trigger delivers the round. The import may fail instead.
 CONTROL=1: the file has only slot 0, and the application fills slot 1.
+
+Tags: loss
 """
 
 import os

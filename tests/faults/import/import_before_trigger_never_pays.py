@@ -6,6 +6,8 @@ keyspace without the trigger, and add it with `schema apply --no-backfill`.
 Control: the application adds ada's badge after the trigger is added.
 Promise: F1, O20, and the table in docs/operations.md#move-counters-off-redis ("98, 2: fires during the import").
 Expected: the feed has an event for ada, and none for bob.
+
+Tags: loss
 """
 
 from fault_steps import IS_CONTROL, read_events

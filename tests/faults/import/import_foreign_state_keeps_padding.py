@@ -5,6 +5,8 @@ value "NY". Then fill the slot with the same value without the space. Also impor
 With CONTROL=1 the column is called `country`.
 Promise: O18 (every row is validated before writing).
 Expected: both imports are refused, as for any file that is no export.
+
+Tags: wrong
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: import a round of two slots. The file has one value for slot 0, and then 
 Promise: O18 (`import` turns the values of a slot into a conflict).
 Expected: the import succeeds, and `CONFLICTS` lists the 100 values.
 CONTROL=1: the values have 600 bytes.
+
+Tags: hang
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: import eight ordinary results of 60,000 bytes, and a round whose slot 1 h
 Promise: O18 (`import` turns the values of a slot into a conflict).
 Expected: the import succeeds, and `CONFLICTS` lists the values.
 CONTROL=1: the slot has 40 values, so it counts as oversized.
+
+Tags: hang
 """
 
 import os

@@ -5,6 +5,8 @@ ClickHouse, MySQL's `INTO OUTFILE` and the text format of PostgreSQL's `COPY`. T
 CONTROL=1 has an empty cell instead.
 Promise: B14, O18.
 Expected: the import fails or leaves the slot empty, so the real result is accepted and the round is final with it.
+
+Tags: wrong
 """
 
 from harness import Cluster, Verdict, run_checks

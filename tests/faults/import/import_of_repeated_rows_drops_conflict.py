@@ -4,6 +4,8 @@ Steps: import a round of one slot. The file has one value of 60,000 bytes 40 tim
 Promise: O18 and docs/operations.md#import ("ends in a conflict if the file has two values for one of its slots"), B8.
 Expected: `FINAL` replies `CONFLICT`.
 CONTROL=1: the first value is repeated 30 times, which is below `MAX_REQUEST_ROW_BYTES`.
+
+Tags: wrong
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: import a file whose last row, which fills the last slot of a round, was c
 With CONTROL=1, the file is complete.
 Promises: O18 (`import` validates every row before writing), and G5 for the round.
 Expected: the import fails and writes nothing, or the final value has `bobby`.
+
+Tags: wrong
 """
 
 from fault_steps import IS_CONTROL

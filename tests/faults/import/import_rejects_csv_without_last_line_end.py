@@ -4,6 +4,8 @@ Steps: import a file in the form that Google Sheets writes, with CRLF between ro
 is ignored, so no imported cell can be truncated. CONTROL=1 appends the line end.
 Promise: none. docs/operations.md requires the line end, and 0.2.0 did not.
 Expected: the import succeeds.
+
+Tags: promise
 """
 
 from harness import Cluster, Verdict, run_checks

@@ -3,6 +3,8 @@
 Steps: import the member `'-ada` from another system's CSV file, whose ignored column `state` has the value "NY".
 Promise: O18, and docs/operations.md#export ("rejects such a cell in any other file").
 Expected: the import fails, or the set has the member as written. With CONTROL=1 the column is called `country`.
+
+Tags: wrong
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: import a table of matches with `--ignore state`. The unplayed match has t
 CONTROL=1 calls that state `scheduled`.
 Promise: B14, O18.
 Expected: the import fails or leaves the slot empty, so the round is pending.
+
+Tags: wrong
 """
 
 from harness import Cluster, Verdict, run_checks

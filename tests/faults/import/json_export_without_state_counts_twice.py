@@ -6,6 +6,8 @@ Control: the field is kept.
 Promises: O19, B5.
 Expected: the import is refused, or the 100-win threshold is not met.
 Cause: such a row equals one of a baseline from another system.
+
+Tags: wrong
 """
 
 import json

@@ -5,6 +5,8 @@ and the round stays empty. Raise the limit. The application then plays that roun
 Promises: F2, Q2 (a refused update has no effect), docs/operations.md (a row and its acknowledgement are in one batch).
 Expected: the feed has the `sealed` event of the round.
 With CONTROL=1 the import uses --deliver-events, and is refused too.
+
+Tags: loss
 """
 
 import os

@@ -5,6 +5,8 @@ Steps: in latchdb, bob wins `rounds:7`, whose `sealed` event is still unacknowle
 which rejects the row with ERR. The application then plays that round.
 Promises: F2, O25, Q2 (a rejected update has no effect). Expected: both feeds have their event.
 With CONTROL=1 the first import uses --deliver-events, and is rejected too. The second is omitted.
+
+Tags: loss
 """
 
 import os

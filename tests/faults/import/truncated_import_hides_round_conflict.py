@@ -4,6 +4,8 @@ Steps: a table of match reports has two winners for the last match, and a last c
 inside that column, before the second report. Then import the complete file. CONTROL=1 imports only the complete file.
 Promise: B8, O18.
 Expected: the first import is refused, or the second repairs the key, so the round ends in a conflict.
+
+Tags: wrong
 """
 
 from harness import Cluster, Verdict, run_checks

@@ -5,6 +5,8 @@ pipeline 100 `FINAL` queries for it, and pause for 20 s before they read. CONTRO
 The second check has 512 MiB.
 Promise: R7, docs/operations.md ("The rest is for the untruncated log, caches, state deltas and connections").
 Expected: the peak of resident anonymous memory is below `memory.max`, at which the kernel would kill the process.
+
+Tags: crash
 """
 
 import time

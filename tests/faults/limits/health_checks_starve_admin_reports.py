@@ -5,6 +5,8 @@ connections each repeat `GET /health`, one request at a time. Meanwhile an opera
 Promises: Q1 (a reply within 5 s), R9; S2 opens `/health` to everyone.
 Expected: each command succeeds within 5 s.
 CONTROL=1: the connections request a static file.
+
+Tags: hang
 """
 
 import http.client

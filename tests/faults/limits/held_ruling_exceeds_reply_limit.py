@@ -3,6 +3,8 @@
 Steps: eu is cut off from us. One connection to us-1 sends a `TALLY` to a race whose home region is eu, and 20 ms later
 a second one and a `RULE` of an unrelated round. With CONTROL=1, the trigger has no `first`.
 Promises: Q1, Q16. Expected: the `RULE` gets `UNKNOWN` within 5 s.
+
+Tags: promise
 """
 
 import time

@@ -6,6 +6,8 @@ another client sends `ATLEAST`.
 Promise: R9 (large requests stall no replica).
 Expected: each `ATLEAST` takes under 100 ms.
 CONTROL=1: the pages have 10 members.
+
+Tags: crash, timed
 """
 
 import os

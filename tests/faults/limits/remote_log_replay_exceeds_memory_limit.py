@@ -5,6 +5,8 @@ evicts, until eu-4 has 1.8 MB in its `remote-N` files. Kill and start eu-4, and 
 ready. With CONTROL=1, those files are deleted before the start.
 Promises: R1, R3.
 Expected: the store of eu-4 stays below 1.5 times the limit.
+
+Tags: crash
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: with memory_limit_bytes = 16 MiB, stop eu-3 and close 40,000 rounds of 1 
 their logs. Start eu-3, and sample the size of its store until it is ready. With CONTROL=1, there are 8,000 rounds.
 Promises: R1, R3.
 Expected: eu-3 catches up without a state delta, and its store stays below 1.5 times the limit.
+
+Tags: crash
 """
 
 import os

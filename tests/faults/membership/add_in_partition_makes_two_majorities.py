@@ -6,6 +6,8 @@ shortens that wait. All replicas restart, which empties their batch caches as 96
 heals. No disk fails. CONTROL=1 omits `replica add`.
 Promises: G20, G2, B11, G6, G7.
 Expected: after the heal, every replica has the members of both sides, and a round seals.
+
+Tags: loss
 """
 
 import time

@@ -6,6 +6,8 @@ additions at once, and then add a replica with the RESP address of each. CONTROL
 the concurrency.
 Promises: O2, O1, O24.
 Expected: the repetition succeeds; region us starts; both duplicate addresses are rejected.
+
+Tags: promise
 """
 
 import shutil

@@ -4,6 +4,8 @@ Steps: with default settings, add four replicas, and do not start them yet, sinc
 to their machines. Read /ready, and write 40 MB. CONTROL=1 adds one replica.
 Promises: B1, B10 (two failure groups are reachable), M1 (a shared condition takes no replica out), O23.
 Expected: the command is refused, or the three running replicas stay ready and acknowledge updates.
+
+Tags: hang
 """
 
 import time

@@ -6,6 +6,8 @@ and wait 15 s. Restart eu-3 and eu-6 gracefully with one command. Write 40 MB at
 to 30 s. CONTROL=1 adds eu-7 before eu-1 and eu-4 stop.
 Promise: B1, B10, R8: two failure groups are reachable, and the restart follows the failure by far more than 3 s.
 Expected: every update is acknowledged.
+
+Tags: hang, slow
 """
 
 import time

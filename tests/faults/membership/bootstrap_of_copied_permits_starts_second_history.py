@@ -6,6 +6,8 @@ Control: the copy is taken after the round is final.
 Promises: O1, G5.
 Expected: the round is never final as x.
 Cause: while no replica of the first history is reachable, every input equals that of a first start.
+
+Tags: wrong
 """
 
 import shutil

@@ -6,6 +6,8 @@ start it, and run `check-restart` at eu-1, which is the LATCHDB_ADDRESS of docs/
 CONTROL=1 sends `check-restart` to eu-4.
 Promises: G21, O7.
 Expected: every replica reads 100 wins, because `check-restart` passes only once every update has two copies.
+
+Tags: loss
 """
 
 import signal

@@ -5,6 +5,8 @@ disk. Write until it exceeds `log_limit_bytes`, which is lowered to save time. I
 metric is 1, stop it gracefully, and write at the other two for 15 s. CONTROL=1 omits the file size limit.
 Promises: M3, O7.
 Expected: the check fails, or the other replicas acknowledge an update.
+
+Tags: promise
 """
 
 import os

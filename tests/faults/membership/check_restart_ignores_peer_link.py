@@ -4,6 +4,8 @@ Steps: of three replicas, cut the link between eu-2 and eu-3. All three still ac
 passes at eu-1 or its metric is 1, stop it gracefully, and write at the other two for 10 s. CONTROL=1 omits the cut.
 Promises: M3, O7.
 Expected: the check fails, or the other replicas acknowledge an update.
+
+Tags: promise
 """
 
 import time

@@ -5,6 +5,8 @@ and move a keyspace of rounds to a new one with that home. Count a win, and fill
 a new name.
 Promises: Q18, F1, O11, B1; docs/operations.md#remove-a-region ("can be added again, but not as a `home_region`").
 Expected: both schema changes are refused, or the acknowledged winner gets an event and the round becomes final.
+
+Tags: loss
 """
 
 import time

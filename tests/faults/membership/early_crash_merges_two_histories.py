@@ -6,6 +6,8 @@ and start eu-4 with its log.
 Control: eu-4 writes its checkpoint.
 Promises: G23, G5.
 Expected: no replica of history "bob" has the win.
+
+Tags: wrong
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: move eu-2 and eu-3 to new addresses with `replica set-address`. Start eu-
 its first `join-catalog.bin`. CONTROL=1 gives eu-1 the current `join-catalog.bin`.
 Promises: G9, O23; operations.md: without that file, a replica "waits until a member dials it".
 Expected: eu-1 serves within 20 s.
+
+Tags: hang
 """
 
 import shutil

@@ -5,6 +5,8 @@ Steps: replace eu-2 and eu-3 by eu-4 and eu-5. Start eu-1 with an empty data dir
 Control: eu-1 has the current `join-catalog.bin`, which `replica add` has written.
 Promise: one replica that returns with an empty disk repairs itself from its peers.
 Expected: eu-1 serves within 10 s.
+
+Tags: hang
 """
 
 from fault_steps import IS_CONTROL, wait_until_serving

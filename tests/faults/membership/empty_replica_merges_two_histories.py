@@ -6,6 +6,8 @@ the state during the documented remedy. eu-3 reaches both at the same moment. Th
 CONTROL=1 gives eu-3 its data of history 1.
 Promises: G23, G5.
 Expected: no replica has the keys of both histories.
+
+Tags: wrong, slow
 """
 
 import shutil

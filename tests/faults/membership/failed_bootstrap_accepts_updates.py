@@ -4,6 +4,8 @@ Steps: run `init`, move the three directories away, and start two replicas. `boo
 Send TALLY. CONTROL=1 omits `bootstrap`.
 Promise: O1 ("A new region refuses updates until `bootstrap` has started it").
 Expected: the update is refused.
+
+Tags: promise
 """
 
 import shutil

@@ -4,6 +4,8 @@ Steps: in a region of four, kill eu-4. Block the syncs of eu-3, which keeps answ
 6 s. With CONTROL=1, no sync is blocked.
 Cause: a removal checks its witnesses before and after it takes effect, and a witness can fail in between.
 Promise: O3. Expected: the command succeeds, or eu-4 is still a member.
+
+Tags: promise
 """
 
 from fault_steps import IS_CONTROL

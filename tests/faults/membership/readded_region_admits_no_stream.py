@@ -4,6 +4,8 @@ Steps: with regions eu and us, run `remove-region us`, add us again with new rep
 restart us-4 as in docs/operations.md#restart. CONTROL=1 gives the added region a new name.
 Promises: O7, O5, G7, G8, B1.
 Expected: us-4 passes `check-restart` again, and acknowledges FILL.
+
+Tags: hang
 """
 
 from harness import EU_NAMES, Cluster, Verdict, run_checks, wait_until

@@ -6,6 +6,8 @@ replicas. Give eu-3 and then eu-2 an empty disk that is too small for a checkpoi
 a new name.
 Promises: G21, O7, M3, M5 (`single_copy`).
 Expected: `check-restart` fails, or the 100 wins survive.
+
+Tags: loss
 """
 
 import os

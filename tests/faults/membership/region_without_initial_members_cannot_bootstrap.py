@@ -4,6 +4,8 @@ Steps: add region us with us-1 to us-3, whose machines never run. Add us-4 to us
 the first three destroyed. Start us-4 to us-6, and run `bootstrap`. CONTROL=1 destroys only us-1, and starts the others.
 Promises: O1, O2, O23.
 Expected: the region becomes ready, and acknowledges an update.
+
+Tags: hang
 """
 
 from harness import US_NAMES, Cluster, Verdict, run_checks, wait_until

@@ -5,6 +5,8 @@ that is rejected. Seal a key at 10, for which the pair then acknowledges 99. Sta
 CONTROL=1 passes the option at once.
 Promise: G3.
 Expected: eu-3 never answers yes to 99.
+
+Tags: wrong
 """
 
 import subprocess

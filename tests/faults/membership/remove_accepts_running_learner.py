@@ -4,6 +4,8 @@ Steps: of seven replicas, cut the link between eu-2 and a learner. The learner s
 members reach it. Run `replica remove` for it at eu-2. CONTROL=1 omits the cut.
 Promise: O3 ("refused if the replica runs").
 Expected: the removal is refused.
+
+Tags: promise
 """
 
 import time

@@ -6,6 +6,8 @@ refused, start eu-5.
 Control: no rolling restart.
 Promise: O3, B9.
 Expected: the removal is refused, and every replica reads 100.
+
+Tags: loss
 """
 
 import time

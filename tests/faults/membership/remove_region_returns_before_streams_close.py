@@ -4,6 +4,8 @@ Steps: with regions eu and us, run `remove-region us`. When it has succeeded, ru
 has passed, stop eu-3 gracefully. Fill a round at eu-1. CONTROL=1 waits 15 s after `remove-region`.
 Promises: G7, M3, O7, O5.
 Expected: the round is final within 20 s, since only one replica is down.
+
+Tags: hang
 """
 
 import time

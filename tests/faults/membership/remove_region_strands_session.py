@@ -5,6 +5,8 @@ replica of us reads until its connection ends. Run `remove-region us` at eu-1. C
 Control: the sessions stop reading before the command.
 Promise: B13, G4, O5.
 Expected: within 20 s, eu-1 serves each session.
+
+Tags: hang
 """
 
 import contextlib

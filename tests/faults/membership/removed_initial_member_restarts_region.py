@@ -5,6 +5,8 @@ as after a boot with unmounted volumes, or from spare directories. Run no `boots
 put the original `data/` back, and restart. CONTROL=1 omits the replacement.
 Promises: O1, G1, G5, G17.
 Expected: the empty replicas refuse the update, as they do without the replacement, and FINAL never replies "bob".
+
+Tags: loss
 """
 
 from harness import EU_NAMES, Cluster, Verdict, run_checks, wait_until

@@ -4,6 +4,8 @@ Steps: add and start eu-4. Cut eu-3 off, and add eu-5 at eu-1. Repeat the additi
 CONTROL=1 omits the repetition.
 Promise: O2 (every `replica` action is safe to repeat).
 Expected: eu-5 starts, and becomes ready.
+
+Tags: promise
 """
 
 import time

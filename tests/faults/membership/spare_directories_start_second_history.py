@@ -6,6 +6,8 @@ runs `init` and the original with release 0.1.0, whose path is in LATCHDB_0_1_0,
 Control: the copy is taken after the round is final.
 Promise: O1, G5, B12.
 Expected: under the same cluster ID, the round is never final as x.
+
+Tags: wrong
 """
 
 import os

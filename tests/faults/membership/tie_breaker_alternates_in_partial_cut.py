@@ -3,6 +3,8 @@
 Steps: in a region of six, cut eu-1 and eu-4 from eu-2 and eu-5 for 20 s. eu-3 and eu-6 reach all. Send one update every
 0.1 s. CONTROL=1 cuts eu-1 and eu-4 from all four others.
 Expected: the tie-breaker moves at most twice, which takes four catalog versions.
+
+Tags: promise
 """
 
 import time

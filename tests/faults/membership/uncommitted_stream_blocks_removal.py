@@ -6,6 +6,8 @@ work, run `replica remove eu-1`.
 CONTROL=1 does not restart eu-2.
 Promise: O3.
 Expected: the removal succeeds, or its error says that eu-1 holds an open stream.
+
+Tags: hang
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: run `replica add` for region us, and start none of its replicas. Replace 
 until `check-restart` passes at eu-2. Kill eu-2. CONTROL=1 adds no region.
 Promises: G7, O7, F5, B10.
 Expected: `check-restart` passes, and eu-3 and eu-4, which are two of three members, serve `FEED` and accept 40 MB.
+
+Tags: hang
 """
 
 import time

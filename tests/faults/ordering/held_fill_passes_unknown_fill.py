@@ -4,6 +4,8 @@ Steps: the home region eu of a `slots(1)` round is 100 ms from us. One connectio
 5 ms apart, while eu-1 is paused, and then `FILL key 0 b` for each.
 With CONTROL=1, both commands of a key are in one write to the socket, and eu-1 is paused too.
 Promise: Q21: no update passes the last `FILL` of its key, even if forwarded. Expected: no round is final with b, or in conflict.
+
+Tags: wrong
 """
 
 import time

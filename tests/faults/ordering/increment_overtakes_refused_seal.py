@@ -4,6 +4,8 @@ Steps: the link between eu-1 and eu-2 is broken, so eu-1 often refuses sealable 
 submit `[Seal, Increment]` for new keys, with dots of a writer of eu-3. With CONTROL=1, no link is broken.
 Promise: docs/python-client.md#batches (updates succeed or fail in order for each key), and Q21.
 Expected: every increment fails, and every key is final at 0.
+
+Tags: wrong
 """
 
 import itertools

@@ -5,6 +5,8 @@ slots of a round, and then write another value to slot 1. Submit the result of `
 CONTROL=1 submits the retries after the heal, once the round is final.
 Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key", and its example).
 Expected: the last update is `SEALED` or unknown, and the final value has only the first two.
+
+Tags: wrong
 """
 
 import os

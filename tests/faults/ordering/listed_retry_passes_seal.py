@@ -6,6 +6,8 @@ the manual says, and heal. The second check kills nothing: a client of us-1 subm
 CONTROL=1 submits the retries at eu-1, which keeps running.
 Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key").
 Expected: the third update is `SEALED` or unknown, and the final value is 1.
+
+Tags: wrong
 """
 
 import os

@@ -6,6 +6,8 @@ another, local keyspace follows.
 Control: all commands have the same token.
 Promise: Q1 (without `WAIT`, every command replies within 5 s); docs/commands.md#pipelines ("they share commits").
 Expected: every reply arrives within 5 s.
+
+Tags: promise
 """
 
 import os

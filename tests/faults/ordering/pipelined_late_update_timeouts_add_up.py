@@ -6,6 +6,8 @@ ioredis and node-redis share it, send the late scores of 5 players, each followe
 CONTROL=1 leaves the partition out.
 Promise: Q1 ("Commands may be pipelined [..] Without WAIT, every command replies within 5 s"), G14.
 Expected: every reply within 5 s. The late scores may get `UNKNOWN`.
+
+Tags: promise, timed
 """
 
 import os

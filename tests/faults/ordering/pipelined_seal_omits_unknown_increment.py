@@ -3,6 +3,8 @@
 Steps: pause the replica that owns a writer. Send an `INCRBY` of that writer and a `SEAL`: in one pipeline, in one with a query
 of the key between them, and in one HTTP request. CONTROL=1 pauses nothing.
 Promise: Q35. Expected: the `SEAL` fails unless the increment got `OK`, and the retry of both counts the increment.
+
+Tags: wrong
 """
 
 import json

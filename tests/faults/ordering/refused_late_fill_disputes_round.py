@@ -6,6 +6,8 @@ Heal.
 CONTROL=1 leaves the score out.
 Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key").
 Expected: the second `Fill` is not acknowledged, and the final value has only the first 64 results.
+
+Tags: wrong
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: start eu and us with a round trip of 150 ms. At us-1, send one pipeline i
 round with `requires_seal` and home region eu is followed by a `SEAL`. CONTROL=1 sends only the last `SEAL`.
 Promises: Q21 (a pipeline acts as single commands in order), Q13, docs/commands.md#updates (a repetition has no effect).
 Expected: every reply is `OK`.
+
+Tags: promise
 """
 
 import os

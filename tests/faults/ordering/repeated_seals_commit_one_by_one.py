@@ -4,6 +4,8 @@ Steps, without any fault: post 8,000 `SEAL`s of one key in one HTTP request.
 Promises: Q21 (a request acts as single commands in order), Q1.
 Expected: every one is acknowledged.
 CONTROL=1: each has a key of its own.
+
+Tags: hang
 """
 
 import json

@@ -5,6 +5,8 @@ round in one call. In a second call, submit `[Seal, Fill(5, "eve")]`. Heal.
 CONTROL=1 submits all updates in one call, for which the client keeps the order.
 Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key").
 Expected: the last update is `SEALED` or unknown, and the final value has only the first 64 results.
+
+Tags: wrong
 """
 
 import os

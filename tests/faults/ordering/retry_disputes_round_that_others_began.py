@@ -5,6 +5,8 @@ in one call. In a second call, fill slot 1, which closes the round, and then wri
 CONTROL=1 submits all three updates in one call, for which the client keeps the order.
 Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key").
 Expected: the last update is `SEALED` or unknown, and the final value has only the first two.
+
+Tags: wrong
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: at eu-1, send an increment whose writer belongs to us, which gets `WRONGR
 a second TCP window or a retransmission would, and only then read the replies. CONTROL=1 sends both in one write.
 Promise: Q35.
 Expected: the `SEAL` fails, so the retry of the increment in us counts.
+
+Tags: wrong
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: pause the replica that owns a writer. Send an increment of that writer, a
 writer: in one RESP write, in two, and in one HTTP request. Resume, and retry the first two. CONTROL=1 pauses nothing.
 Promise: Q21.
 Expected: the late increment gets an error, and the final value lacks it.
+
+Tags: wrong
 """
 
 import json

@@ -2,6 +2,8 @@
 
 Steps: seal a set of 1,001 members. CONTROL=1 has 1,000.
 Expected: all the members, or an error.
+
+Tags: wrong
 """
 
 from harness import Cluster, Verdict, run_checks

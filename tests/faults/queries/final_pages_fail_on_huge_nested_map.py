@@ -4,6 +4,8 @@ Steps: a sealable `record(best: map(max), badges: set)` gets 100,001 players and
 Promise: Q28 (pages of `FINAL`, from cursor 0 to cursor 0, give the whole value).
 Expected: no page is an error, and the pages name every player.
 With CONTROL=1, the map has 100,000 players.
+
+Tags: promise
 """
 
 import os

@@ -3,6 +3,8 @@
 Steps: read a leaderboard and a round of three entries each with a count of 2. CONTROL=1 has a count of 3.
 Promise: Q12.
 Expected: all three entries, or `ERR`.
+
+Tags: wrong
 """
 
 import json

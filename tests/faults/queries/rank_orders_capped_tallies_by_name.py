@@ -2,6 +2,8 @@
 
 Steps: in a `map(tally(3))`, ada wins 3 matches and bob 9. Seal the key. CONTROL=1 has a cap of 100.
 Expected: bob has rank 1, or `RANK` gets an error.
+
+Tags: wrong
 """
 
 from harness import Cluster, Verdict, run_checks

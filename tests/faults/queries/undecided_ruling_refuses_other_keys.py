@@ -5,6 +5,8 @@ eu-1 rules on both, and then acknowledges the `decided` event of the second.
 CONTROL=1 sends the same commands one at a time.
 Promise: Q21, G14 (seals of keyspaces with a reachable home continue).
 Expected: the global ruling gets `UNKNOWN`, and the other commands `OK`.
+
+Tags: promise
 """
 
 import os

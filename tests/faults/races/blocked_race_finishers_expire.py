@@ -5,6 +5,8 @@ of eu-2. It continues with 10,000 increments of a writer of eu-1, of which every
 With CONTROL=1, eu-1 issues both writers.
 Promises: Q7 (`EXPIRED` needs a retry beyond 4,096 gaps), C11.
 Expected: every increment is acknowledged.
+
+Tags: promise
 """
 
 import json

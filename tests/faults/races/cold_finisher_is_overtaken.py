@@ -7,6 +7,8 @@ Promises: Q18, R3 (eviction changes no answer), and docs/data-modelling.md#races
 `OK` only once the key's order is on two disks).
 Expected: `wins:early` has position 1.
 With CONTROL=1, nothing is evicted.
+
+Tags: wrong
 """
 
 import os

@@ -6,6 +6,8 @@ Cause: both updates are in one batch, but only a load shows that `wins:early` ha
 meanwhile.
 Promises: Q18, R3. The two are concurrent, so this checks only the reservation of a cold key's position.
 Expected: `wins:early` has position 1.
+
+Tags: wrong
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: `wins` has a race and the home region us. For each member of us, pause it
 keys at the replicas of eu in turn, each with the token of the last acknowledged one.
 With CONTROL=1, no member is paused.
 Promises: Q18, Q34. Expected: the positions of the acknowledged updates follow the order of their commands.
+
+Tags: wrong
 """
 
 import signal

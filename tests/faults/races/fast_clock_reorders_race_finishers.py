@@ -5,6 +5,8 @@ eu through RESP, HTTP and the Python library, one of them with a forwarded incre
 check, eu catches up by a state delta, and evicts all that it can. CONTROL=1 advances no clock.
 Promises: Q34, G13.
 Expected: the key of us ranks first. Unlike in a cluster with level clocks, only the token can cause that.
+
+Tags: wrong
 """
 
 import contextlib

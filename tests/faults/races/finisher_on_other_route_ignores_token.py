@@ -6,6 +6,8 @@ The cases are counters, sealable counters, counters and tallies with a home regi
 `INCRBY` and `MAX` reach, a finisher behind a `FEEDACK` of its key, one at the end of an HTTP request that its origin
 divides, and the Python library. CONTROL=1 waits 150 ms before each finisher.
 Promises: Q18, Q34. Expected: the positions of each chain ascend.
+
+Tags: wrong
 """
 
 import itertools

@@ -6,6 +6,8 @@ events, up to an empty page. `auditor` has no consumer. A new key then finishes,
 Promises: F1 (groups acknowledge independently), B1 (any replica accepts an update alone), R3.
 Expected: the finishing update gets `OK`, since every existing key has its position.
 With CONTROL=1, `auditor` is read and acknowledged too.
+
+Tags: hang
 """
 
 import os

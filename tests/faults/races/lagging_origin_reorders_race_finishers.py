@@ -4,6 +4,8 @@ Steps: `kills` is a counter race to 10. Block the link between eu-2 and eu-3, an
 then finishes `first` there with two writers, and finishes `second` at eu-2.
 With CONTROL=1, the link stays open, and eu-2 has applied the earlier increment.
 Promises: Q18, Q34. Expected: `first` has position 1.
+
+Tags: wrong
 """
 
 import time

@@ -3,6 +3,8 @@
 Steps: in two regions with a round trip of 200 ms, finish one key, and then finish another in the other region with the reply's token.
 The result depends on each cluster's clock offsets, so up to six clusters are tried. CONTROL=1 waits 150 ms between the two.
 Promise: Q34. Expected: the first key of every pair has the lower position.
+
+Tags: wrong, slow
 """
 
 import time

@@ -5,6 +5,8 @@ Steps, without any fault: `kills` is a `map(counter)` with an open race to 100 m
 None changes the member count. With CONTROL=1, eu-1 issues both writers.
 Promises: Q1, docs/data-modelling.md#races (only a finisher is refused), docs/commands.md#pipelines (shared commits).
 Expected: every increment gets `OK`, and the last reply arrives within 5 s.
+
+Tags: promise
 """
 
 import os

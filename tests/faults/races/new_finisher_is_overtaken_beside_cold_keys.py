@@ -4,6 +4,8 @@ Steps, without any fault: `best` is a sealable keyspace with a race. Write and s
 wait for their eviction. Then finish 4,000 new keys, which the filter of a cold file can match falsely, at each replica in turn
 and each with the token of the previous one. With CONTROL=1, nothing is evicted.
 Promises: Q18, Q34, R3. Expected: the positions follow the order of the commands.
+
+Tags: wrong
 """
 
 import time

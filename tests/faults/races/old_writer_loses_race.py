@@ -6,6 +6,8 @@ counter race with `first = 1`. A second session, in another race, uses the write
 With CONTROL=1, no replica is restarted.
 Promises: Q18, Q34.
 Expected: `ada` wins every race.
+
+Tags: wrong
 """
 
 import os

@@ -6,6 +6,8 @@ Promise: Q1: without `WAIT`, every command replies within 5 s, and the commands 
 Expected: every reply is `OK`, within 5 s.
 Cause: `Pipeline::pack_update` holds the open group behind the race group in flight, and `are_combined_updates_blocked`
 lets no `FEEDACK` join a held group. After the first read of 1 KiB, each group therefore has one command.
+
+Tags: promise
 """
 
 import time

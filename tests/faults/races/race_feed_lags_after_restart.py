@@ -5,6 +5,8 @@ consumer then polls a shard without events there. With CONTROL=1, eu-3 is not re
 Promise: docs/commands.md#queries (FEED replies LAGGING only in a minority, while it reads cold keys, or while it
 evaluates existing keys for a new group or after `schema seal`) and G8.
 Expected: empty pages, as at the other replicas.
+
+Tags: promise
 """
 
 import itertools

@@ -6,6 +6,8 @@ connection that two sessions share. With CONTROL=1, eu-1 issues both writers.
 Promises: Q21 (a pipeline acts as single commands in order), Q1, and the causes of `REFUSED` in
 docs/data-modelling.md#races.
 Expected: every increment gets `OK`, and the last reply arrives within 5 s.
+
+Tags: promise
 """
 
 import os

@@ -5,6 +5,8 @@ Steps: restore a backup, and replay one finisher of a race. Add a group to that 
 Promises: F1, F9, and docs/guarantees.md#groups-without-backfill (only a group of an `outcome` trigger waits).
 Expected: `mailer` receives that event before `accept-loss`.
 With CONTROL=1, the race gets no new group.
+
+Tags: hang
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: eu is cut off from us. One connection to eu-1 sends a late `TALLY` to a c
 and 50 ms later the `TALLY` that finishes wins:ada. Two seconds later, another connection to eu-1 finishes wins:bob.
 With CONTROL=1, the late `TALLY` is omitted.
 Promises: Q18, Q29, G14. Expected: wins:ada has the only position.
+
+Tags: wrong
 """
 
 import time

@@ -6,6 +6,8 @@ They alternate between a writer of eu-1 and one of eu-2, as on a connection that
 With CONTROL=1, eu-1 issues both writers.
 Promises: Q1 (every command without WAIT replies within 5 s), docs/commands.md#pipelines (commands share commits).
 Expected: the last reply arrives within 5 s.
+
+Tags: promise
 """
 
 import os

@@ -5,6 +5,8 @@ Steps: a race has `first = 1`. Add the region ap, and start it while it cannot r
 ready.
 Promises: Q29 (a race finisher in a cut-off region keeps its position), Q18.
 Expected: ap refuses the win of `early`, or `early` has position 1.
+
+Tags: wrong
 """
 
 import time

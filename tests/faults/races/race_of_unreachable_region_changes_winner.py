@@ -4,6 +4,8 @@ Steps: cut eu from ap. One connection to eu-1 updates a race of ap, and then fin
 Control: the first update is left out.
 Promise: Q18.
 Expected: the earlier finisher wins.
+
+Tags: wrong
 """
 
 import time

@@ -5,6 +5,8 @@ Add a race in us, and cut eu off once the change is final there. Finish a key in
 session, finish 20 more in eu, one after the other. Heal, and then send any that were refused. CONTROL=1 heals before the 20.
 Promise: Q34.
 Expected: the positions follow the order of the acknowledgements.
+
+Tags: wrong
 """
 
 import threading

@@ -4,6 +4,8 @@ Steps: `wins:cold` has 99,999 events, whose IDs move to disk. A race with `at_le
 with backfill. One pipeline repeats an old event of `wins:cold`, finishes `wins:first`, and then finishes `wins:cold`.
 With CONTROL=1, the pipeline has no repetition.
 Promises: Q18, Q21, R3, and G6 (a repetition has no effect). Expected: `wins:first` has position 1.
+
+Tags: wrong
 """
 
 import time

@@ -6,6 +6,8 @@ reply, eu-1 gets the win of `late`. The partition heals. All replicas run on one
 Promises: Q29 (a finisher in a cut-off region keeps its position), Q18, G13.
 Expected: `early` has position 1.
 With CONTROL=1, the link fails in the same way, and no replica restarts.
+
+Tags: wrong, slow
 """
 
 import os

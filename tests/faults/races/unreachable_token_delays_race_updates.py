@@ -4,6 +4,8 @@ Steps: cut eu from us, and finish a key in us. With that token, send eu-1 update
 Python library: one that finishes a key, one that finishes none, and one that finishes a key of a race whose home is eu.
 Another session's finisher shares the pipeline with `AFTER`. Then heal, and retry. CONTROL=1 cuts nothing.
 Promise: Q34. Expected: only the first kind is refused, every reply takes under 1 s, and the retries rank after the key of us.
+
+Tags: promise
 """
 
 import json

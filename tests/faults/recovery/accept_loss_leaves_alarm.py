@@ -5,6 +5,8 @@ close. Wait for `logs_lost` in eu, and run `accept-loss` at us-1. Start us-3. If
 Control: us-3 keeps running, and the command is sent once us-1 has the alarm too.
 Promise: G17, M5: the alarm ends with `accept-loss`.
 Expected: 25 s after `accept-loss` has succeeded, no alarm is up, and a key becomes final.
+
+Tags: double
 """
 
 import time

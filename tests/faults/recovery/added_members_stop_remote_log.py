@@ -5,6 +5,8 @@ After 0.5 s, destroy us, kill and start region eu, and declare us and the added 
 Control: no member is added.
 Promise: G3, B12.
 Expected: the survivors still answer yes.
+
+Tags: double
 """
 
 import time

@@ -8,6 +8,8 @@ With CONTROL=1, no read fails.
 Promises: G1, G17, and the recovery in docs/runbook.md#several-damaged-disks.
 Expected: the 100 wins return, a new round becomes final, and the later event counts or an alarm reports its loss.
 After the replay, every replica counts that event once.
+
+Tags: double
 """
 
 import os

@@ -6,6 +6,8 @@ down. Follow docs/runbook.md: replay the score before and after the repair, and 
 Control: the `SEAL` is sent after the replay.
 Promise: G5, B8; the restore procedure (O16) keeps it in the same situation.
 Expected: a replay is acknowledged, and the final value is 900.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ batches. Region us is then destroyed, and region eu restarts. The operator decla
 Control: the partition heals before region us is destroyed.
 Promises: B11, G3, G5.
 Expected: every survivor answers yes for both updates, and a new round becomes final.
+
+Tags: double
 """
 
 import time

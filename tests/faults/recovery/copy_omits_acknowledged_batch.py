@@ -6,6 +6,8 @@ it copy what eu-2 has applied. Restart eu-2 with an empty disk, start eu-3, run 
 Control: eu-2 keeps its disk.
 Promises: G17, B12.
 Expected: the wins are intact, or there is an alarm and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ soon as it is ready. Fill a round with a and b, and read it as final. Kill eu-2 
 three, and fill the round with x and y. CONTROL=1 kills eu-1 as soon as `check-restart` passes.
 Promises: G17, G5. Only snapshots of the last processes are documented as undetectable.
 Expected: no replica gives another final value than a, b before `accept-loss`, and `logs_lost` is raised.
+
+Tags: double
 """
 
 import time

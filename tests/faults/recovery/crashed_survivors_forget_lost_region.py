@@ -5,6 +5,8 @@ eu, and declare us destroyed. Then bob gets two wins.
 Control: region eu is not restarted.
 Promise: Q18, B12.
 Expected: the race has exactly one event.
+
+Tags: double
 """
 
 import time

@@ -7,6 +7,8 @@ Promise: B12, G5.
 Expected: eu-1 does not answer yes.
 Cause: the pair receives the same messages as in a partition without a declaration, in which it must accept updates.
 journal/bugs/destroyed_replicas_keep_running.md has the proof.
+
+Tags: double
 """
 
 from fault_steps import IS_CONTROL, PAIR_NAMES, declare_destroyed, isolate_pair

@@ -5,6 +5,8 @@ heal. Declare both destroyed; in a second cluster, start eu-1 empty and declare 
 Control: both are started empty instead.
 Promise: G17, B12; docs/guarantees.md#not-survived.
 Expected: an alarm, and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

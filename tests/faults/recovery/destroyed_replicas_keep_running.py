@@ -7,6 +7,8 @@ Control: the pair is killed before the declaration, as the runbook demands.
 Promise: B9, B10, B11, B12, G5.
 Expected, first check: the 99 is refused, or the members raise an alarm after the heal. Second check: after the heal,
 the members agree on the final value 10, and eu-3 has never answered yes to 99.
+
+Tags: double
 """
 
 import time

@@ -6,6 +6,8 @@ two beside region us, and kill and start them again after 1.2 s. Start all other
 Control: the second start follows after 4 s.
 Promises: G17, B12.
 Expected: there is an alarm, and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

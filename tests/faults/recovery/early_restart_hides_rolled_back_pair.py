@@ -5,6 +5,8 @@ gracefully. Then put eu-5 on the side of eu-1. They acknowledge 99, and are kill
 empty, and seal the keyspace. CONTROL=1 leaves the other four running.
 Promises: G17, G5. Only snapshots of the last processes are documented as undetectable.
 Expected: `logs_lost` is raised, and the key is not final without 99.
+
+Tags: double
 """
 
 import time

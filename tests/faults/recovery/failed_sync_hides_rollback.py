@@ -6,6 +6,8 @@ b, and read it as final. Kill eu-1 and eu-2, put the copies back, start all thre
 CONTROL=1 omits the failed sync.
 Promises: G17, G5. Only snapshots of the last processes are documented as undetectable.
 Expected: no replica gives another final value than a, b before `accept-loss`, and `logs_lost` is raised.
+
+Tags: double
 """
 
 import time

@@ -6,6 +6,8 @@ read `FINAL` at eu-1. Heal, and read it again.
 Control: ap-1 is not cut off.
 Promise: G3, G5, B12.
 Expected: every final answer is 99, which ap-1 acknowledged.
+
+Tags: double
 """
 
 import time

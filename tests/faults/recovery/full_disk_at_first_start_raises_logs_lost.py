@@ -5,6 +5,8 @@ the limit, and wait until `check-restart` passes. Fill a round. Kill and start a
 CONTROL=1 sets no limit.
 Promises: G12 (resumes unaided), G8, G17 (restarts never raise `logs_lost`), M10.
 Expected: no alarm, and the second round becomes final.
+
+Tags: promise
 """
 
 import resource

@@ -4,6 +4,8 @@ Steps: kill us-4 and region ap, and declare ap destroyed. Run `replica add`, `ex
 us-4 destroyed too, and repeat the two changes. With CONTROL=1, us-4 keeps running, and only the changes are made.
 Promise: M8.
 Expected: each of the three outputs names us-4, and the changes succeed afterwards.
+
+Tags: promise
 """
 
 import time

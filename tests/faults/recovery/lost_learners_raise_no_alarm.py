@@ -5,6 +5,8 @@ wins there. Kill both, and delete both data directories. Start all nine, run `sc
 Control: only one data directory is deleted.
 Promises: G17, B12.
 Expected: the wins are intact, or there is an alarm and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

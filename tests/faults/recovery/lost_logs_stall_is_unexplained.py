@@ -4,6 +4,8 @@ Steps: empty two of three data directories, start them, and fill a round. After 
 condition of LatchdbSealsStalled. CONTROL=1 stalls the seal by a partition between two regions instead.
 Promises: M8, M6, M12.
 Expected: `explain` names a stream or `accept-loss`, and `latchdb_seal_lag_seconds` is above 0.
+
+Tags: double
 """
 
 import json

@@ -4,6 +4,8 @@ Steps: restore a backup into eu and us, and send `accept-loss` to us. Finish a r
 replica, start eu, and declare us destroyed. Report another result for the round, and run `accept-loss`, as the alarm
 says. CONTROL=1 sends the first `accept-loss` to eu.
 Promises: G5, B12, O16. Expected: SEALED, and the final value stays, since every update of the round has survived.
+
+Tags: double
 """
 
 import os

@@ -6,6 +6,8 @@ lost, and the partition heals. Each survivor lacks a batch that no log has, so t
 Control: no disk is lost.
 Promises: B11, G1.
 Expected: the counter is 4 at every replica.
+
+Tags: double
 """
 
 import time

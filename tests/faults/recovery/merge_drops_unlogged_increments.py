@@ -6,6 +6,8 @@ Control: no disk is lost.
 Promises: B11, G1.
 Expected: the counter is 8 at every replica.
 Cause: columns of 5 and 3 can stem from a common 0 or a common 3, so the merge takes the greater.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ succeeds. Later, eu-2 dies with its disk. Heal the partition, and start eu-2 wit
 Control: eu-1 is removed before the partition.
 Promise: G9, G17, O3.
 Expected: no alarm, and `schema seal` succeeds.
+
+Tags: promise
 """
 
 import time

@@ -5,6 +5,8 @@ eu refuses updates to the source. Follow docs/runbook.md: declare us destroyed, 
 and to the destination, and accept the loss. CONTROL=1 runs `schema seal` instead of the move.
 Promises: G17, O11, and the runbook's "while `logs_lost` is up, updates and threshold queries work".
 Expected: the final value has every acknowledged score.
+
+Tags: double
 """
 
 import contextlib

@@ -5,6 +5,8 @@ at every replica. Then start eu-3 from the copy.
 Control: eu-3 restarts with its current data directory.
 Promise: G9, G17, G21.
 Expected: no alarm, and `schema seal` succeeds.
+
+Tags: promise
 """
 
 import time

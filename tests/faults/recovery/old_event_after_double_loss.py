@@ -5,6 +5,8 @@ data of the other two, and start them. Accept the loss, and fire one new key. Ea
 Control: only the data of eu-1 is deleted.
 Promises: F9, G17.
 Expected: the old keys survive, and group "late" has only the event of the new key.
+
+Tags: double
 """
 
 from functools import partial

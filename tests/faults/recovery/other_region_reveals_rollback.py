@@ -5,6 +5,8 @@ read them in us. Kill both, put the copies back, and start region eu while it is
 Control: the copies are not put back.
 Promise: G17, B11.
 Expected: every replica has the wins, or there is an alarm. After the alarm, a backup in us has the wins.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ discard what eu has written to its `remote-N` files since its last sync, as a po
 declare us destroyed, replay the score, and accept the loss. CONTROL=1 discards nothing.
 Promises: G3, G17.
 Expected: no answer is `NEVER`, every survivor raises `logs_lost`, and the final value is 900.
+
+Tags: double
 """
 
 import os

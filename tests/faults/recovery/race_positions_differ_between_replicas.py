@@ -9,6 +9,8 @@ Steps, in a region of six:
 Control: eu-3, eu-4 and eu-5 keep running in step 3, so the admission survives.
 Promise: Q18, G5, B11, M7.
 Expected: all replicas give the same positions, and those of step 4 do not change at the heal.
+
+Tags: double, slow
 """
 
 import json

@@ -5,6 +5,8 @@ Destroy us, kill and start region eu, and declare us destroyed.
 Control: region eu is not restarted.
 Promise: Q16, G1.
 Expected: `OUTCOME` is never the refused ruling.
+
+Tags: double
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: of six replicas, partition eu-1 and eu-5, which acknowledge 99. Both lose
 eu-5 with an empty disk, and at once run `replica remove eu-1`. Seal the keyspace. CONTROL=1 omits `replica remove`.
 Promises: G17, G5; `replica remove` "is refused if that may be the second of two lost" disks.
 Expected: `logs_lost` is raised, and the key is not final without 99.
+
+Tags: double
 """
 
 import time

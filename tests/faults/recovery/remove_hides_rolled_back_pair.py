@@ -5,6 +5,8 @@ and kill them. Start eu-1 from the copy. Run `replica remove eu-5`, and `declare
 keyspace. CONTROL=1 starts eu-1 with an empty disk instead.
 Promises: G17, G5; `replica remove` "is refused if that may be the second of two lost" disks.
 Expected: `logs_lost` is raised, and the key is not final without 99.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ eu-1 from the copy, and wait until `check-restart` passes at eu-4. Then start eu
 Control: eu-1 gets an empty disk instead of the copy.
 Promise: G9, G17, G21.
 Expected: no alarm, and `schema seal` succeeds.
+
+Tags: promise
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: of six replicas, kill and remove eu-5. Later pause eu-1, remove it, and r
 Control: eu-1 is killed instead of resumed.
 Promise: G17, "`remove` loses nothing", and "a replica crashes, pauses or is cut off: no operator is needed".
 Expected: no alarm, and `schema seal` succeeds.
+
+Tags: promise
 """
 
 import time

@@ -6,6 +6,8 @@ eu-1 and eu-2, and start all three. Continue the session at each replica, and ru
 Control: only the data directory of eu-1 is deleted.
 Promise: G4.
 Expected: the session reads its win, or gets `LAGGING`. Every replica serves the new session.
+
+Tags: double
 """
 
 import time

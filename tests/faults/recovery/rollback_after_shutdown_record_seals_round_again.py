@@ -6,6 +6,8 @@ Kill eu-1 and eu-2, put the copies back, and start all three. Fill the round wit
 CONTROL=1 restarts eu-2 while eu-3 is running, so that it leaves no shutdown record.
 Promise: G17, G5, B12. The copies are not of the last processes, and the third holder has run since.
 Expected: no replica gives another final value than a, b before `accept-loss`, and some replica raises `logs_lost`.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ failure groups, declare that, and accept the loss. Roll eu-3 back to the copy. C
 The second check wipes two origins and the two learners instead, which stay members.
 Promise: G17.
 Expected: no survivor raises `logs_lost` again.
+
+Tags: promise
 """
 
 import time

@@ -6,6 +6,8 @@ Run `schema seal`, and ask for 100 wins.
 Control: eu-5 keeps its current data directory.
 Promise: G17, B12; docs/guarantees.md#not-survived.
 Expected: the wins are intact, or there is an alarm and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ kill them. Restart the other four gracefully, one at a time. Start eu-1 from the
 CONTROL=1 leaves the other four running.
 Promises: G17, G5. Only snapshots of the last processes are documented as undetectable.
 Expected: `logs_lost` is raised, and the key is not final without 99.
+
+Tags: double
 """
 
 import time

@@ -6,6 +6,8 @@ s. Restart eu-2 with an empty disk, whose syncs take 200 ms. One second after it
 Control: the second loss comes after `redundancy` at eu-2 is `two_copies`.
 Promise: G17, G5, B12.
 Expected: the round is still final as a, or it is pending and there is an alarm.
+
+Tags: double
 """
 
 import os

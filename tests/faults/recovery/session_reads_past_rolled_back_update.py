@@ -5,6 +5,8 @@ Write the 100th win, and read the yes in its session. Kill both, put the copies 
 Control: two batches are lost instead of one.
 Promises: G4, G18.
 Expected: every replica replies `LAGGING` to that session.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ follow docs/runbook.md: declare the two destroyed, and add eu-4 and eu-5. An app
 operator replays the score and accepts the loss. CONTROL=1 starts eu-1 and eu-2 again with empty disks instead.
 Promises: G5, G17, and the runbook's "a key that is closed but not final accepts them".
 Expected: the key is not final before `accept-loss`, and its final value is 900.
+
+Tags: double
 """
 
 from fault_steps import IS_CONTROL, declare_destroyed, list_alarms, query_replicas, retry_update

@@ -5,6 +5,8 @@ eu-1 as soon as `check-restart` passes. Fill a round with a and b, and read it a
 copies back, start all three, and fill the round with x and y. CONTROL=1 omits the failed sync.
 Promises: G17, G5. Only snapshots of the last processes are documented as undetectable.
 Expected: no replica gives another final value than a, b before `accept-loss`, and `logs_lost` is raised.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ with SIGTERM, and start it. Declare us destroyed, seal the key, and ask again.
 Control: region eu is stopped after 26 s.
 Promise: B12, G3.
 Expected: the answer is still yes. No disk of region eu has failed.
+
+Tags: double
 """
 
 import time

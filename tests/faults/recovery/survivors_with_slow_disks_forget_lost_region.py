@@ -6,6 +6,8 @@ Control: the syncs are not blocked.
 Promise: G3, B12.
 Expected: the survivors still answer yes.
 Cause: a replica answers from a batch of another region before its own region has that batch on disk.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ heal, and start them. Run `schema seal`, and ask for 100 wins.
 Control: only the data directory of eu-1 is deleted.
 Promise: G17, B12.
 Expected: the wins are intact, or there is an alarm and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

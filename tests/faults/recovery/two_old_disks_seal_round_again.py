@@ -7,6 +7,8 @@ running and has the first final value.
 Control: the two data directories are emptied instead, which the replicas detect.
 Promise: G5, B12, G17, B11.
 Expected: no replica gives another final value than a, b before `accept-loss`, and some replica raises an alarm.
+
+Tags: double, slow
 """
 
 import time

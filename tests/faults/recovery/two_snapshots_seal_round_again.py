@@ -7,6 +7,8 @@ Promise: G5, B12, G17.
 Expected: no replica gives another final value than a, b.
 Cause: the three disks equal those of a power loss at the time of the snapshots, so no replica can detect the rollback.
 docs/guarantees.md lists this limit, and journal/rollback-witnesses.md has the proof.
+
+Tags: double
 """
 
 import time

@@ -5,6 +5,8 @@ the 100th win. Kill the two, put the copies back, heal, and start them. Run `sch
 Control: the copies are not put back.
 Promises: G17, G18, B12.
 Expected: the alarm names every origin. There is no `NEVER` before `accept-loss`, and no nil for the session of the yes.
+
+Tags: double
 """
 
 import time

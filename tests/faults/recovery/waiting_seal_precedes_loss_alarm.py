@@ -5,6 +5,8 @@ seal` at eu-2. Restart the two with empty disks, and let them reach only region 
 Control: only the data directory of eu-1 is deleted.
 Promises: G17, B12.
 Expected: the wins are intact, or there is an alarm and no `NEVER` before `accept-loss`.
+
+Tags: double
 """
 
 import time

@@ -8,6 +8,8 @@ Control: the copies are not put back.
 Promise: G5, B12, G17.
 Expected: every replica raises `logs_lost`, and the second round gets no final value meanwhile. After a replay and
 `accept-loss`, both rounds are final as a, b everywhere. A witness that returns too late raises `disks_rolled_back`.
+
+Tags: double
 """
 
 import time

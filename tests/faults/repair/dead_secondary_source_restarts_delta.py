@@ -4,6 +4,8 @@ Steps: with default settings, cut eu from us. Write 400 MiB of 2,000-byte values
 Once the download has begun, kill eu-1, which scans half of the keys. With CONTROL=1, it is not killed.
 Promises: B11, G2.
 Expected: the running replicas have equal digests within 10 s of the kill. A slow machine that repeats no download passes too.
+
+Tags: promise
 """
 
 import time

@@ -6,6 +6,8 @@ CONTROL=1, no replica restarts. `retained_stream_count` is 4 instead of 64, whic
 `checkpoint_interval_ms` is 1,000.
 Promises: B6, and G2 for a store that takes over 10 s to copy.
 Expected: us downloads less than a quarter of the store, which it already has.
+
+Tags: promise
 """
 
 import time

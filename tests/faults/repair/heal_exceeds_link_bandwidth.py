@@ -5,6 +5,8 @@ Steps: with default settings, eu-3 receives nothing while eu-1 writes 24 MiB of 
 Promises: B11, G2.
 Expected: equal digests within 10 s of the heal.
 Cause: the data cannot be compressed, and no design moves it faster than the link.
+
+Tags: promise
 """
 
 from convergence import TIME_LIMIT_SECONDS

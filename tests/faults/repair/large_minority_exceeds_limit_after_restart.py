@@ -5,6 +5,8 @@ Restart another origin whose log lacks those updates, and write there. With CONT
 Promise: G15. A cut-off minority of a region refuses updates after writing 32 MiB, until the partition heals.
 Expected: the minority acknowledges about 32 MiB in all.
 Cause: a process that starts during the cut estimates the earlier writes from its own log.
+
+Tags: promise
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: in a region of 15 with default settings, write 48 MiB. Then cut its six o
 send one update to each origin. With CONTROL=1, nothing is written before the cut.
 Promise: G15, B1. A cut-off minority refuses updates only after it has written 32 MiB while cut off.
 Expected: no origin refuses the update with `minority_backlog_bytes`.
+
+Tags: promise
 """
 
 import time

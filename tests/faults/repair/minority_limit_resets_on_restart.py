@@ -5,6 +5,8 @@ and write again. Repeat that once more.
 Promise: G15. A cut-off minority of a region refuses updates after writing 32 MiB, until the partition heals.
 Expected: the minority acknowledges about 32 MiB in all.
 With CONTROL=1, eu-1 is not restarted.
+
+Tags: promise
 """
 
 import os

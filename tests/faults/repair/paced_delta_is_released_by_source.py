@@ -5,6 +5,8 @@ Promises: G9 (a replica with an empty disk repairs itself), and docs/operations.
 installed only as fast as data is evicted").
 Expected: eu-3 keeps its download, however slowly it installs it. It must not abandon two in a row with healthy sources.
 With CONTROL=1, the syncs of eu-3 are not delayed.
+
+Tags: hang, slow
 """
 
 import os

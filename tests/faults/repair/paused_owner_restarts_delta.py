@@ -5,6 +5,8 @@ has begun, pause ap-3 for 2 s. With CONTROL=1, it is not paused.
 `inbox_bytes` is 64 MiB, the default of a machine with 1 GiB.
 Promises: B11, G2, B6.
 Expected: all nine replicas have equal digests within 10 s of the resume, and ap-1 downloads the changes about once.
+
+Tags: promise
 """
 
 import time

@@ -5,6 +5,8 @@ change only 200 KB of state. Restart eu-2 with an empty disk, and wait until it 
 is left alone.
 Promises: B6, and G2 for a store that takes over 10 s to copy.
 Expected: ap downloads less than a quarter of the store, which it already has. Five other replicas can send the 200 KB.
+
+Tags: promise
 """
 
 import time

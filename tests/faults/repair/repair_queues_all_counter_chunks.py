@@ -4,6 +4,8 @@ Steps: with inbox_bytes = 8 MiB, write 48 MB of `map(counter)` boards. eu-3 retu
 its queue at the end of the download. With CONTROL=1, the boards are of type `map(max)`.
 Promise: R1.
 Expected: the queue has less than three times `inbox_bytes`.
+
+Tags: crash
 """
 
 import os

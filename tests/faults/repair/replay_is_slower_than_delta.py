@@ -4,6 +4,8 @@ Steps: with default settings, a round trip of 300 ms and 3% loss, cut eu from us
 Heal. With CONTROL=1, each writes twice as much, which selects a state delta.
 Promises: B11, G2.
 Expected: equal digests within 10 s of the heal. Twice the data takes half of that, and the replicas are 90% idle.
+
+Tags: promise
 """
 
 import time

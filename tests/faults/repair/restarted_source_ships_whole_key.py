@@ -4,6 +4,8 @@ Steps: as in `one_member_ships_whole_key`, but the replicas of eu checkpoint, an
 heal. With CONTROL=1, no member is added.
 Promise: B6.
 Expected: us downloads less than a quarter of the sets, of which it lacks 20 members in 200,000.
+
+Tags: promise
 """
 
 from harness import run_checks

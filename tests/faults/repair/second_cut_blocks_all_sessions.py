@@ -5,6 +5,8 @@ delta, cut it off again. At each replica of eu, start a new session, write a key
 Promise: G14. While a region is cut off, updates and thresholds continue.
 Expected: within 20 s, every replica of eu answers the threshold of a new session.
 With CONTROL=1, the second cut begins 25 s later.
+
+Tags: hang
 """
 
 import os

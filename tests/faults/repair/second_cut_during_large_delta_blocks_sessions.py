@@ -5,6 +5,8 @@ the delta, cut eu off again. At eu-1, start a new session, write a key, and quer
 Promise: G14. While a region is cut off, updates and thresholds continue.
 Expected: within 8 s, eu-1 answers the threshold of a new session.
 With CONTROL=1, the second cut begins after the whole delta is installed.
+
+Tags: hang
 """
 
 from convergence import IS_CONTROL

@@ -6,6 +6,8 @@ Promise: G14. While a region is cut off, updates and thresholds continue.
 Expected: within 8 s, eu-1 answers the threshold of a new session.
 Cause: without room for the whole delta, eu-1 installs a part, and its tokens cover positions that it cannot reach.
 With CONTROL=1, the files have no limit.
+
+Tags: hang
 """
 
 from convergence import IS_CONTROL

@@ -4,6 +4,8 @@ Steps: with default settings, eu-3 receives nothing while eu-1 writes 24 MiB of 
 2 MiB/s. With CONTROL=1, the bandwidth is not limited.
 Promises: B6, G9.
 Expected: equal digests within 60 s of the heal, after less than 48 MiB.
+
+Tags: hang
 """
 
 from harness import Cluster, Verdict, run_checks

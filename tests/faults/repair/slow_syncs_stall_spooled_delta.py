@@ -3,6 +3,8 @@
 Steps: with `inbox_bytes` of 4 MiB, cut eu from us, and write 100 MiB in us. Make each sync of eu-1 take 500 ms, and heal.
 Promise: G2. Expected: eu-1 has the state of its peers within 10 s after they have converged.
 With CONTROL=1, the syncs are not delayed.
+
+Tags: promise
 """
 
 import time

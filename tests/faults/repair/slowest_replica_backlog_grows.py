@@ -4,6 +4,8 @@ Steps: offer eu-1 and eu-2 500,000 leaderboard updates a second for 20 s. eu-3 r
 `inbox_bytes` is 64 MiB, the default of a machine with 1 GiB. With CONTROL=1, eu-3 runs all the time.
 Promise: R5.
 Expected: eu-3 never lacks 3 million of the updates that eu-1 has applied.
+
+Tags: crash
 """
 
 from harness import run_checks

@@ -4,6 +4,8 @@ Steps: as in `slowest_replica_backlog_grows`, with a sealable leaderboard. With 
 Promise: R5.
 Expected: eu-3 never lacks 3 million of the updates that eu-1 has applied.
 Cause: a replica that keeps up sheds only bulk updates, so that one slow machine does not stop prizes and rounds.
+
+Tags: promise
 """
 
 from harness import run_checks

@@ -5,6 +5,8 @@ With CONTROL=1, the same amount is written in values of 2,000 bytes. `inbox_byte
 with 2 GiB. With DEFAULTS=1, nothing is set, and 1,200 MiB are written.
 Promises: B11, G2, B6.
 Expected: all replicas have equal digests within 10 s of the heal. A slow machine that repeats no download passes too.
+
+Tags: hang
 """
 
 import os

@@ -5,6 +5,8 @@ is 64 MiB, and `memory_limit_bytes` is 128 MiB, so that eviction runs. With EVIC
 With CONTROL=1, it is the default too, and only eu writes.
 Promises: B11, G2, B6.
 Expected: equal digests within 10 s of the heal. A slow machine that repeats no download passes too.
+
+Tags: hang
 """
 
 import os

@@ -3,6 +3,8 @@
 Steps: `ALLOF` waits for 20 s on a met threshold of `wins` and an unmet one of `best`. Move `wins`.
 With CONTROL=1, the threshold of `wins` is unmet too.
 Promises: Q8, O12. Expected: `RETIRED`, as a new request gets, within 5 s of the move.
+
+Tags: hang
 """
 
 from concurrent.futures import ThreadPoolExecutor

@@ -4,6 +4,8 @@ Steps: cut eu off from us. Seal `wins` in eu, and `best` in us, so that both com
 CONTROL=1 seals nothing in us.
 Promise: Q19 ("it completes after a timeout once all members return").
 Expected: `wins` becomes final without the late win.
+
+Tags: wrong
 """
 
 import time

@@ -3,6 +3,8 @@
 Steps: interrupt `replica remove-region eu` once eu refuses updates. Run `schema seal` in us. eu has the cluster's first
 member. CONTROL=1 drains us instead, and seals in eu.
 Promise: Q19. Expected: the seal succeeds within 20 s, or is refused before its keyspace stops accepting updates.
+
+Tags: hang
 """
 
 import os

@@ -5,6 +5,8 @@ seal` at us-1.
 Control: no partition.
 Promise: Q19, G7. Every member runs, and answers the replica that has the request.
 Expected: the seal completes within 40 s.
+
+Tags: hang
 """
 
 import time

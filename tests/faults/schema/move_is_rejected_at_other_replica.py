@@ -6,6 +6,8 @@ lacks the proposal. Run the same command at eu-2, which has it. Heal once both h
 CONTROL=1 omits the cut and the growth.
 Promises: O12, Q2 (only UNKNOWN may take effect).
 Expected: each command succeeds or ends with UNKNOWN, or the source stays open.
+
+Tags: promise
 """
 
 import random

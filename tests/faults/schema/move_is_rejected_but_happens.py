@@ -5,6 +5,8 @@ would exceed the memory limit. The command repeats its request. Heal once it has
 GROWTH=0 omits the growth. CONTROL=1 omits the cut too.
 Promises: O12, Q2 (only UNKNOWN may take effect).
 Expected: the command ends with UNKNOWN, or the source stays open.
+
+Tags: promise
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: under a memory limit of 16 MiB, write and seal 48 MB of records, which mo
 meanwhile sample the size of each store. With CONTROL=1, the record has a `max` instead of its `counter`.
 Cause: a key with counters leaves memory only once it is final, and no key of a destination is final before the move ends.
 Promises: R3, R1, O12. Expected: the move is refused, or no store exceeds twice the limit.
+
+Tags: crash
 """
 
 import subprocess

@@ -4,6 +4,8 @@ Steps: close rounds, which move to cold files. Partition the replicas, flip a bi
 once both have raised `cold_file_damaged`. Move the keyspace. With CONTROL=1, no bit is flipped.
 Cause: only the first member copies the keys, and it repairs itself only while no other replica is damaged.
 Promises: O12, R4. Expected: the move succeeds within 15 s.
+
+Tags: hang
 """
 
 import os

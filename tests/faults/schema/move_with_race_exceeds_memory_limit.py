@@ -4,6 +4,8 @@ Steps: under a memory limit of 16 MiB, write 4 million events to a tally whose r
 move to disk. Run `schema move`, and meanwhile sample the size of each store, and write new keys to another keyspace.
 CONTROL=1 leaves `first` out of the trigger.
 Promises: R3, R1, O12. Expected: the move is refused, or no store exceeds twice the limit.
+
+Tags: crash
 """
 
 import os

@@ -7,6 +7,8 @@ numbers, so that its region forgets the dot, and the retry must get `EXPIRED`.
 CONTROL=1 moves nothing, and retries in `shots`.
 Promises: G6 and Q6 (a retried update counts once), O11.
 Expected: the total is 5.
+
+Tags: wrong
 """
 
 import os

@@ -5,6 +5,8 @@ write an unrelated key at eu-1, and join that session at us-2. Send us-2 the pip
 `TALLY new:b e1`. With CONTROL=1, the TALLY is sent after the reply to PROGRESS.
 Promise: Q21 (a pipeline behaves as if its commands ran one at a time).
 Expected: once PROGRESS has returned a value, the TALLY succeeds or gets a transient error.
+
+Tags: wrong
 """
 
 import os

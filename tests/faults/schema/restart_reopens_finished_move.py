@@ -3,6 +3,8 @@
 Steps: with regions eu and us, move the tally `wins` to `wins_v2`, and use it. Kill every replica, and start only eu,
 whose logs have the whole copy. CONTROL=1 leaves the move out.
 Promises: G14, G8, B1, O11. Expected: eu acknowledges TALLY and serves FEED, as for any keyspace that is not sealable.
+
+Tags: hang
 """
 
 import os

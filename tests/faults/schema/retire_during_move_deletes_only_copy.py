@@ -4,6 +4,8 @@ Steps: start `schema move`, and stop one replica so that the move waits. Run `sc
 who abandons the partial copy would. Start the replica again. CONTROL=1 leaves the retirement out.
 Promise: the schema rejects any change of a keyspace that is part of a move (`SchemaError::Moving`).
 Expected: the retirement fails at once, adds no catalog change, and the key is in the source or the destination.
+
+Tags: loss
 """
 
 import os

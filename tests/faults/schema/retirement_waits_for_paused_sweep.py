@@ -5,6 +5,8 @@ consumer for it, and run `schema retire` before the replicas have read the first
 CONTROL=1 waits until the group has an event.
 Promise: O10; docs/operations.md#retire-a-keyspace (updates get REFUSED only "during the last count").
 Expected: the command fails and prints the counts, and the keyspace accepts updates.
+
+Tags: hang
 """
 
 import os

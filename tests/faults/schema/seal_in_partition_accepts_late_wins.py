@@ -4,6 +4,8 @@ Steps: cut eu off from us, seal `badges` and `wins` in eu, and send a win to eac
 lose us, and replay its win before `accept-loss`. With CONTROL=1, the partition follows the seal, and there is no second check.
 Promise: Q19.
 Expected: the seal completes without the late wins, and with the replayed one.
+
+Tags: wrong
 """
 
 from fault_steps import IS_CONTROL, declare_destroyed

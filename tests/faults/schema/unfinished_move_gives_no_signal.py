@@ -5,6 +5,8 @@ only the metric.
 Promises: M9, M6, M8.
 Expected: `latchdb_keyspace_refusing_updates` has both keyspaces exactly while updates are refused, `EXPLAIN` of a key of the destination gets `LAGGING`,
 and `cancel-move` of the destination fails.
+
+Tags: promise
 """
 
 import os

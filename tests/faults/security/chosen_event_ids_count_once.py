@@ -6,6 +6,8 @@ replica, and send them again.
 Promise: an acknowledged event counts, and counts once.
 Expected: both tallies have the total 2.
 With CONTROL=1, the hashes differ.
+
+Tags: wrong
 """
 
 import json

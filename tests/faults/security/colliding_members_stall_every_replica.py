@@ -5,6 +5,8 @@ descending order. Compare the CPU time that another replica uses for the two.
 Promises: R9 (no request stalls a replica), Q1.
 Expected: the crafted members take less than five times the CPU time of the others, plus a second.
 CONTROL=1: one byte of the crafted members differs, so their hashes do too.
+
+Tags: crash
 """
 
 import os

@@ -5,6 +5,8 @@ Steps: token `game` may write `shots`, and token `guest` only `visits`. `game` c
 Promise: S3 (no right implies another).
 Expected: the increment of `game` gets `OK`.
 CONTROL=1: `guest` uses a writer of its own.
+
+Tags: crash
 """
 
 import os

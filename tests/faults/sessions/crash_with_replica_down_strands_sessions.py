@@ -5,6 +5,8 @@ With CRASHED=eu-1, only that replica crashes. CONTROL=1 starts eu-3 too.
 Promises: G8 (each catches up before it answers), G6, G4. For this fault, docs/guarantees.md#only-delayed lists only
 seals, and updates to sealable keys.
 Expected: within 20 s, the session of the writer can query again, and reads its win.
+
+Tags: hang
 """
 
 import os

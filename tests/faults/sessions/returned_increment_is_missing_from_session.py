@@ -5,6 +5,8 @@ us-2. Take a writer at eu-1, and use it at once at us-2, which has not applied i
 increment to eu, eu returns it to us, and us-1 logs it. Read the key in the same session at us-2.
 With CONTROL=1, us-2 has applied the registration before the increment arrives.
 Promises: B13, G4. Expected: after `OK`, `ATLEAST` replies 1 or `LAGGING`, never nil.
+
+Tags: wrong
 """
 
 import time

@@ -4,6 +4,8 @@ Steps: under release 0.2.0 (`LATCHDB_0_2_0`), replace eu-1 by eu-4. Upgrade each
 Kill eu-3 when that command has returned. Read a feed, and write 48 MiB at the other two.
 CONTROL=1 leaves the earlier replacement out.
 Promises: G7, G19, O21. Expected: two of three failure groups deliver events, and accept updates.
+
+Tags: hang
 """
 
 import os

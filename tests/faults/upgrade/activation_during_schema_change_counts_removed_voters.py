@@ -4,6 +4,8 @@ Steps: under release 0.2.0 (`LATCHDB_0_2_0`), replace eu-1 by eu-4. Upgrade each
 meanwhile start `schema apply` and then `activate-version 5`. Kill eu-3 when that has returned. Read a feed.
 With CONTROL=1, `schema apply` has returned before the pause.
 Promises: G7, G19, O21. Expected: two of three failure groups are no minority, and FEED is not LAGGING.
+
+Tags: hang
 """
 
 import os

@@ -6,6 +6,8 @@ Control: the hashes differ.
 Promises: G6, Q3.
 Expected: the tally has the total 2.
 Cause: the keyspace has stored only XXH3 hashes, so another hash would count each redelivered event twice.
+
+Tags: wrong
 """
 
 import json

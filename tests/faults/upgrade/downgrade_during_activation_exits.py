@@ -5,6 +5,8 @@ Steps: start two regions with release 0.2.0 (`LATCHDB_0_2_0`), and upgrade every
 With CONTROL=1, the activation is a dry run.
 Cause: the activation is a proposal that another replica may already have seen as final, so it cannot be withdrawn.
 Promise: O21. Expected: eu-3 has not exited 5 s after the next seal.
+
+Tags: promise
 """
 
 import os

@@ -7,6 +7,8 @@ original file back, as docs/runbook.md says, and start the cluster.
 Control: no foreign segment, and no edit.
 Promise: G11, O22.
 Expected: no replica has the other cluster's data or catalog; eu-1 starts under its original genesis.
+
+Tags: loss
 """
 
 import json

@@ -5,6 +5,8 @@ in a log segment that its replicas began after a restart. Put that segment of eu
 unused number, and upgrade. With CONTROL=1, no segment is copied.
 Cause: a segment of version 1 names no cluster, and its streams look like those of a cut-off pair.
 Promises: G11, O22. Expected: no replica has the other cluster's key.
+
+Tags: wrong
 """
 
 import shutil

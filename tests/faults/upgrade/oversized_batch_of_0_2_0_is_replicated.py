@@ -5,6 +5,8 @@ BATCH of 32,000 tallies to eu-1, which logs a batch of over 64 MiB. Kill every r
 and seal a round. CONTROL=1 adds 100 groups.
 Promises: G7, G2.
 Expected: a round becomes final within 120 s, and all replicas then have the tallies of that batch.
+
+Tags: crash
 """
 
 import json

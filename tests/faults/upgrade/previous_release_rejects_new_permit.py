@@ -4,6 +4,8 @@ Steps: start a cluster with release 0.2.0, whose path is in LATCHDB_0_2_0. Add r
 start its replicas with 0.2.0. CONTROL=1 runs `replica add` with 0.2.0.
 Promise: O21. Any release that supports the active wire version can run in the cluster, in any mix.
 Expected: the replicas of us become ready.
+
+Tags: promise
 """
 
 import os

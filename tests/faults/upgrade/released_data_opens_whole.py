@@ -3,6 +3,8 @@
 Steps: for an original and a restored cluster that lib/release_fixtures.py wrote with release 0.2.0, start the data
 directories, restart them, activate the newest wire version, and restore the backup.
 Expected: each time, every replica has the recorded replies and rows, and a redelivered event or increment counts once.
+
+Tags: promise, no_control
 """
 
 from functools import partial

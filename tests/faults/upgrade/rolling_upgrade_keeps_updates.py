@@ -4,6 +4,8 @@ Steps: while one client counts wins, increments a counter and seals rounds in tw
 replica at a time. Take one replica back and forth again, and activate the newest wire version.
 Promises: O7, O21, G1, G6.
 Expected: no request fails, every replica has every update, and the old executable then exits with status 3.
+
+Tags: promise, no_control
 """
 
 import os

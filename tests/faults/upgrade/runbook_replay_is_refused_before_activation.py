@@ -5,6 +5,8 @@ different result for one round in each region. Lose us. Follow docs/runbook.md#l
 `accept-loss`. CONTROL=1 activates wire version 5 before the loss.
 Promise: docs/runbook.md#replay-and-accept-a-loss, and the output of `declare-destroyed` ("final answers ... now wait").
 Expected: the replay is acknowledged and the round ends in a conflict, or `declare-destroyed` does not say that it can be.
+
+Tags: loss
 """
 
 import os

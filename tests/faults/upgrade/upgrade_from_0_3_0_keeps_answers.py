@@ -7,6 +7,8 @@ wire version, and restart one replica of each region.
 Promises: O7, O21, G1, G4, G5, G6, Q18.
 Expected: every request succeeds within its retries, sessions read their own updates, and every replica has every update
 and the first race positions that were read. Release 0.3.0 reads the backup, and exits with status 3 after the activation.
+
+Tags: promise, no_control
 """
 
 import os

@@ -4,6 +4,8 @@ Steps: as in released_data_opens_whole, also for the cluster of lib/operations_f
 without region us, whose updates it has only in its `remote-N` files. CONTROL=1 deletes those files, and expects the
 updates to be missing.
 Expected: every replica has the recorded replies and rows, and the updates of region us.
+
+Tags: promise
 """
 
 from functools import partial
