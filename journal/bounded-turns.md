@@ -4,7 +4,7 @@
 
 One thread answers every request, so any loop whose length a client or the data controls delays all other clients. The target is
 that a heavy request takes 1 s, and that no other waits 50 ms for it. Reading the loops of a turn found the cases below, and
-`scripts/measure_stalls.py` reproduces them on three local replicas.
+`benchmarks/measure_stalls.py` reproduces them on three local replicas.
 
 All figures are from a shared machine with 32 cores and a load average of 40 to 140. There, the slowest query of an idle replica
 takes 5 to 20 ms. "Before" is `997af61`. Rows with † were measured on a build without link-time optimization.

@@ -198,7 +198,7 @@ failure counted as late, and delayed the repair of lost ones. It is now at most 
 timeout, but the closes had another reason: probes were late, so replicas judged their mirrors and origins dead.
 
 ```sh
-scripts/measure_repair.py pause --directory D --regions 2 --replicas-per-region 39 --keys 300000 --rate 50000 \
+benchmarks/measure_repair.py pause --directory D --regions 2 --replicas-per-region 39 --keys 300000 --rate 50000 \
     --fault-s 8 --recovery-s 8 --send-interval-us 20000 --probe-rate 10    # the generator on two other cores
 ```
 

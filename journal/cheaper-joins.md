@@ -67,7 +67,7 @@ before and 54 to 60% after. That one run cannot resolve the gain. It was not mea
 
 ## Against Valkey
 
-`scripts/compare_valkey.py --duration-s 3 --cases updates`, once for each commit, one after the other on an idle machine.
+`benchmarks/compare_valkey.py --duration-s 3 --cases updates`, once for each commit, one after the other on an idle machine.
 Figures are millions of durable updates a second: the median of three runs, and the range.
 
 | | `b70c83b` | `5df1fd4` |

@@ -82,7 +82,7 @@ in pages of 4 MiB. It is not compacted: indexes are positions in it, and retired
 
 ## Against a new cluster
 
-`scripts/measure_age.py`: two clusters of three replicas with a million keys each, in memory-backed directories, at a load average of
+`benchmarks/measure_age.py`: two clusters of three replicas with a million keys each, in memory-backed directories, at a load average of
 50 to 100. Each cell is aged divided by new, of the medians of three alternating runs. A new cluster had 0.4 to 1.0 ms, 8 to 9 ms,
 96 to 107 MiB, 88 MiB and 0.4 to 0.7 s. The changes were not measured one by one.
 

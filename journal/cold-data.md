@@ -37,7 +37,7 @@ independently, so no peer has the same block.
 
 ## Measurements
 
-`scripts/measure_cold_data.py`, three replicas on one 32-core machine with a load average of 30 to 110. One run each.
+`benchmarks/measure_cold_data.py`, three replicas on one 32-core machine with a load average of 30 to 110. One run each.
 
 | | 64 MiB limit | 2,450 MiB limit |
 |---|---|---|
@@ -74,7 +74,7 @@ Scans took up to 4.4 s, and nothing is installed before they end.
 | Cold files were scanned by the low-priority threads that also flush and merge. | State deltas have their own threads, at normal priority. |
 | 32 queries got `LAGGING`. A test reproduces that with a wait that ends while its key is being read. | A query waits up to 250 ms longer for the read. |
 
-`scripts/measure_repair.py heal` with 2 regions of 3 replicas, 6 million keys, a limit of 500 MB and 800,000 updates/s, at a load average of 50 to 150:
+`benchmarks/measure_repair.py heal` with 2 regions of 3 replicas, 6 million keys, a limit of 500 MB and 800,000 updates/s, at a load average of 50 to 150:
 
 | Cut | Build | Installation | CPU of each replica | Converged after |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Random faults had missed every wrong answer of release 0.1.0, because the recorder uses dots correctly and runs few operator
-commands. `scripts/fault_runs` adds stock clients that misuse dots, and sequences of commands.
+commands. `tests/soak` adds stock clients that misuse dots, and sequences of commands.
 [Verification](../docs/verification.md#runs) has the method and the current results.
 
 ## What found what

@@ -112,7 +112,7 @@ and client threads had them too.
 The heap now has small pages, so a fault takes microseconds. Returning small pages is slow in turn: freeing 400 MB
 stalled one call for 121 ms. So a background thread purges the heap every 10 s (`crates/latchdb/src/allocator.rs`).
 
-Three replicas of two cores, 30 million keys and 2 million updates/s, in runs of 8 s with `scripts/measure_region.py`.
+Three replicas of two cores, 30 million keys and 2 million updates/s, in runs of 8 s with `benchmarks/measure_region.py`.
 Figures are the acknowledgement p99 in milliseconds. The machine ran only these benchmarks, two clusters at a time.
 
 | Store | Heap | `peak` | 90% new keys | Resident, MiB |

@@ -23,7 +23,7 @@ the cap is an error for `REACHED`, because an empty list would stay empty withou
 
 ## Measurements
 
-`scripts/measure_stalls.py standings`, on a shared machine with 32 cores and a load average of 70 to 100, at 50,000 updates a second of which
+`benchmarks/measure_stalls.py standings`, on a shared machine with 32 cores and a load average of 70 to 100, at 50,000 updates a second of which
 nearly all raise a score. Median round trip of 200, in ms. The Rust client was timed by a separate program, in another run.
 
 | 50 members; 1M members | RESP | HTTP | Python | Rust |

@@ -20,7 +20,7 @@ its resumption until it accepts updates and lags by under 500 ms, while the load
 machine whose load varied between 16 and 45 on 32 cores, so differences under 30% mean little.
 
 ```sh
-scripts/measure_repair.py pause --directory sweep --keys $KEYS --rate 2000000 --fault-s 1 2 4 8 16 --recovery-s 12 \
+benchmarks/measure_repair.py pause --directory sweep --keys $KEYS --rate 2000000 --fault-s 1 2 4 8 16 --recovery-s 12 \
     --set=settings.replication.{cache_bytes_per_region=1000000000,inbox_bytes=2000000000} \
     --set=settings.replication.state_delta_threshold_bytes=$THRESHOLD # 2000000000 for replay, 12000000 for deltas
 ```
@@ -90,7 +90,7 @@ With every key changed, that is about 7 s on a median machine and 11 s on the sl
 
 Together with the faster scan and installation of the store, on local processes:
 
-| Scenario of `scripts/measure_repair.py` | `8c288d4` | After |
+| Scenario of `benchmarks/measure_repair.py` | `8c288d4` | After |
 |---|---|---|
 | `heal`: 2 regions of 3, 30 million keys, 15 million changed on each side | 8.6 s | 4.3 to 5.6 s in three runs |
 | `heal`: 2 regions of 14, 2 million keys | 4.8 s | 2.3 s |
@@ -274,7 +274,7 @@ becomes a source. Holding feeds back cannot ensure that, so each share starts wi
 
 ### Local measurements
 
-`scripts/measure_repair.py`, two cores for each replica, on a machine whose load was 60 to 140 on 32 cores. **Differences under 30% mean
+`benchmarks/measure_repair.py`, two cores for each replica, on a machine whose load was 60 to 140 on 32 cores. **Differences under 30% mean
 little.** Each step was switched off alone in one build. The variants ran one after another, not alternately. "Before" and the `heal` column were
 built without link-time optimization, so "Before" is comparable only in that column. The local network costs far less than that of the 200 machines.
 

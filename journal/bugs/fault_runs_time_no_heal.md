@@ -18,4 +18,4 @@ failed its check that every kind of reply occurs. The cluster is now whole for a
 **Results.** Each of the 12 scenarios ran once with seed 2, at a load average of 170 to 300, and had no violation. Digests were equal at most 0.4 s
 after the recorder's last update. No operator command needed a retry.
 
-**Tests.** `scripts/fault_runs/run.py`.
+**Tests.** `tests/soak/run.py`.

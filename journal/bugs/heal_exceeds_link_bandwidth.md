@@ -17,7 +17,7 @@ One replica behind a link of limited bandwidth, on one machine at a load average
 The link of these runs is a Python proxy, which delivered about nine tenths of its nominal rate.
 
 Without a limit on the bandwidth, on 2 regions of 3 replicas, at a load average of 100 to 220 on 32 cores. Each row is one run of
-`scripts/measure_heals.py --keys 6000000 --fault-s 40 --distribution=uniform --mix=tally=25,counter=50,slots=3`, with 32 to 33 million updates during the fault:
+`benchmarks/measure_heals.py --keys 6000000 --fault-s 40 --distribution=uniform --mix=tally=25,counter=50,slots=3`, with 32 to 33 million updates during the fault:
 
 | Fault | Equal digests after | Received | Rate | Where the time went |
 |---|---|---|---|---|
@@ -36,4 +36,4 @@ Each took one state delta. The only timer in the three traced rows is the 0.25 s
 load. Queries wait for that model, and further ones are dropped meanwhile, which is what only those two runs showed. With 36 million updates on a busy machine, a generator
 was seen to wait for minutes after its last update, with the cluster idle. It now times convergence while the model catches up.
 
-**Tests.** `repair/heal_exceeds_link_bandwidth`, which is expected to fail. `scripts/measure_heals.py` times heals without a limit on the bandwidth.
+**Tests.** `repair/heal_exceeds_link_bandwidth`, which is expected to fail. `benchmarks/measure_heals.py` times heals without a limit on the bandwidth.
