@@ -1,0 +1,653 @@
+# Journal
+
+A file in this directory records one design decision: the problem, each option with its numbers, and the wrong guesses. A file in
+`bugs/` records one bug, and most have the name of the [fault script](../tests/faults/README.md) that shows it. Older entries use some
+[earlier terms](structure.md#terms). The assignment to mechanisms below is model-labelled.
+
+## Commit, broadcast and failures
+
+- [Admitting a stream without closing one](admission.md)
+- [Broadcast shape, ticks and the number of packets](broadcast.md)
+- [Bugs in the replication protocol, and what found them](bugs.md)
+- [Closed streams and removed members](closed-streams.md)
+- [Dialing](dialing.md)
+- [Few origins](few-origins.md)
+- [An old copy of `peer_logs`](outdated-peer-logs.md)
+- [A crate for the safety rules, and its model check](safety-core.md)
+- [Slow is failed](slow-is-failed.md)
+- [Recognizing a token that implies a lost update](stale-streams.md)
+- [A failed voter loses ties](tie-loser.md)
+- [When a log may be truncated](truncation.md)
+- [Two hubs](two-hubs.md)
+- [Urgent sections first](urgent-first.md)
+- [The stages of validation](validation-stages.md)
+
+<details><summary>Bugs</summary>
+
+- [ballot_backoff_delays_seals](bugs/ballot_backoff_delays_seals.md)
+- [broken_link_refuses_sealable_updates](bugs/broken_link_refuses_sealable_updates.md)
+- [busy_engine_resets_peer_connections](bugs/busy_engine_resets_peer_connections.md)
+- [cluster_proxy_delivers_for_dead_senders](bugs/cluster_proxy_delivers_for_dead_senders.md)
+- [first_voter_crash_with_group_down_fills_log](bugs/first_voter_crash_with_group_down_fills_log.md)
+- [former_contact_stays_unreachable](bugs/former_contact_stays_unreachable.md)
+- [group_restart_with_group_down_fills_log](bugs/group_restart_with_group_down_fills_log.md)
+- [group_restart_with_group_down_refuses_fills](bugs/group_restart_with_group_down_refuses_fills.md)
+- [home_updates_refused_during_region_cut](bugs/home_updates_refused_during_region_cut.md)
+- [late_update_refuses_other_keys](bugs/late_update_refuses_other_keys.md)
+- [learner_reports_lag_for_undefined_trigger](bugs/learner_reports_lag_for_undefined_trigger.md)
+- [log_line_follows_exit_error](bugs/log_line_follows_exit_error.md)
+- [outdated_probe_reply_blocks_restart](bugs/outdated_probe_reply_blocks_restart.md)
+- [overdue_update_fails_in_healthy_keyspace](bugs/overdue_update_fails_in_healthy_keyspace.md)
+- [region_restart_in_cut_refuses_rounds](bugs/region_restart_in_cut_refuses_rounds.md)
+- [repeated_graceful_restart_refuses_fills](bugs/repeated_graceful_restart_refuses_fills.md)
+- [repeated_group_restart_refuses_fills](bugs/repeated_group_restart_refuses_fills.md)
+- [replica_stays_in_catch_up](bugs/replica_stays_in_catch_up.md)
+- [restart_just_after_peer_stop_refuses_fills](bugs/restart_just_after_peer_stop_refuses_fills.md)
+- [restart_with_replica_down_fills_log](bugs/restart_with_replica_down_fills_log.md)
+- [restarted_replica_keeps_log](bugs/restarted_replica_keeps_log.md)
+- [rotation_after_silent_failure_refuses_fills](bugs/rotation_after_silent_failure_refuses_fills.md)
+- [sealing_keyspace_accepts_no_replay](bugs/sealing_keyspace_accepts_no_replay.md)
+- [slow_region_restart](bugs/slow_region_restart.md)
+- [stalled_peer_connection_is_kept](bugs/stalled_peer_connection_is_kept.md)
+- [unknown_stream_in_reply_panics](bugs/unknown_stream_in_reply_panics.md)
+
+</details>
+
+## Disks and files
+
+- [The identity of files](file-identity.md)
+- [Log format and disk pacing](log-format.md)
+- [Restoring the second copy](two-copies.md)
+
+<details><summary>Bugs</summary>
+
+- [barrier_waits_for_stream_of_lost_disk](bugs/barrier_waits_for_stream_of_lost_disk.md)
+- [corrupt_copy_outvotes_last_correct_copy](bugs/corrupt_copy_outvotes_last_correct_copy.md)
+- [corrupt_small_file_raises_no_alarm](bugs/corrupt_small_file_raises_no_alarm.md)
+- [corrupt_state_answers_under_load](bugs/corrupt_state_answers_under_load.md)
+- [damaged_peer_ends_digest_dispute](bugs/damaged_peer_ends_digest_dispute.md)
+- [deleted_stray_copy_stops_seals](bugs/deleted_stray_copy_stops_seals.md)
+- [divergent_replica_keeps_answering](bugs/divergent_replica_keeps_answering.md)
+- [failed_discard_leaves_replica_damaged](bugs/failed_discard_leaves_replica_damaged.md)
+- [failed_start_hides_damage](bugs/failed_start_hides_damage.md)
+- [failed_sync_ends_start](bugs/failed_sync_ends_start.md)
+- [initial_catalog_keeps_first_segment](bugs/initial_catalog_keeps_first_segment.md)
+- [read_error_discards_all_copies](bugs/read_error_discards_all_copies.md)
+- [repetition_acknowledged_on_no_disk](bugs/repetition_acknowledged_on_no_disk.md)
+- [second_close_after_three_disk_losses](bugs/second_close_after_three_disk_losses.md)
+- [segment_replaced_by_older_copy](bugs/segment_replaced_by_older_copy.md)
+- [slow_disk_close_livelock](bugs/slow_disk_close_livelock.md)
+- [start_read_error_deletes_checkpoints](bugs/start_read_error_deletes_checkpoints.md)
+- [unreadable_sector_prevents_start](bugs/unreadable_sector_prevents_start.md)
+
+</details>
+
+## Rollbacks and losses
+
+- [Concurrent checkpoints of a destroyed region](concurrent-checkpoints.md)
+- [Two lost logs](lost-logs.md)
+- [Witnesses of a rollback](rollback-witnesses.md)
+
+<details><summary>Bugs</summary>
+
+- [accept_loss_leaves_alarm](bugs/accept_loss_leaves_alarm.md)
+- [accepted_close_omits_surviving_streams](bugs/accepted_close_omits_surviving_streams.md)
+- [added_members_stop_remote_log](bugs/added_members_stop_remote_log.md)
+- [added_replica_pays_disputed_round](bugs/added_replica_pays_disputed_round.md)
+- [audit_without_majority](bugs/audit_without_majority.md)
+- [batch_after_forced_promise](bugs/batch_after_forced_promise.md)
+- [briefly_seen_process_hides_rollback](bugs/briefly_seen_process_hides_rollback.md)
+- [checkpoint_from_quarantine_stalls_seals](bugs/checkpoint_from_quarantine_stalls_seals.md)
+- [closed_key_refuses_replay](bugs/closed_key_refuses_replay.md)
+- [concurrent_states_never_converge](bugs/concurrent_states_never_converge.md)
+- [copy_omits_acknowledged_batch](bugs/copy_omits_acknowledged_batch.md)
+- [corrupt_checkpoints_raise_no_loss_alarm](bugs/corrupt_checkpoints_raise_no_loss_alarm.md)
+- [crash_after_outage_hides_rollback](bugs/crash_after_outage_hides_rollback.md)
+- [crash_loses_merge_pin](bugs/crash_loses_merge_pin.md)
+- [crashed_survivors_forget_lost_region](bugs/crashed_survivors_forget_lost_region.md)
+- [destroyed_pair_raises_no_alarm](bugs/destroyed_pair_raises_no_alarm.md)
+- [destroyed_replicas_keep_running](bugs/destroyed_replicas_keep_running.md)
+- [failed_sync_hides_rollback](bugs/failed_sync_hides_rollback.md)
+- [final_value_changes_after_repetition](bugs/final_value_changes_after_repetition.md)
+- [full_disk_at_first_start_raises_logs_lost](bugs/full_disk_at_first_start_raises_logs_lost.md)
+- [late_process_names_repaired_rollback](bugs/late_process_names_repaired_rollback.md)
+- [logs_lost_is_not_raised_in_other_regions](bugs/logs_lost_is_not_raised_in_other_regions.md)
+- [loss_recovery_names_no_unreachable_member](bugs/loss_recovery_names_no_unreachable_member.md)
+- [lost_forward_is_acknowledged](bugs/lost_forward_is_acknowledged.md)
+- [lost_genesis_close_stops_region](bugs/lost_genesis_close_stops_region.md)
+- [lost_learners_raise_no_alarm](bugs/lost_learners_raise_no_alarm.md)
+- [lost_logs_stall_is_unexplained](bugs/lost_logs_stall_is_unexplained.md)
+- [lost_region_undoes_accept_loss](bugs/lost_region_undoes_accept_loss.md)
+- [lost_stream_blocks_survivors](bugs/lost_stream_blocks_survivors.md)
+- [merge_drops_logged_increments](bugs/merge_drops_logged_increments.md)
+- [merge_drops_unlogged_increments](bugs/merge_drops_unlogged_increments.md)
+- [merge_never_starts_after_addition](bugs/merge_never_starts_after_addition.md)
+- [merge_surveys_nonexistent_region](bugs/merge_surveys_nonexistent_region.md)
+- [merge_waits_for_unpaused_members](bugs/merge_waits_for_unpaused_members.md)
+- [missed_removal_raises_logs_lost](bugs/missed_removal_raises_logs_lost.md)
+- [moving_keyspace_accepts_no_replay](bugs/moving_keyspace_accepts_no_replay.md)
+- [old_disk_raises_logs_lost_for_repaired_disks](bugs/old_disk_raises_logs_lost_for_repaired_disks.md)
+- [old_event_after_double_loss](bugs/old_event_after_double_loss.md)
+- [partial_delta_outlives_loss](bugs/partial_delta_outlives_loss.md)
+- [race_positions_differ_between_replicas](bugs/race_positions_differ_between_replicas.md)
+- [refused_ruling_wins_after_loss](bugs/refused_ruling_wins_after_loss.md)
+- [remove_after_declaration_hides_lost_pair](bugs/remove_after_declaration_hides_lost_pair.md)
+- [remove_hides_rolled_back_pair](bugs/remove_hides_rolled_back_pair.md)
+- [repaired_rollback_raises_logs_lost](bugs/repaired_rollback_raises_logs_lost.md)
+- [replacement_waits_for_lost_voters](bugs/replacement_waits_for_lost_voters.md)
+- [resumed_removed_replica_raises_logs_lost](bugs/resumed_removed_replica_raises_logs_lost.md)
+- [retired_stream_hides_session_loss](bugs/retired_stream_hides_session_loss.md)
+- [rollback_after_shutdown_record_seals_round_again](bugs/rollback_after_shutdown_record_seals_round_again.md)
+- [rollback_repeats_accepted_loss_alarm](bugs/rollback_repeats_accepted_loss_alarm.md)
+- [rolled_back_pair_raises_no_alarm](bugs/rolled_back_pair_raises_no_alarm.md)
+- [rolling_restart_hides_rolled_back_pair](bugs/rolling_restart_hides_rolled_back_pair.md)
+- [second_disk_lost_before_copy](bugs/second_disk_lost_before_copy.md)
+- [session_reads_past_rolled_back_update](bugs/session_reads_past_rolled_back_update.md)
+- [single_region_accepts_no_replay](bugs/single_region_accepts_no_replay.md)
+- [stop_before_rotation_hides_rollback](bugs/stop_before_rotation_hides_rollback.md)
+- [substitute_gets_two_closes](bugs/substitute_gets_two_closes.md)
+- [survivor_forgets_yes_of_lost_region](bugs/survivor_forgets_yes_of_lost_region.md)
+- [truncation_waits_for_lost_position](bugs/truncation_waits_for_lost_position.md)
+- [two_lost_disks_raise_no_alarm](bugs/two_lost_disks_raise_no_alarm.md)
+- [two_old_disks_seal_round_again](bugs/two_old_disks_seal_round_again.md)
+- [unknown_holder_hides_lost_close](bugs/unknown_holder_hides_lost_close.md)
+- [unmirrored_close_outlives_its_batches](bugs/unmirrored_close_outlives_its_batches.md)
+- [unnamed_stream_blocks_barriers](bugs/unnamed_stream_blocks_barriers.md)
+- [witnessed_snapshots_seal_round_again](bugs/witnessed_snapshots_seal_round_again.md)
+
+</details>
+
+## Repair
+
+- [The encoding of deltas and snapshots](delta-encoding.md)
+- [Replaying short cuts](replay.md)
+- [State deltas](state-deltas.md)
+
+<details><summary>Bugs</summary>
+
+- [damaged_source_delays_repair](bugs/damaged_source_delays_repair.md)
+- [dead_secondary_source_restarts_delta](bugs/dead_secondary_source_restarts_delta.md)
+- [forgotten_streams_ship_full_state](bugs/forgotten_streams_ship_full_state.md)
+- [heal_exceeds_link_bandwidth](bugs/heal_exceeds_link_bandwidth.md)
+- [minority_counts_writes_before_cut](bugs/minority_counts_writes_before_cut.md)
+- [minority_limit_resets_on_restart](bugs/minority_limit_resets_on_restart.md)
+- [one_member_ships_whole_key](bugs/one_member_ships_whole_key.md)
+- [overload_backlog](bugs/overload_backlog.md)
+- [paced_delta_is_released_by_source](bugs/paced_delta_is_released_by_source.md)
+- [paused_owner_restarts_delta](bugs/paused_owner_restarts_delta.md)
+- [rebuilt_source_ships_full_state](bugs/rebuilt_source_ships_full_state.md)
+- [repair_queues_all_counter_chunks](bugs/repair_queues_all_counter_chunks.md)
+- [replay_is_slower_than_delta](bugs/replay_is_slower_than_delta.md)
+- [restarted_source_ships_whole_key](bugs/restarted_source_ships_whole_key.md)
+- [second_cut_blocks_all_sessions](bugs/second_cut_blocks_all_sessions.md)
+- [second_cut_during_large_delta_blocks_sessions](bugs/second_cut_during_large_delta_blocks_sessions.md)
+- [second_cut_with_full_disk_blocks_sessions](bugs/second_cut_with_full_disk_blocks_sessions.md)
+- [second_scan_stalls_state_delta](bugs/second_scan_stalls_state_delta.md)
+- [slow_link_repeats_fetches](bugs/slow_link_repeats_fetches.md)
+- [slow_syncs_stall_spooled_delta](bugs/slow_syncs_stall_spooled_delta.md)
+- [slowest_replica_backlog_grows](bugs/slowest_replica_backlog_grows.md)
+- [slowest_replica_urgent_backlog_grows](bugs/slowest_replica_urgent_backlog_grows.md)
+- [state_delta_livelock](bugs/state_delta_livelock.md)
+- [two_way_heal_restarts_delta](bugs/two_way_heal_restarts_delta.md)
+
+</details>
+
+## Membership
+
+- [Removing a running region](region-removal.md)
+- [Removing replicas](removal.md)
+
+<details><summary>Bugs</summary>
+
+- [add_in_partition_makes_two_majorities](bugs/add_in_partition_makes_two_majorities.md)
+- [add_is_not_repeatable](bugs/add_is_not_repeatable.md)
+- [add_makes_running_members_a_minority](bugs/add_makes_running_members_a_minority.md)
+- [added_replica_returns_tie_breaker_to_failed_group](bugs/added_replica_returns_tie_breaker_to_failed_group.md)
+- [check_restart_ignores_dead_disk_in_own_group](bugs/check_restart_ignores_dead_disk_in_own_group.md)
+- [check_restart_ignores_full_peer_log](bugs/check_restart_ignores_full_peer_log.md)
+- [check_restart_ignores_peer_link](bugs/check_restart_ignores_peer_link.md)
+- [check_restart_misses_unclosed_stream](bugs/check_restart_misses_unclosed_stream.md)
+- [check_restart_uses_stale_status](bugs/check_restart_uses_stale_status.md)
+- [crash_forgets_new_address](bugs/crash_forgets_new_address.md)
+- [destroyed_region_is_accepted_as_home](bugs/destroyed_region_is_accepted_as_home.md)
+- [destroyed_replica_flips_majority](bugs/destroyed_replica_flips_majority.md)
+- [destroyed_replica_moves_majority](bugs/destroyed_replica_moves_majority.md)
+- [early_crash_merges_two_histories](bugs/early_crash_merges_two_histories.md)
+- [empty_replica_knows_no_current_address](bugs/empty_replica_knows_no_current_address.md)
+- [empty_replica_knows_no_living_peer](bugs/empty_replica_knows_no_living_peer.md)
+- [empty_replica_merges_two_histories](bugs/empty_replica_merges_two_histories.md)
+- [failed_bootstrap_accepts_updates](bugs/failed_bootstrap_accepts_updates.md)
+- [forced_ballot_waits_for_removed_voter](bugs/forced_ballot_waits_for_removed_voter.md)
+- [readded_region_admits_no_stream](bugs/readded_region_admits_no_stream.md)
+- [readded_region_data_is_not_audited](bugs/readded_region_data_is_not_audited.md)
+- [region_without_initial_members_cannot_bootstrap](bugs/region_without_initial_members_cannot_bootstrap.md)
+- [removal_leaves_join_catalog_outdated](bugs/removal_leaves_join_catalog_outdated.md)
+- [remove_accepts_running_learner](bugs/remove_accepts_running_learner.md)
+- [remove_discards_last_copy](bugs/remove_discards_last_copy.md)
+- [remove_region_returns_before_streams_close](bugs/remove_region_returns_before_streams_close.md)
+- [remove_region_strands_session](bugs/remove_region_strands_session.md)
+- [remove_replies_unknown](bugs/remove_replies_unknown.md)
+- [remove_returns_before_voter_change](bugs/remove_returns_before_voter_change.md)
+- [removed_initial_member_restarts_region](bugs/removed_initial_member_restarts_region.md)
+- [removed_region_leaves_unknown_stream](bugs/removed_region_leaves_unknown_stream.md)
+- [repeated_add_regresses_join_catalog](bugs/repeated_add_regresses_join_catalog.md)
+- [replace_is_not_repeatable](bugs/replace_is_not_repeatable.md)
+- [spare_directories_start_second_history](bugs/spare_directories_start_second_history.md)
+- [tie_breaker_alternates_in_partial_cut](bugs/tie_breaker_alternates_in_partial_cut.md)
+- [uncommitted_stream_blocks_removal](bugs/uncommitted_stream_blocks_removal.md)
+- [unstarted_region_blocks_voter_change](bugs/unstarted_region_blocks_voter_change.md)
+
+</details>
+
+## Schema changes
+
+- [Moving keys to another keyspace](keyspace-move.md)
+- [Sealing a keyspace](keyspace-seal.md)
+
+<details><summary>Bugs</summary>
+
+- [allof_outwaits_move_of_met_operand](bugs/allof_outwaits_move_of_met_operand.md)
+- [cancel_move_is_ignored](bugs/cancel_move_is_ignored.md)
+- [drained_region_stalls_keyspace_seal](bugs/drained_region_stalls_keyspace_seal.md)
+- [keyspace_seal_stalls_behind_other_region](bugs/keyspace_seal_stalls_behind_other_region.md)
+- [keyspace_seal_waits_for_unrelated_consumer](bugs/keyspace_seal_waits_for_unrelated_consumer.md)
+- [move_checks_cold_tallies_one_by_one](bugs/move_checks_cold_tallies_one_by_one.md)
+- [move_is_rejected_at_other_replica](bugs/move_is_rejected_at_other_replica.md)
+- [move_is_rejected_but_happens](bugs/move_is_rejected_but_happens.md)
+- [move_keeps_counters_in_memory](bugs/move_keeps_counters_in_memory.md)
+- [move_leaves_copy_in_one_region](bugs/move_leaves_copy_in_one_region.md)
+- [move_skips_keys_after_packing_error](bugs/move_skips_keys_after_packing_error.md)
+- [move_waits_for_two_damaged_replicas](bugs/move_waits_for_two_damaged_replicas.md)
+- [move_with_race_exceeds_memory_limit](bugs/move_with_race_exceeds_memory_limit.md)
+- [moved_counter_retry_counts_in_backlog](bugs/moved_counter_retry_counts_in_backlog.md)
+- [moved_counter_retry_gets_false_error](bugs/moved_counter_retry_gets_false_error.md)
+- [moved_key_reads_as_pending](bugs/moved_key_reads_as_pending.md)
+- [pipelined_update_denies_served_keyspace](bugs/pipelined_update_denies_served_keyspace.md)
+- [pipelined_update_of_other_key_denies_keyspace](bugs/pipelined_update_of_other_key_denies_keyspace.md)
+- [restart_reopens_finished_move](bugs/restart_reopens_finished_move.md)
+- [retire_during_move_deletes_only_copy](bugs/retire_during_move_deletes_only_copy.md)
+- [retired_keys_stay](bugs/retired_keys_stay.md)
+- [retirement_waits_for_paused_sweep](bugs/retirement_waits_for_paused_sweep.md)
+- [seal_in_partition_accepts_late_wins](bugs/seal_in_partition_accepts_late_wins.md)
+- [seal_rejected_after_retirement](bugs/seal_rejected_after_retirement.md)
+- [unfinished_move_gives_no_signal](bugs/unfinished_move_gives_no_signal.md)
+
+</details>
+
+## Request order
+
+<details><summary>Bugs</summary>
+
+- [held_fill_passes_unknown_fill](bugs/held_fill_passes_unknown_fill.md)
+- [increment_overtakes_refused_seal](bugs/increment_overtakes_refused_seal.md)
+- [listed_retry_disputes_closed_round](bugs/listed_retry_disputes_closed_round.md)
+- [listed_retry_passes_seal](bugs/listed_retry_passes_seal.md)
+- [pipeline_feedack_overtakes_update](bugs/pipeline_feedack_overtakes_update.md)
+- [pipeline_update_overtakes_query](bugs/pipeline_update_overtakes_query.md)
+- [pipelined_fills_commit_one_by_one](bugs/pipelined_fills_commit_one_by_one.md)
+- [pipelined_lag_timeouts_add_up](bugs/pipelined_lag_timeouts_add_up.md)
+- [pipelined_late_update_timeouts_add_up](bugs/pipelined_late_update_timeouts_add_up.md)
+- [pipelined_pages_overloaded](bugs/pipelined_pages_overloaded.md)
+- [pipelined_seal_omits_unknown_increment](bugs/pipelined_seal_omits_unknown_increment.md)
+- [pipelined_wait_restarts](bugs/pipelined_wait_restarts.md)
+- [refused_late_fill_disputes_round](bugs/refused_late_fill_disputes_round.md)
+- [repeated_seals_are_forwarded_one_by_one](bugs/repeated_seals_are_forwarded_one_by_one.md)
+- [repeated_seals_commit_one_by_one](bugs/repeated_seals_commit_one_by_one.md)
+- [retry_disputes_round_closed_by_seal](bugs/retry_disputes_round_closed_by_seal.md)
+- [retry_disputes_round_that_others_began](bugs/retry_disputes_round_that_others_began.md)
+- [seal_overtakes_forwarded_tally](bugs/seal_overtakes_forwarded_tally.md)
+
+</details>
+
+## Races
+
+- [Which finishers of a race have an order](race-order.md)
+- [The first k keys](races.md)
+
+<details><summary>Bugs</summary>
+
+- [blocked_race_finishers_expire](bugs/blocked_race_finishers_expire.md)
+- [blocked_writer_loses_second_race](bugs/blocked_writer_loses_second_race.md)
+- [clock_skew_changes_race_winner](bugs/clock_skew_changes_race_winner.md)
+- [cold_finisher_is_overtaken](bugs/cold_finisher_is_overtaken.md)
+- [cold_finisher_is_overtaken_in_pipeline](bugs/cold_finisher_is_overtaken_in_pipeline.md)
+- [deferred_finisher_is_overtaken_in_pipeline](bugs/deferred_finisher_is_overtaken_in_pipeline.md)
+- [failover_reorders_race_finishers](bugs/failover_reorders_race_finishers.md)
+- [finisher_after_feedack_is_overtaken](bugs/finisher_after_feedack_is_overtaken.md)
+- [idle_group_refuses_race_finishers](bugs/idle_group_refuses_race_finishers.md)
+- [lagging_origin_reorders_race_finishers](bugs/lagging_origin_reorders_race_finishers.md)
+- [large_request_reorders_race_finishers](bugs/large_request_reorders_race_finishers.md)
+- [later_finisher_with_token_ranks_first](bugs/later_finisher_with_token_ranks_first.md)
+- [map_finisher_is_overtaken_in_pipeline](bugs/map_finisher_is_overtaken_in_pipeline.md)
+- [max_of_later_request_overtakes_finisher](bugs/max_of_later_request_overtakes_finisher.md)
+- [max_overtakes_contains_finisher](bugs/max_overtakes_contains_finisher.md)
+- [max_overtakes_counter_finisher](bugs/max_overtakes_counter_finisher.md)
+- [member_race_refuses_non_finishers](bugs/member_race_refuses_non_finishers.md)
+- [new_finisher_is_overtaken_beside_cold_keys](bugs/new_finisher_is_overtaken_beside_cold_keys.md)
+- [old_writer_loses_race_in_pipeline](bugs/old_writer_loses_race_in_pipeline.md)
+- [pipeline_reorders_race_finishers](bugs/pipeline_reorders_race_finishers.md)
+- [race_backfill_empty_page](bugs/race_backfill_empty_page.md)
+- [race_backfill_is_overtaken](bugs/race_backfill_is_overtaken.md)
+- [race_feed_lags_after_restart](bugs/race_feed_lags_after_restart.md)
+- [race_finishers_of_two_writers_are_refused](bugs/race_finishers_of_two_writers_are_refused.md)
+- [race_group_blocks_activation_in_hold](bugs/race_group_blocks_activation_in_hold.md)
+- [race_hold_changes_winner](bugs/race_hold_changes_winner.md)
+- [race_increments_commit_one_by_one](bugs/race_increments_commit_one_by_one.md)
+- [race_lost_after_restart_in_partition](bugs/race_lost_after_restart_in_partition.md)
+- [race_lost_in_unadmitted_new_region](bugs/race_lost_in_unadmitted_new_region.md)
+- [race_of_unreachable_region_changes_winner](bugs/race_of_unreachable_region_changes_winner.md)
+- [race_order_lost_while_seals_wait](bugs/race_order_lost_while_seals_wait.md)
+- [race_position_lost_after_acknowledgement](bugs/race_position_lost_after_acknowledgement.md)
+- [race_without_group_loses_order](bugs/race_without_group_loses_order.md)
+- [region_without_new_race_reorders_finishers](bugs/region_without_new_race_reorders_finishers.md)
+- [restarts_advance_race_clock](bugs/restarts_advance_race_clock.md)
+
+</details>
+
+## Queries and rulings
+
+- [Honest replies](honest-replies.md)
+- [Live standings](live-standings.md)
+- [Disputes and rulings](rulings.md)
+
+<details><summary>Bugs</summary>
+
+- [final_changes_shape_at_one_page](bugs/final_changes_shape_at_one_page.md)
+- [final_pages_fail_on_nested_map](bugs/final_pages_fail_on_nested_map.md)
+- [rank_orders_capped_tallies_by_name](bugs/rank_orders_capped_tallies_by_name.md)
+- [stale_ruling_decides_other_dispute](bugs/stale_ruling_decides_other_dispute.md)
+- [undecided_ruling_refuses_other_keys](bugs/undecided_ruling_refuses_other_keys.md)
+
+</details>
+
+## Sessions
+
+- [Session tokens on the wire and in the client](session-tokens.md)
+
+<details><summary>Bugs</summary>
+
+- [crash_with_replica_down_strands_sessions](bugs/crash_with_replica_down_strands_sessions.md)
+- [duplicate_reply_token_is_undocumented](bugs/duplicate_reply_token_is_undocumented.md)
+- [http_lagging_sessions_block_large_queries](bugs/http_lagging_sessions_block_large_queries.md)
+- [returned_increment_is_missing_from_session](bugs/returned_increment_is_missing_from_session.md)
+- [session_export_forgets_reads](bugs/session_export_forgets_reads.md)
+- [session_forgets_imported_token](bugs/session_forgets_imported_token.md)
+
+</details>
+
+## Counters
+
+- [Counter dots](counter-dots.md)
+
+<details><summary>Bugs</summary>
+
+- [blocked_writer_expires_across_keyspaces](bugs/blocked_writer_expires_across_keyspaces.md)
+- [concurrently_reused_dot_counts_in_two_regions](bugs/concurrently_reused_dot_counts_in_two_regions.md)
+- [counter_of_lost_home_stays_read_only](bugs/counter_of_lost_home_stays_read_only.md)
+- [gapless_writer_gets_expired](bugs/gapless_writer_gets_expired.md)
+- [new_writer_expired_after_heal](bugs/new_writer_expired_after_heal.md)
+- [new_writers_wait_for_alias_owner](bugs/new_writers_wait_for_alias_owner.md)
+- [old_writer_expires_in_home_region](bugs/old_writer_expires_in_home_region.md)
+- [refused_increments_evict_other_writers](bugs/refused_increments_evict_other_writers.md)
+- [repeated_increment_starves_on_broken_link](bugs/repeated_increment_starves_on_broken_link.md)
+- [repeated_new_member_expires_writer](bugs/repeated_new_member_expires_writer.md)
+- [reused_dot_counts_in_two_regions](bugs/reused_dot_counts_in_two_regions.md)
+- [unissued_writers_evict_recent_ones](bugs/unissued_writers_evict_recent_ones.md)
+- [unknown_writer_is_refused_in_other_region](bugs/unknown_writer_is_refused_in_other_region.md)
+
+</details>
+
+## Feeds
+
+- [Groups without backfill, and retirement](backfill.md)
+- [Feed events and cursors](feed-events.md)
+
+<details><summary>Bugs</summary>
+
+- [backfill_waits_for_other_group](bugs/backfill_waits_for_other_group.md)
+- [backfill_waits_for_other_keyspace](bugs/backfill_waits_for_other_keyspace.md)
+- [feed_empty_after_restart](bugs/feed_empty_after_restart.md)
+- [feed_empty_while_finalizing](bugs/feed_empty_while_finalizing.md)
+- [feedack_of_unwritten_key_succeeds](bugs/feedack_of_unwritten_key_succeeds.md)
+- [no_backfill_during_hold](bugs/no_backfill_during_hold.md)
+- [old_event_reaches_group_without_backfill](bugs/old_event_reaches_group_without_backfill.md)
+- [restart_with_inactive_groups_is_quadratic](bugs/restart_with_inactive_groups_is_quadratic.md)
+- [slow_feed_reader_is_reset](bugs/slow_feed_reader_is_reset.md)
+
+</details>
+
+## Cold data
+
+- [Cold data](cold-data.md)
+
+<details><summary>Bugs</summary>
+
+- [background_loads_stop_during_urgent_eviction](bugs/background_loads_stop_during_urgent_eviction.md)
+- [cold_damage_discards_all_copies](bugs/cold_damage_discards_all_copies.md)
+- [cold_damage_stops_eviction](bugs/cold_damage_stops_eviction.md)
+- [cold_files_leave_clients_the_log_descriptors](bugs/cold_files_leave_clients_the_log_descriptors.md)
+- [cold_keys_need_restart_after_read_outage](bugs/cold_keys_need_restart_after_read_outage.md)
+- [cold_load_restarts_at_every_flush](bugs/cold_load_restarts_at_every_flush.md)
+- [cold_reads_refuse_other_updates](bugs/cold_reads_refuse_other_updates.md)
+- [cold_standings_never_answer](bugs/cold_standings_never_answer.md)
+- [copy_loads_unswept_events](bugs/copy_loads_unswept_events.md)
+- [digest_waits_for_damaged_cold_block](bugs/digest_waits_for_damaged_cold_block.md)
+- [evicted_keys_keep_table_memory](bugs/evicted_keys_keep_table_memory.md)
+- [evicted_supplier_keeps_lost_gap](bugs/evicted_supplier_keeps_lost_gap.md)
+- [eviction_starves_race_backfill](bugs/eviction_starves_race_backfill.md)
+- [feed_forgets_cold_events_after_restart](bugs/feed_forgets_cold_events_after_restart.md)
+- [feed_omits_event_of_cold_tally](bugs/feed_omits_event_of_cold_tally.md)
+- [no_disk_alarm_before_eviction](bugs/no_disk_alarm_before_eviction.md)
+- [old_cold_event_reaches_new_group](bugs/old_cold_event_reaches_new_group.md)
+- [race_losers_never_leave_memory](bugs/race_losers_never_leave_memory.md)
+- [ranking_cache_pins_evicted_members](bugs/ranking_cache_pins_evicted_members.md)
+- [read_only_disk_fails_cold_reads](bugs/read_only_disk_fails_cold_reads.md)
+- [repair_loads_all_cold_counters](bugs/repair_loads_all_cold_counters.md)
+- [repair_loads_all_cold_tallies_of_race](bugs/repair_loads_all_cold_tallies_of_race.md)
+- [repair_loads_sealed_race_losers](bugs/repair_loads_sealed_race_losers.md)
+- [restart_in_cut_stops_sweep](bugs/restart_in_cut_stops_sweep.md)
+- [sealed_keyspace_never_leaves_memory](bugs/sealed_keyspace_never_leaves_memory.md)
+- [sealed_numbers_stay_in_memory](bugs/sealed_numbers_stay_in_memory.md)
+- [standings_of_cold_board_never_answer](bugs/standings_of_cold_board_never_answer.md)
+- [superseded_cold_file_restarts_delta](bugs/superseded_cold_file_restarts_delta.md)
+- [sweep_loads_whole_sealed_keyspaces](bugs/sweep_loads_whole_sealed_keyspaces.md)
+
+</details>
+
+## Limits and overload
+
+- [Bounded turns](bounded-turns.md)
+- [Large values](large-values.md)
+- [Overload](overload.md)
+
+<details><summary>Bugs</summary>
+
+- [batch_admin_requests_stall_replica](bugs/batch_admin_requests_stall_replica.md)
+- [client_budgets_exceed_cgroup_limit](bugs/client_budgets_exceed_cgroup_limit.md)
+- [fills_of_full_round_stall_every_replica](bugs/fills_of_full_round_stall_every_replica.md)
+- [health_checks_stall_replica](bugs/health_checks_stall_replica.md)
+- [health_checks_starve_admin_reports](bugs/health_checks_starve_admin_reports.md)
+- [held_ruling_exceeds_reply_limit](bugs/held_ruling_exceeds_reply_limit.md)
+- [http_replies_bypass_buffer_budget](bugs/http_replies_bypass_buffer_budget.md)
+- [http_round_results_exhaust_memory](bugs/http_round_results_exhaust_memory.md)
+- [huge_checkpoint_interval_panics](bugs/huge_checkpoint_interval_panics.md)
+- [idle_connections_retain_parser_buffers](bugs/idle_connections_retain_parser_buffers.md)
+- [large_page_readers_delay_others](bugs/large_page_readers_delay_others.md)
+- [one_fill_lifts_the_batch_limit](bugs/one_fill_lifts_the_batch_limit.md)
+- [oversized_batch_stalls_seals_forever](bugs/oversized_batch_stalls_seals_forever.md)
+- [queries_of_disputed_slot_stall_replica](bugs/queries_of_disputed_slot_stall_replica.md)
+- [remote_log_replay_exceeds_memory_limit](bugs/remote_log_replay_exceeds_memory_limit.md)
+- [replay_exceeds_memory_limit](bugs/replay_exceeds_memory_limit.md)
+- [rulings_bypass_memory_limit](bugs/rulings_bypass_memory_limit.md)
+- [waits_with_many_thresholds_are_undercharged](bugs/waits_with_many_thresholds_are_undercharged.md)
+
+</details>
+
+## Backups
+
+- [Backups and baseline imports](backup-and-import.md)
+- [Finality after a restore](restore-hold.md)
+
+<details><summary>Bugs</summary>
+
+- [backup_complete_despite_old_disk](bugs/backup_complete_despite_old_disk.md)
+- [backup_during_move](bugs/backup_during_move.md)
+- [backup_of_empty_cluster_is_complete](bugs/backup_of_empty_cluster_is_complete.md)
+- [incomplete_backup_fails_after_seal](bugs/incomplete_backup_fails_after_seal.md)
+- [moved_counter_retry_counts_after_restore](bugs/moved_counter_retry_counts_after_restore.md)
+- [output_directory_is_not_synced](bugs/output_directory_is_not_synced.md)
+- [restart_reinstates_restore_hold](bugs/restart_reinstates_restore_hold.md)
+- [restore_drops_new_event](bugs/restore_drops_new_event.md)
+- [restore_during_move_refuses_replay](bugs/restore_during_move_refuses_replay.md)
+- [restore_finishes_retirement](bugs/restore_finishes_retirement.md)
+- [restore_merges_writer_aliases](bugs/restore_merges_writer_aliases.md)
+- [restore_starts_without_restored_data](bugs/restore_starts_without_restored_data.md)
+- [restored_move_waits_for_race](bugs/restored_move_waits_for_race.md)
+- [second_restore_reopens_final_keys](bugs/second_restore_reopens_final_keys.md)
+
+</details>
+
+## Import and export
+
+<details><summary>Bugs</summary>
+
+- [export_during_move_is_partial](bugs/export_during_move_is_partial.md)
+- [export_is_world_readable](bugs/export_is_world_readable.md)
+- [export_without_state_counts_twice](bugs/export_without_state_counts_twice.md)
+- [import_acknowledges_later_ruling](bugs/import_acknowledges_later_ruling.md)
+- [import_alters_rows_silently](bugs/import_alters_rows_silently.md)
+- [import_before_trigger_never_pays](bugs/import_before_trigger_never_pays.md)
+- [import_foreign_state_keeps_padding](bugs/import_foreign_state_keeps_padding.md)
+- [import_ignore_state_drops_rulings](bugs/import_ignore_state_drops_rulings.md)
+- [import_of_huge_dispute_fails](bugs/import_of_huge_dispute_fails.md)
+- [import_of_large_dispute_fails](bugs/import_of_large_dispute_fails.md)
+- [import_of_null_marker_seals_round](bugs/import_of_null_marker_seals_round.md)
+- [import_of_repeated_rows_drops_conflict](bugs/import_of_repeated_rows_drops_conflict.md)
+- [import_of_truncated_cell_seals_round](bugs/import_of_truncated_cell_seals_round.md)
+- [import_rejects_csv_without_last_line_end](bugs/import_rejects_csv_without_last_line_end.md)
+- [import_rejects_rivals_of_last_slot](bugs/import_rejects_rivals_of_last_slot.md)
+- [import_state_column_drops_apostrophe](bugs/import_state_column_drops_apostrophe.md)
+- [import_unmapped_state_drops_apostrophe](bugs/import_unmapped_state_drops_apostrophe.md)
+- [json_export_without_state_counts_twice](bugs/json_export_without_state_counts_twice.md)
+- [overloaded_import_row_discards_event](bugs/overloaded_import_row_discards_event.md)
+- [redis_migration_drops_players](bugs/redis_migration_drops_players.md)
+- [rejected_import_row_discards_event](bugs/rejected_import_row_discards_event.md)
+- [repeated_import_discards_seal_events](bugs/repeated_import_discards_seal_events.md)
+
+</details>
+
+## Upgrades
+
+- [Rolling upgrades](rolling-upgrades.md)
+
+<details><summary>Bugs</summary>
+
+- [activation_counts_removed_voters](bugs/activation_counts_removed_voters.md)
+- [activation_during_schema_change_counts_removed_voters](bugs/activation_during_schema_change_counts_removed_voters.md)
+- [backup_after_upgrade_needs_every_replica](bugs/backup_after_upgrade_needs_every_replica.md)
+- [downgrade_during_activation](bugs/downgrade_during_activation.md)
+- [migration_accepts_foreign_files](bugs/migration_accepts_foreign_files.md)
+- [migration_accepts_later_foreign_segment](bugs/migration_accepts_later_foreign_segment.md)
+- [previous_release_rejects_new_permit](bugs/previous_release_rejects_new_permit.md)
+- [rollback_after_failed_conversion](bugs/rollback_after_failed_conversion.md)
+- [runbook_replay_is_refused_before_activation](bugs/runbook_replay_is_refused_before_activation.md)
+
+</details>
+
+## Client libraries
+
+- [Retries, hedges and dots in the client](client-retries.md)
+- [One Python core for blocking and asyncio callers](python-client.md)
+
+<details><summary>Bugs</summary>
+
+- [ban_recipe_pays_quest_prize](bugs/ban_recipe_pays_quest_prize.md)
+- [late_update_splits_client_session](bugs/late_update_splits_client_session.md)
+- [python_acknowledged_update_raises_refusal](bugs/python_acknowledged_update_raises_refusal.md)
+- [python_call_returns_to_preferred_region](bugs/python_call_returns_to_preferred_region.md)
+- [python_coalesced_call_exceeds_timeout](bugs/python_coalesced_call_exceeds_timeout.md)
+- [python_fill_of_next_request_disputes_round](bugs/python_fill_of_next_request_disputes_round.md)
+- [python_retry_after_close](bugs/python_retry_after_close.md)
+- [python_retry_lets_fill_pass_last_fill](bugs/python_retry_lets_fill_pass_last_fill.md)
+- [python_retry_lets_seal_overtake](bugs/python_retry_lets_seal_overtake.md)
+- [python_stale_address_raises_noauth](bugs/python_stale_address_raises_noauth.md)
+- [python_writer_outlives_region_change](bugs/python_writer_outlives_region_change.md)
+- [rust_merged_queries_overloaded](bugs/rust_merged_queries_overloaded.md)
+- [rust_merged_query_fails_with_neighbor](bugs/rust_merged_query_fails_with_neighbor.md)
+- [rust_query_timeout_hides_results](bugs/rust_query_timeout_hides_results.md)
+- [rust_retry_lets_seal_overtake](bugs/rust_retry_lets_seal_overtake.md)
+
+</details>
+
+## Deployment
+
+- [Signals for load balancers and operators](signals.md)
+
+<details><summary>Bugs</summary>
+
+- [dead_home_region_alerts_every_region](bugs/dead_home_region_alerts_every_region.md)
+- [default_listeners_omit_ipv6](bugs/default_listeners_omit_ipv6.md)
+- [empty_region_passes_readiness](bugs/empty_region_passes_readiness.md)
+- [feed_is_buffered_by_nginx](bugs/feed_is_buffered_by_nginx.md)
+- [haproxy_backup_connection_hangs](bugs/haproxy_backup_connection_hangs.md)
+- [haproxy_keeps_old_addresses](bugs/haproxy_keeps_old_addresses.md)
+- [prompt_panics_on_closed_pipe](bugs/prompt_panics_on_closed_pipe.md)
+- [readiness_gates_block_full_restart](bugs/readiness_gates_block_full_restart.md)
+- [ready_metric_ignores_refusals](bugs/ready_metric_ignores_refusals.md)
+- [replaced_authority_issues_invalid_certificates](bugs/replaced_authority_issues_invalid_certificates.md)
+- [sealed_keyspace_keeps_ready_metric_at_zero](bugs/sealed_keyspace_keeps_ready_metric_at_zero.md)
+
+</details>
+
+## Security
+
+<details><summary>Bugs</summary>
+
+- [access_token_in_errors](bugs/access_token_in_errors.md)
+- [altered_preamble_removes_member](bugs/altered_preamble_removes_member.md)
+- [chosen_event_ids_count_once](bugs/chosen_event_ids_count_once.md)
+- [colliding_key_names_crash_every_replica](bugs/colliding_key_names_crash_every_replica.md)
+- [colliding_members_stall_every_replica](bugs/colliding_members_stall_every_replica.md)
+- [http_request_outlives_revocation](bugs/http_request_outlives_revocation.md)
+- [wait_outlives_removed_right](bugs/wait_outlives_removed_right.md)
+- [writer_id_works_with_other_token](bugs/writer_id_works_with_other_token.md)
+
+</details>
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Cheaper joins](cheaper-joins.md)
+- [The path of a frame](frame-path.md)
+- [The step to 100 times the load](hundredfold-load.md)
+- [One join thread or several](join-threads.md)
+- [The key table](key-table.md)
+- [Runs at peak on 200 machines](peak-runs.md)
+- [Probes of what the machines allow](probes.md)
+- [The cost of a small query request](query-latency.md)
+- [From RESP bytes to packed items](request-parsing.md)
+- [Threads and sockets of a replica process](threading.md)
+
+## Tests and structure
+
+- [Verifying every answer of a distributed benchmark](benchmark-model.md)
+- [Checking histories](checker.md)
+- [Recorded fault runs](fault-runs.md)
+- [Fuzzing a replica](fuzzing.md)
+- [Making a simulated schedule cheap and sharp](simulator.md)
+- [Grouping the code by subject](structure.md)
+
+<details><summary>Bugs</summary>
+
+- [checker_keeps_answer_of_lost_close](bugs/checker_keeps_answer_of_lost_close.md)
+- [fault_runs_time_no_heal](bugs/fault_runs_time_no_heal.md)
+- [premature_answer_in_a_benchmark](bugs/premature_answer_in_a_benchmark.md)
+- [relaxed_tests](bugs/relaxed_tests.md)
+- [resend_check_excused_a_forward](bugs/resend_check_excused_a_forward.md)
+- [schedules_omit_operations](bugs/schedules_omit_operations.md)
+- [simulator_stops_checking_after_loss](bugs/simulator_stops_checking_after_loss.md)
+- [slow_repairs_in_schedules](bugs/slow_repairs_in_schedules.md)
+- [tests_need_manual_setup](bugs/tests_need_manual_setup.md)
+- [undiagnosed_schedules](bugs/undiagnosed_schedules.md)
+
+</details>
