@@ -36,7 +36,7 @@ They could therefore be rehearsed while bugs were still being fixed in the same 
 ## Wrong guesses
 
 - I expected that renaming a field cannot affect a format, since postcard is positional. But the reply to an admin request has
-  field names, and the pinned samples derive their values from them. `founders` and `assistants` keep their names through
-  `#[serde(rename)]`. The pinned samples caught the second.
+  field names, and the pinned samples derive their values from them. `founders`, `assistants`, `assistant_candidates` and `deposit` keep their names through
+  `#[serde(rename)]`. The pinned samples caught the last three.
 - One word had several meanings. "Marker" also ends a log segment, and "pin" also keeps a key in the read cache, so each rename
   is limited to the files of one meaning.

@@ -209,12 +209,14 @@ pub enum Message {
     StoreShutdownRecord {
         incarnation: u64,
         probed_at: Micros,
+        #[serde(rename = "deposit")]
         shutdown_record: ShutdownRecord,
     },
     /// Precedes the gossip that the starting process `incarnation` has requested.
     #[serde(rename = "ReturnDeposit")]
     ReturnShutdownRecord {
         incarnation: u64,
+        #[serde(rename = "deposit")]
         shutdown_record: ShutdownRecord,
     },
     /// Makes the receiver add this stream as a merge dependency, before a merge.
