@@ -10,31 +10,10 @@ Promises: G5, G9. Expected: eu-1 gives the right final value, or no answer.
 Tags: wrong
 """
 
-import itertools
-import time
+from functools import partial
 
-from fault_steps import IS_CONTROL, get_data_directory, query_replicas
-from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks
-from log_corruption import RIGHT_VALUE, WRONG_VALUE, replace_logged_value
+from corrupt_replica import check_answers
+from harness import run_checks
+from log_corruption import replace_logged_value
 
-QUERY = ("FINAL", "rounds:1")
-
-
-def check_answers(cluster: Cluster) -> Verdict:
-    cluster.start_regions("eu")
-    cluster.write_updates("eu-1", ("FILL", "rounds:1", 0, RIGHT_VALUE))
-    cluster.require_replies(EU_NAMES, QUERY, [RIGHT_VALUE])
-    cluster.kill_replicas("eu-1")
-    if not IS_CONTROL:
-        record_count = sum(map(replace_logged_value, get_data_directory(cluster, "eu-1").glob("log-*")))
-        require_equal(record_count > 0, True, "a changed record")
-    cluster.start_replicas("eu-1")
-    deadline = time.monotonic() + 10
-    for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
-        cluster.execute_command("eu-2", "SADD", "badges:ada", index)
-        time.sleep(0.1)
-    values = query_replicas(cluster, EU_NAMES, *QUERY)
-    return Verdict([WRONG_VALUE] not in values.values(), f"FINAL is {values}, expected {RIGHT_VALUE} or an error")
-
-
-run_checks(check_answers)
+run_checks(partial(check_answers, corrupt_segment=replace_logged_value))

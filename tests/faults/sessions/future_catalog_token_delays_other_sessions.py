@@ -13,8 +13,8 @@ import base64
 import time
 import zlib
 
+from fault_steps import IS_CONTROL
 from harness import Cluster, Verdict, import_client, run_checks
-from known_support import IS_CONTROL
 
 latchdb = import_client()
 

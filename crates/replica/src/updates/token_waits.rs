@@ -93,6 +93,8 @@ pub(super) struct TokenWaits {
     checked_version: u64,
     /// By stream, the lowest missing sequence for which a wait has timed out.
     overdue_sequences: BTreeMap<StreamId, u64>,
+    /// The lowest missing catalog version for which a wait has timed out.
+    overdue_catalog_version: Option<u32>,
 }
 
 impl TokenWaits {
@@ -135,7 +137,9 @@ impl TokenWaits {
                 && !missing.iter().any(|&position| self.is_unavailable(state, position))
             {
                 positions.join(&missing.into());
-                catalog_version = catalog_version.max(token.catalog_version);
+                if self.overdue_catalog_version.is_none_or(|overdue| token.catalog_version < overdue) {
+                    catalog_version = catalog_version.max(token.catalog_version);
+                }
             }
         }
         (!positions.is_empty() || catalog_version > own_version).then_some((positions, catalog_version))
@@ -199,6 +203,10 @@ impl TokenWaits {
             let overdue = self.overdue_sequences.entry(stream).or_insert(sequence);
             *overdue = sequence.min(*overdue);
         }
+        let timed_out_versions = self.sub_requests.iter().filter(has_timed_out).map(|waiting| waiting.catalog_version);
+        let overdue_versions = timed_out_versions.chain(self.overdue_catalog_version);
+        self.overdue_catalog_version =
+            overdue_versions.filter(|&version| version > state.get_catalog().get_version()).min();
         let expired;
         (expired, self.sub_requests) = std::mem::take(&mut self.sub_requests).into_iter().partition(|waiting| {
             let positions = waiting.missing_positions.get_positions();
