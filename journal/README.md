@@ -135,6 +135,7 @@ A file in this directory records one design decision: the problem, each option w
 - [remove_hides_rolled_back_pair](bugs/remove_hides_rolled_back_pair.md)
 - [repaired_rollback_raises_logs_lost](bugs/repaired_rollback_raises_logs_lost.md)
 - [replacement_waits_for_lost_voters](bugs/replacement_waits_for_lost_voters.md)
+- [restarted_learner_hides_rollback](bugs/restarted_learner_hides_rollback.md)
 - [resumed_removed_replica_raises_logs_lost](bugs/resumed_removed_replica_raises_logs_lost.md)
 - [retired_stream_hides_session_loss](bugs/retired_stream_hides_session_loss.md)
 - [rollback_after_shutdown_record_seals_round_again](bugs/rollback_after_shutdown_record_seals_round_again.md)
@@ -323,6 +324,7 @@ A file in this directory records one design decision: the problem, each option w
 - [max_overtakes_contains_finisher](bugs/max_overtakes_contains_finisher.md)
 - [max_overtakes_counter_finisher](bugs/max_overtakes_counter_finisher.md)
 - [member_race_refuses_non_finishers](bugs/member_race_refuses_non_finishers.md)
+- [minority_without_new_race_reorders_finishers](bugs/minority_without_new_race_reorders_finishers.md)
 - [new_finisher_is_overtaken_beside_cold_keys](bugs/new_finisher_is_overtaken_beside_cold_keys.md)
 - [old_writer_loses_race_in_pipeline](bugs/old_writer_loses_race_in_pipeline.md)
 - [pipeline_reorders_race_finishers](bugs/pipeline_reorders_race_finishers.md)

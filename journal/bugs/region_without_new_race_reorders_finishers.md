@@ -11,6 +11,6 @@
 proposals, and refuses that session's updates to a keyspace to which one adds a race.
 
 **Limit.** A minority whose streams were closed before the proposal does not have it, and cannot tell a new race from any other change. It would have
-to refuse every update of such a session, in every keyspace, after any change of the schema or the members. It accepts them instead.
+to refuse every update of such a session, in every keyspace, after any change of the schema or the members. It [accepts them](minority_without_new_race_reorders_finishers.md) instead.
 
 **Tests.** `races/region_without_new_race_reorders_finishers`.
