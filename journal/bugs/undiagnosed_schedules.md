@@ -6,7 +6,8 @@ Seeds below 32,000,000 replay at release 0.3.0, except those from 20,000,000, wh
 
 | Seeds | Commit | Cause |
 |---|---|---|
-| 42002216, 42013407, 42017027, 42019712, 42025081 | `3ce29cb` | A [false `logs_lost`](lost_learners_raise_no_alarm.md) after successive disk losses, each of which followed a passed `check-restart`. In the first, a substitute for the pair was closed with a loss. The others were traced only as far as the alarm. The third counts as a hang, because nobody accepts the loss. The first two and the last also fail at `506fb6d`. |
+| 42017027, 42019712 | `3ce29cb` | A false `logs_lost` after successive disk losses. They were traced only as far as the alarm, so the [fix of three similar ones](lost_learners_raise_no_alarm.md) may not cover them. |
+| 44004500 | | `final_read_failed`. Two of five replicas were declared destroyed, and two were added 2.4 s later. After another 1.6 s, the failure group of n0 and n3 was lost. The other three reported a minority, and answered `LAGGING` for events. The catalog versions suggest the cause, but the trace prints no voters: a change to the voters n0, n2 and n3 began before the addition, and the next one had not begun. `is_awaiting_voter_change`, for which the simulator waits, covers only removed voters. Untried: let the simulator and `check-restart` also wait for the votes of added members. |
 | 40096241 | | [A second `Close` after three lost disks](second_close_after_three_disk_losses.md) |
 
 ## Bugs of the product
@@ -21,6 +22,7 @@ Seeds below 32,000,000 replay at release 0.3.0, except those from 20,000,000, wh
 | 20006941 | [A former contact stayed unreachable](former_contact_stays_unreachable.md) |
 | 40160519 | [A lost forward was acknowledged](lost_forward_is_acknowledged.md) |
 | 21011712, 22049592 | A false `logs_lost` after rollbacks that were repaired one by one |
+| 42002216, 42013407, 42025081, at `506fb6d` | [`check-restart` passed before the repair was recorded](lost_learners_raise_no_alarm.md) |
 
 ## Errors of the simulator
 

@@ -257,7 +257,7 @@ impl Replica {
             alarms: self.alarms.list_descriptions(),
             counters: self.collect_counters(),
             refusals: self.outbox.list_refusal_counts().collect(),
-            ..build_status(&self.state, &self.arrivals, digest)
+            ..build_status(&self.state, &self.arrivals, &self.removals.loss_tracker, digest)
         }
     }
 

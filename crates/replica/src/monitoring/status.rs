@@ -9,6 +9,7 @@ use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
+use crate::recovery::disk_losses::DiskLossTracker;
 use crate::state::ReplicatedState;
 
 /// A healthy stream lags by a network delay or two, and is not reported.
@@ -62,7 +63,7 @@ fn list_seal_blockers(
     blocking.iter().take(MAX_BLOCKER_COUNT).map(describe).collect()
 }
 
-fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
+fn describe_restart_blocker(state: &ReplicatedState, loss_tracker: &DiskLossTracker) -> Option<String> {
     let replicator = state.get_replicator();
     if let Some(name) = replicator.find_unreachable_peer().map(|peer| state.get_member_name(peer)) {
         Some(format!("{name} is unreachable"))
@@ -77,6 +78,8 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
         Some(format!("the log of {name} has a stream that is not closed yet, and may be on no other disk"))
     } else if let Some(name) = replicator.find_rotating_peer().map(|peer| state.get_member_name(peer)) {
         Some(format!("{name} has yet to replace its streams, which could not reveal a rollback of its disk"))
+    } else if let Some(name) = loss_tracker.find_uncopied_peer(state).map(|peer| state.get_member_name(peer)) {
+        Some(format!("this replica has yet to record in peer_logs that it has copied the log of {name}"))
     } else {
         (!replicator.is_majority_without_self())
             .then(|| "the other replicas of this region are no majority of its voters".to_owned())
@@ -134,7 +137,12 @@ fn list_member_statuses(state: &ReplicatedState, arrivals: &ArrivalTimes) -> Vec
 }
 
 /// Returns the status with only the fields that follow from `state`.
-pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, digest: Option<u128>) -> Status {
+pub(crate) fn build_status(
+    state: &ReplicatedState,
+    arrivals: &ArrivalTimes,
+    loss_tracker: &DiskLossTracker,
+    digest: Option<u128>,
+) -> Status {
     let (replicator, table) = (&state.get_replicator(), state.get_table());
     let member = state.get_catalog().get_member(state.get_id());
     let (statistics, cold) = (state.get_store().get_statistics(), state.get_store().get_cold_statistics());
@@ -161,7 +169,7 @@ pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, dig
         }),
         is_origin: replicator.is_origin(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
-        restart_blocker: describe_restart_blocker(state),
+        restart_blocker: describe_restart_blocker(state, loss_tracker),
         peer_status_age_ms: replicator.get_peer_status_age().div_ceil(MILLISECOND),
         redundancy: replicator.get_redundancy(),
         digest: digest.map(|digest| format!("{digest:032x}")),

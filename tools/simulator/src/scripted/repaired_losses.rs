@@ -4,7 +4,7 @@ use latchdb_command::ReplicaId;
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
 
-use super::script::{Script, run_scripts};
+use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use super::witnesses::{roll_back_nodes, take_snapshots};
 use crate::cluster::{NodeIndex, list_links};
@@ -123,6 +123,35 @@ fn rollback_of_a_process_from_after_the_repair_of_its_partner_raises_no_alarm() 
         start_nodes(script, &[second]);
         assert_no_alarm(script);
     });
+}
+
+/// The sequence of seeds 42002216 and 42013407 at `506fb6d`.
+#[test]
+fn disk_loss_immediately_after_a_passed_restart_check_raises_no_alarm() {
+    for has_power_loss in [false, true] {
+        run_with_learners(|script| {
+            let [first, second] = PAIR;
+            // The witness exposes the pair at its start, and gets no report of `second` that would end it.
+            script.cut(&[second], &[WITNESS]);
+            stop_nodes(script, &[first]);
+            script.restart_node(WITNESS);
+            script.run_for(4 * SECOND);
+            wipe_disk(script, first);
+            start_nodes(script, &[first]);
+            let deadline = script.cluster.get_time() + TIMEOUT;
+            while script.cluster.list_unrepaired_nodes().next().is_some() {
+                assert!(script.cluster.get_time() < deadline, "n{first} failed check-restart for {TIMEOUT} us");
+                script.run_for(1);
+            }
+            replace_disks(script, &[second]);
+            if has_power_loss {
+                stop_nodes(script, &[first]);
+                start_nodes(script, &[first]);
+            }
+            script.heal(&[second], &[WITNESS]);
+            assert_no_alarm(script);
+        });
+    }
 }
 
 #[test]

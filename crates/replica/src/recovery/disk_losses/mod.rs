@@ -76,6 +76,8 @@ pub(crate) struct DiskLossTracker {
     exposed_pairs: BTreeMap<[PeerLog; 2], Micros>,
     /// The logs that were lost together, as far as this replica knows, and whose loss record is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
+    /// The copies that `PEER_LOGS_FILE` had when it was last up to date.
+    synced_copies: Vec<CopiedLog>,
     next_close_request_at: Micros,
     pub confirmed_removals: ConfirmedRemovals,
     pub processes: PeerProcesses,
@@ -123,6 +125,7 @@ impl DiskLossTracker {
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
+            synced_copies: Vec::new(),
             next_close_request_at: 0,
             processes: PeerProcesses::new(contents.incarnations),
             rolled_back_peers: Vec::new(),
@@ -189,6 +192,7 @@ impl DiskLossTracker {
             rolled_back_incarnations: history.rolled_back_incarnations.clone(),
         };
         if self.file.is_synced(&contents) {
+            self.synced_copies.clone_from(&history.copies);
             let has_pair = !(self.exposed_pairs.is_empty() && self.lost_pairs.is_empty());
             self.file_version.store_version(state, !has_pair && state.get_replicator().is_serving());
         }
@@ -223,6 +227,21 @@ impl DiskLossTracker {
                 state.get_log_history_mut().add_copy(copy);
             }
         }
+    }
+
+    /// Returns a reachable peer whose log is not recorded as copied in `PEER_LOGS_FILE`. If this replica has lost its log, the
+    /// loss of that one too would raise the alarm.
+    pub fn find_uncopied_peer(&self, state: &ReplicatedState) -> Option<ReplicaId> {
+        let replicator = state.get_replicator();
+        let is_recorded = |process| {
+            replicator.get_log_history().has_own_copy(process)
+                && self.synced_copies.iter().any(|copy| copy.process == process)
+        };
+        self.log_ids.keys().copied().find(|&replica| {
+            replicator
+                .find_incarnation(replica)
+                .is_some_and(|incarnation| !is_recorded(Holder { replica, incarnation }))
+        })
     }
 
     /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it
