@@ -342,6 +342,7 @@ A file in this directory records one design decision: the problem, each option w
 - [race_position_lost_after_acknowledgement](bugs/race_position_lost_after_acknowledgement.md)
 - [race_without_group_loses_order](bugs/race_without_group_loses_order.md)
 - [region_without_new_race_reorders_finishers](bugs/region_without_new_race_reorders_finishers.md)
+- [restart_during_delta_reorders_finishers](bugs/restart_during_delta_reorders_finishers.md)
 - [restarts_advance_race_clock](bugs/restarts_advance_race_clock.md)
 
 </details>

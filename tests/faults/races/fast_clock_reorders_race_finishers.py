@@ -11,12 +11,11 @@ Tags: wrong
 
 import contextlib
 import secrets
-import struct
-import subprocess
 import time
 from collections.abc import Callable
 from functools import partial
 
+from clock_faults import advance_clocks, enable_clock_faults
 from convergence import build_options
 from fault_steps import IS_CONTROL, read_events
 from harness import EU_NAMES, US_NAMES, Cluster, Verdict, import_client, require_equal, run_checks, wait_until
@@ -37,21 +36,6 @@ STATE_DELTA_SETTINGS = {
     "eviction_threshold_bytes": 1,
 }
 CLOCK_OFFSET_MS = 0 if IS_CONTROL else 60_000
-
-
-def enable_clock_faults(cluster: Cluster) -> None:
-    library_path = cluster.directory / "fault_shim.so"
-    subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-o", library_path, "tests/promise_check/fault_shim.c"], check=True
-    )
-    cluster.environment["LD_PRELOAD"] = str(library_path)
-
-
-def advance_clocks(cluster: Cluster, *names: str) -> None:
-    for name in names:
-        with (cluster.get_directory(name) / "faults.bin").open("r+b") as file:
-            file.write(struct.pack("4q", 0, 0, 0, CLOCK_OFFSET_MS))
-    time.sleep(3)
 
 
 def build_finishers(cluster: Cluster, token: str) -> dict[str, Callable[[], object]]:
@@ -80,7 +64,7 @@ def check_finishers(has_state_delta: bool, cluster: Cluster) -> Verdict:
     enable_clock_faults(cluster)
     cluster.start_regions("eu,us", *build_options(STATE_DELTA_SETTINGS if has_state_delta else {}), schema=SCHEMA)
     cluster.run_action("partition", "eu", "us")
-    advance_clocks(cluster, *US_NAMES)
+    advance_clocks(cluster, US_NAMES, CLOCK_OFFSET_MS)
     connection = cluster.open_session("us-1")
     for index in range(200 * has_state_delta):
         connection.execute_pipeline([("SADD", f"badges:{index}", secrets.token_hex(64)) for _ in range(100)])
