@@ -45,7 +45,7 @@ impl Shard {
         let (packer, builder) = Default::default();
         let mut shard = Shard { index, shard_count, store, packer, builder, last_sequence: 0 };
         shard.builder.register_writer(WRITER, STREAM);
-        let registration = shard.builder.finish();
+        let registration = shard.builder.take_payload();
         shard.join_payloads(&[registration]);
         for player in 0..key_count {
             shard.push_player_update(player, 0);
@@ -86,6 +86,8 @@ impl Shard {
 
     fn finish_payload(&mut self) -> Vec<u8> {
         let context = OriginContext {
+            is_token_applied: &|_, _| true,
+            may_lack_race: &|_, _| false,
             region: REGION,
             stream: STREAM,
             streams: &STREAM,
@@ -105,7 +107,7 @@ impl Shard {
         assert_eq!(exceptions, []);
         self.builder.get_unapplied_dots().record_append(STREAM, 1);
         self.builder.get_unapplied_dots().remove_decided_batches(|_, _| true);
-        self.builder.finish()
+        self.builder.take_payload()
     }
 
     /// Returns this shard's part of each batch. `seed` selects the batches, and must rise so that scores do.
