@@ -1,12 +1,11 @@
-# Open: a corrupt state keeps answering while updates continue
+# A corrupt copy of a batch gave wrong answers while updates continued
 
-- **Found** as the limit of [the fix of K50](divergent_replica_keeps_answering.md).
-- **Symptom:** a log record that was changed under a valid checksum gives a wrong final value for as long as the cluster has no pause of 2 s.
-- **Cause:** digests are comparable only at equal frontiers, which replicas under load never share.
-- **Not built:** a hash of each batch from its origin would reveal this record at its replay, and keep a copy from
-  [voting](corrupt_copy_outvotes_last_correct_copy.md). It changes every batch on the wire and on disk, and it would not cover the same fault in the
-  store or in a checkpoint. No comparison can precede every answer, since a replica answers alone.
-- **Unfinished attempt:** a comparison of single keys. A replica hashes a page of keys, a peer hashes them once it has applied that frontier, and
-  the first hashes them again once it has applied the peer's. A key whose two local digests are equal must have that digest at the peer too. The draft
-  was never connected or run. A false verdict would suspend a healthy replica, and nothing had excluded one during state deltas, merges and moves.
-- **Test:** `disks/corrupt_state_answers_under_load`, which is expected to fail.
+- **Symptom:** a log record that was changed under a valid checksum gave a wrong final value for as long as the cluster had no pause of 2 s.
+- **Cause:** each file and connection computed its checksum anew from memory. Digests are comparable only at equal frontiers, which replicas under load never share.
+- **Fix:** from wire version 6 on, the origin adds a CRC-32, which is verified in messages, logs, remote files and checkpoints. A log segment with a mismatch is quarantined.
+- **Encoding:** a third variant of the batch's `Option<Control>`, so every message and record that contains a batch keeps its variant. XXH3 was rejected because the fault scripts could not compute it.
+- **Rejected:** only skipping the record, which would give the log a new ID at every start. A comparison of single keys between replicas was drafted and never run, since a false verdict would suspend a healthy replica.
+- **Trap:** one flipped bit in the variant tag can yield a shorter batch without a checksum, so a log record with trailing bytes is corrupt too.
+- **Cost:** 4 bytes for each copy of a batch. The CPU time was not measured.
+- **Limit:** corruption of the store itself is still found only by digests: `disks/corrupt_memory_answers_under_load`. A `Close` and the catalog have no such checksum.
+- **Tests:** `disks/corrupt_state_answers_under_load`, `corrupt_batch_in_a_*`, `no_bit_flip_in_a_log_record_yields_another_batch`.

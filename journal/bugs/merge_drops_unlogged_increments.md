@@ -1,4 +1,4 @@
-# A merge of two states drops the lesser of two increments that no log has (open)
+# A merge of two states drops the lesser of two increments that no log has
 
 **Found by** the project itself, as what the fix of [merge_drops_logged_increments](merge_drops_logged_increments.md) left.
 
@@ -13,7 +13,16 @@ The correct result is then 5, so no function of the sums and the frontiers is co
   It is exact only from a state at the meet of the two frontiers, which no replica keeps.
 - The writer tables show which dots only one side has applied, but keep only a hash of each recent increment, from which no key or amount can be read.
 - One sum for each stream is exact. It changes every stored format, and a counter would grow with each restart.
+- Keeping every untruncated batch of the region in memory and in checkpoints is bounded only by the log limit.
 
-**What holds.** No survivor's answer decreases, and nothing counts twice. Only increments whose two logs were lost are missing.
+**Fix.** All batches of one side suffice, and those of a minority are bounded. A replica that reaches no majority logs the batches of its region that it
+applies, from three failure timeouts before the detection, while its log is under a quarter full. The majority then replays them, and no merge is needed. Checkpoints also keep the cached batches of other
+regions that finality has not passed, up to `minority_backlog_bytes`.
 
-**Tests.** `recovery/merge_drops_unlogged_increments`, which is expected to fail.
+**Limit.** The lesser amount is still lost if both survivors lack their batches: because they got them by a state delta, or because their caches have lost them
+while they reached a majority or were in another region. No answer decreases, and nothing counts twice.
+
+**Tests.** `recovery/merge_drops_unlogged_increments`, `survivors_keep_the_increments_that_they_have_only_applied`.
+
+**Wrong guess.** Four older simulations turn the cache off, so that no replica can supply a batch, and they failed once the copies could. Changing the
+partitions of one of them did not restore its scenario. They now keep their steps, and set `minority_copy_bytes` to 0.

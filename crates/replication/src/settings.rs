@@ -33,6 +33,9 @@ pub struct ReplicationSettings {
     pub log_limit_bytes: usize,
     /// What a minority of a region may write while it is cut off, since the majority must replay all of it.
     pub minority_backlog_bytes: u64,
+    /// The size of the applied batches that are kept until they are logged, in case this replica is in a minority. They
+    /// share their memory with the cache.
+    pub minority_copy_bytes: usize,
     /// The number of retired streams of each region that are not forgotten. A replica that lacks an older one needs a
     /// state delta.
     pub retained_stream_count: usize,
@@ -54,6 +57,7 @@ impl Default for ReplicationSettings {
             origins_per_failure_group: None,
             log_limit_bytes: 2 << 30,
             minority_backlog_bytes: 32 << 20,
+            minority_copy_bytes: 32 << 20,
             retained_stream_count: 64,
         }
     }

@@ -87,7 +87,7 @@ impl Shard {
     fn finish_payload(&mut self) -> Vec<u8> {
         let context = OriginContext {
             is_token_applied: &|_, _| true,
-            may_lack_race: &|_, _| false,
+            may_lack_race: None,
             region: REGION,
             stream: STREAM,
             streams: &STREAM,

@@ -95,14 +95,15 @@ impl BatchCache {
         }
     }
 
-    /// Returns the newest batches of each region, up to `limit_bytes` for each, in the order of their insertion.
-    pub fn list_newest_batches(&self, limit_bytes: usize) -> Vec<&Batch> {
+    /// Returns the newest batches of each region that satisfy `is_included`, in the order of their insertion.
+    /// `is_included` also gets the total size of the batch and the newer ones of its region.
+    pub fn list_newest_batches(&self, is_included: impl Fn(RegionId, &Batch, usize) -> bool) -> Vec<&Batch> {
         let mut batches = Vec::new();
-        for queue in self.queues.values() {
+        for (&region, queue) in &self.queues {
             let mut byte_count = 0;
             batches.extend(queue.chunks.iter().flatten().rev().map(|cached| &cached.batch).take_while(|batch| {
                 byte_count += batch.get_size();
-                byte_count <= limit_bytes
+                is_included(region, batch, byte_count)
             }));
         }
         batches.reverse();

@@ -1,7 +1,7 @@
 //! Advances the stream table by committed entries.
 
 use latchdb_command::{RegionId, StreamId};
-use latchdb_stream::{Batch, Entry};
+use latchdb_stream::{Batch, Entry, Scope};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
@@ -144,8 +144,16 @@ impl Replicator {
     }
 
     /// Returns the batches that were applied last, up to `limit_bytes` for each region.
+    ///
+    /// The batches of another region that finality has not passed may be those of a minority, of which no disk may survive.
+    /// They may therefore exceed that limit by what a minority can write.
     pub fn list_recent_batches(&self, limit_bytes: usize) -> Vec<&Batch> {
-        self.cache.list_newest_batches(limit_bytes)
+        self.cache.list_newest_batches(|region, batch, byte_count| {
+            byte_count <= limit_bytes
+                || (region != self.view.region
+                    && batch.timestamp > self.view.table.get_finality_watermark(Scope::Regional, region)
+                    && (byte_count - limit_bytes) as u64 <= self.view.settings.minority_backlog_bytes)
+        })
     }
 
     /// Offers peers the `list_recent_batches` of an earlier process. Call it before any entry is applied.
@@ -173,5 +181,8 @@ impl Replicator {
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
         self.cache.insert_batch(region, batch.clone(), self.view.settings.cache_bytes_per_region);
+        if region == self.view.region {
+            self.minority_copier.push_batch(&self.view, batch.clone());
+        }
     }
 }

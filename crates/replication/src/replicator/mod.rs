@@ -59,6 +59,7 @@ use crate::fetch::gossip::Gossiper;
 use crate::fetch::growth::GrowthMeter;
 use crate::fetch::inbox::Inbox;
 use crate::outbox::{Outbox, Output};
+use crate::recovery::minority_copier::MinorityCopier;
 use crate::recovery::redundancy::RedundancyMonitor;
 use crate::recovery::refill::LogRefiller;
 use crate::settings::ReplicationSettings;
@@ -104,6 +105,7 @@ pub struct Replicator {
     broadcaster: Broadcaster,
     inbox: Inbox,
     cache: BatchCache,
+    minority_copier: MinorityCopier,
     /// See `take_remote_entries`.
     remote_entries: Option<Vec<Entry>>,
     gossiper: Gossiper,
@@ -192,6 +194,7 @@ impl Replicator {
             broadcaster,
             inbox: Inbox::default(),
             cache: BatchCache::default(),
+            minority_copier: MinorityCopier::default(),
             remote_entries: None,
             gossiper: Gossiper::default(),
             repairer: Repairer::default(),

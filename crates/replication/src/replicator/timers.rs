@@ -50,7 +50,9 @@ impl Replicator {
         }
         self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
         self.disk.retry_log(now, &mut self.outbox);
-        self.update_write_limits();
+        let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
+        self.update_write_limits(has_majority);
+        self.run_minority_copier(has_majority);
         self.begin_shutdown_record();
         self.begin_rotation();
         self.update_role();
@@ -101,12 +103,19 @@ impl Replicator {
         self.view.overload.add_sample(now, round_trips, &statuses, member_count);
     }
 
-    fn update_write_limits(&mut self) {
+    fn run_minority_copier(&mut self, has_majority: bool) {
+        if has_majority {
+            self.minority_copier.expire_batches(&self.view);
+        } else if self.has_probed_peers() && self.disk.is_log_working() {
+            self.minority_copier.write_copies(&self.view, &mut self.outbox, &mut self.held);
+        }
+    }
+
+    fn update_write_limits(&mut self, has_majority: bool) {
         let (held_bytes, limit_bytes) = (self.held.get_byte_count(|_| true), self.view.settings.log_limit_bytes);
         self.is_log_overfull = held_bytes > limit_bytes.saturating_add(limit_bytes / 2);
         self.view.status.can_mirror =
             !self.view.status.is_leaving && held_bytes <= limit_bytes && !self.is_empty_in_minority();
-        let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
         self.has_reached_majority |= has_majority;
         // Only a process that started during the cut has to estimate what was written since.
         let count_earlier_bytes = || if self.has_reached_majority { 0 } else { self.count_minority_bytes() };

@@ -114,6 +114,7 @@ fn log_that_keeps_failing_causes_no_further_closes() {
 fn split_region_goes_quiet_although_its_replicas_cannot_reach_one_watermark() {
     let mut settings = Settings::default();
     settings.replication.cache_bytes_per_region = 0;
+    settings.replication.minority_copy_bytes = 0;
     run_scripts(&[12], &settings, |script| {
         // Replica 6 gets later batches of the first triple than the rest of its side, and fewer of the second. With no
         // cache neither can supply the other, and replica 6 keeps the highest watermark.

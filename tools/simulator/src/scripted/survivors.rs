@@ -253,6 +253,7 @@ fn survivors_merge_their_states_after_an_addition_to_the_first_region() {
 fn merge_keeps_the_increments_that_a_survivor_has_logged() {
     let mut settings = Settings::default();
     settings.replication.cache_bytes_per_region = 0;
+    settings.replication.minority_copy_bytes = 0;
     for lost_increment_counts in [[1, 0], [0, 1]] {
         run_scripts(&[6], &settings, |script| {
             create_counter_dot(script);
@@ -284,6 +285,63 @@ fn merge_keeps_the_increments_that_a_survivor_has_logged() {
     }
 }
 
+/// Nodes 2 and 5 apply increments that only the lost disks have committed. Without a `delay`, some precede the detection
+/// of the partition.
+#[test]
+fn survivors_keep_the_increments_that_they_have_only_applied() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    for (delay, is_restarted) in [(0, true), (4 * SECOND, false), (4 * SECOND, true)] {
+        run_scripts(&[6], &settings, |script| {
+            create_counter_dot(script);
+            let (sides, lost_nodes) = ([[0, 1, 2], [3, 4, 5]], [0, 1, 3, 4]);
+            script.cut(&sides[0], &sides[1]);
+            script.run_for(delay);
+            for node in lost_nodes.into_iter().rev() {
+                let dot = create_dot(script, node);
+                commit_increment(script, node, dot);
+            }
+            script.run_for(3 * SECOND);
+            assert!([2, 5].into_iter().all(|node| has_hits(script, node, 2) && !has_hits(script, node, 3)));
+            lose_disks(script, &lost_nodes);
+            [2, 5].into_iter().filter(|_| is_restarted).for_each(|node| script.restart_node(node));
+            script.heal(&sides[0], &sides[1]);
+            start_nodes(script, &lost_nodes);
+            script.run_for(10 * SECOND);
+
+            check_recovery(script);
+            assert!((0..6).all(|node| has_hits(script, node, 4) && !has_hits(script, node, 5)));
+        });
+    }
+}
+
+/// On each side, more batches follow the increment than a checkpoint otherwise has.
+#[test]
+fn restarted_survivors_keep_the_increments_of_both_sides_of_a_destroyed_region() {
+    run_scripts(&[3, 6], &Settings { checkpoint_interval_ms: 2_000, ..Settings::default() }, |script| {
+        create_counter_dot(script);
+        let sides: [&[NodeIndex]; 2] = [&[0, 3, 4], &[1, 2, 5, 6, 7, 8]];
+        script.cut(sides[0], sides[1]);
+        script.run_for(4 * SECOND);
+        for node in [3, 6] {
+            let dot = create_dot(script, node);
+            commit_increment(script, node, dot);
+            while get_table(script, node).get_region_bytes()[1] < 5 << 19 {
+                write_scores(script, node, 10_000);
+            }
+        }
+        script.run_for(8 * SECOND);
+        assert!((0..3).all(|node| has_hits(script, node, 1) && !has_hits(script, node, 2)));
+        let declaration = destroy_region(script, 1);
+        (0..3).for_each(|node| script.restart_node(node));
+        script.heal(sides[0], sides[1]);
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+
+        check_recovery(script);
+        assert!((0..3).all(|node| has_hits(script, node, 2) && !has_hits(script, node, 3)));
+    });
+}
+
 #[test]
 fn keyspace_accepts_no_replay_once_the_end_of_its_seal_is_proposed() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
@@ -306,6 +364,7 @@ fn keyspace_accepts_no_replay_once_the_end_of_its_seal_is_proposed() {
 fn check_merge_of_three_states(checkpoint_interval_ms: u64, inject_fault: fn(&mut Script)) {
     let mut settings = Settings { checkpoint_interval_ms, ..Settings::default() };
     settings.replication.cache_bytes_per_region = 0;
+    settings.replication.minority_copy_bytes = 0;
     run_scripts(&[3, 6], &settings, |script| {
         create_counter_dot(script);
         let parts: [&[NodeIndex]; 6] = [&[0], &[1], &[2], &[3, 4], &[5, 6], &[7, 8]];
