@@ -32,3 +32,5 @@ the instant at which `check-restart` passed, and a witness closed a loss record 
 
 **Test.** `disk_loss_immediately_after_a_passed_restart_check_raises_no_alarm`. Without the fix, only its case with a power loss fails. Its first version, which started the witness
 together with the wiped replica, passed without the fix.
+
+With the fix, none of 3,335 new schedules failed. The old rate predicts only 0.6 false alarms in that many, so the new rate is unmeasured.
