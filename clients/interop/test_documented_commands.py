@@ -473,7 +473,7 @@ def test_generator_options_example_gives_results_that_merge(working_directory: P
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 8, reason="the script pins three replicas and a generator")
 def test_measurement_example_reports_its_steps(working_directory: Path) -> None:
     smaller_load = {
-        "scripts/": f"{REPOSITORY}/scripts/",
+        "benchmarks/": f"{REPOSITORY}/benchmarks/",
         "/path/on/a/real/disk": f". --latchdb {Path(os.environ['LATCHDB_BINARY']).resolve()}",
         "--keys 30000000": "--keys 3000",
         "--rate 2000000": "--rate 500",

@@ -20,7 +20,13 @@ applies, from three failure timeouts before the detection, while its log is unde
 regions that finality has not passed, up to `minority_backlog_bytes`.
 
 **Limit.** The lesser amount is still lost if both survivors lack their batches: because they got them by a state delta, or because their caches have lost them
-while they reached a majority or were in another region. No answer decreases, and nothing counts twice.
+while they reached a majority or were in another region.
+
+An independent tester (a model) showed two more gaps, which are open:
+
+- `recovery/minority_copies_after_gap_are_lost` failed in 5 of 7 runs, after a restart of every replica. It held 3 of 3 times with checkpoints 0.5 s apart.
+  Probably no disk has the batches between the survivor's checkpoint and its first copy. Untried: write a checkpoint when the minority is detected.
+- In a split of three against three, the side that wins the tie logs no copies. Two lost disks there and a restart of the third replica lost increments in 5 of 5 runs.
 
 **Tests.** `recovery/merge_drops_unlogged_increments`, `survivors_keep_the_increments_that_they_have_only_applied`.
 
