@@ -371,6 +371,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [crash_with_replica_down_strands_sessions](bugs/crash_with_replica_down_strands_sessions.md)
 - [duplicate_reply_token_is_undocumented](bugs/duplicate_reply_token_is_undocumented.md)
+- [future_catalog_token_delays_other_sessions](bugs/future_catalog_token_delays_other_sessions.md)
 - [http_lagging_sessions_block_large_queries](bugs/http_lagging_sessions_block_large_queries.md)
 - [returned_increment_is_missing_from_session](bugs/returned_increment_is_missing_from_session.md)
 - [session_export_forgets_reads](bugs/session_export_forgets_reads.md)
@@ -620,6 +621,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Speed
 
 - [The baseline](baseline.md)
+- [The cost of the fixes after 0.3.0](baseline-after-fixes.md)
 - [Cheaper joins](cheaper-joins.md)
 - [The path of a frame](frame-path.md)
 - [The step to 100 times the load](hundredfold-load.md)

@@ -6,7 +6,9 @@ Seeds below 32,000,000 replay at release 0.3.0, except those from 20,000,000, wh
 
 | Seeds | Commit | Cause |
 |---|---|---|
-| 42017027, 42019712 | `3ce29cb` | A false `logs_lost` after successive disk losses. They were traced only as far as the alarm, so the [fix of three similar ones](lost_learners_raise_no_alarm.md) may not cover them. |
+| 50018274 | `a359362` | `monotonic_reads`. A region was destroyed, and a session then read a counter as 754. Every survivor lost power 1.3 s after the destruction, with caches of 326 bytes. After the recovery, the session read 735. The final table covers every position of that region in the session's token, so nothing refused it. The survivors surveyed the region as they do for a merge, so the probable cause is [the merge that takes the greater sum](merge_drops_unlogged_increments.md). Untried: let an inexact merge mark its streams as stale. |
+| 50018249 | `a359362` | `final_read_failed`, with the same reply as 44004500 below. It was not traced. |
+| 42017027, 42019712 | `3ce29cb` | A false `logs_lost` after successive disk losses. They were traced only as far as the alarm, so the [fix of three similar ones](lost_learners_raise_no_alarm.md) may not cover them. None occurred in 30,000 schedules after that fix, against 5 in 27,696 before it. |
 | 44004500 | | `final_read_failed`. Two of five replicas were declared destroyed, and two were added 2.4 s later. After another 1.6 s, the failure group of n0 and n3 was lost. The other three reported a minority, and answered `LAGGING` for events. The catalog versions suggest the cause, but the trace prints no voters: a change to the voters n0, n2 and n3 began before the addition, and the next one had not begun. `is_awaiting_voter_change`, for which the simulator waits, covers only removed voters. Untried: let the simulator and `check-restart` also wait for the votes of added members. |
 | 40096241 | | [A second `Close` after three lost disks](second_close_after_three_disk_losses.md) |
 
