@@ -647,6 +647,7 @@ A file in this directory records one design decision: the problem, each option w
 - [checker_keeps_answer_of_lost_close](bugs/checker_keeps_answer_of_lost_close.md)
 - [fault_runs_time_no_heal](bugs/fault_runs_time_no_heal.md)
 - [premature_answer_in_a_benchmark](bugs/premature_answer_in_a_benchmark.md)
+- [fixture_check_precedes_audit](bugs/fixture_check_precedes_audit.md)
 - [relaxed_tests](bugs/relaxed_tests.md)
 - [resend_check_excused_a_forward](bugs/resend_check_excused_a_forward.md)
 - [schedules_omit_operations](bugs/schedules_omit_operations.md)

@@ -8,6 +8,8 @@ from harness import EU_NAMES, Cluster, Verdict, require_equal, wait_until
 from release_fixtures import read_contents
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/latchdb/tests/fixtures"
+SINGLE_COPY_TEXT = "on disk in only one reachable failure group"
+AUDIT_TIMEOUT_SECONDS = 5
 
 
 def install_fixture(cluster: Cluster, fixture_directory: Path, regions: str = "eu") -> None:
@@ -36,6 +38,22 @@ def list_differences(cluster: Cluster, expected: dict[str, object]) -> list[tupl
     return differences
 
 
+def list_unexpected_alarms(cluster: Cluster) -> list[str]:
+    """An audit can raise `single_copy` while a peer is still starting, so that alarm counts only if it lasts."""
+
+    def list_alarms() -> list[str]:
+        return [alarm for name in EU_NAMES for alarm in cluster.get_status(name)["alarms"]]
+
+    def has_two_copies() -> bool:
+        is_verified = all(cluster.get_status(name)["redundancy"] == "two_copies" for name in EU_NAMES)
+        return is_verified and not any(SINGLE_COPY_TEXT in alarm for alarm in list_alarms())
+
+    alarms = [alarm for alarm in list_alarms() if SINGLE_COPY_TEXT not in alarm]
+    if not wait_until(has_two_copies, AUDIT_TIMEOUT_SECONDS):
+        alarms.append(f"two copies are not verified after {AUDIT_TIMEOUT_SECONDS} s")
+    return alarms + list_alarms()
+
+
 def check_fixture(fixture_name: str, cluster: Cluster) -> Verdict:
     fixture_directory = FIXTURE_DIRECTORY / fixture_name
     expected = json.loads((fixture_directory / "contents.json").read_text())
@@ -52,7 +70,7 @@ def check_fixture(fixture_name: str, cluster: Cluster) -> Verdict:
             cluster.run_latchdb("replica", "activate-version", version, at="eu-1")
         if step != "restore":
             require_equal(cluster.wait_for_replies(["eu-1"], retry, "OK"), ["OK"], "the retried increment")
-            if alarms := [alarm for name in EU_NAMES for alarm in cluster.get_status(name)["alarms"]]:
+            if alarms := list_unexpected_alarms(cluster):
                 return Verdict(False, f"{fixture_name}, after the {step}: alarms {alarms}")
         cluster.require_replies(["eu-1"], ("TALLY", "wins:bob", 0), "OK")
         if differences := list_differences(cluster, expected):
