@@ -6,4 +6,4 @@
 - **Cause, by reading:** a replica is ready once it reaches one peer. An audit that lacks the report of the other peer can find only one reachable copy, which is what
   the alarm means. The next audit clears it.
 - **Change:** the test was wrong to forbid that. It still forbids every other alarm at the first reply. It now also requires `two_copies` at every replica within 5 s,
-  and no alarm after that. Before, it could pass without any finished audit.
+  and no alarm after that. A copy that is really lost, and repaired within that time, now passes.
