@@ -211,7 +211,7 @@ class RustInterface(Interface):
         super().__init__(cluster)
         self.binary = cluster.binary.parent / "examples/conformance_driver"
         if not self.binary.exists():
-            sys.exit(f"{self.binary} does not exist: run `cargo build --release --example conformance_driver`")
+            sys.exit(f"{self.binary} does not exist: run `cargo build --release -p latchdb-client --examples`")
         self.driver_task: asyncio.Task[int] | None = None
         self.requests: asyncio.Queue[Item | None] = asyncio.Queue()
         self.responses: dict[object, asyncio.Future[Item]] = {}
