@@ -26,6 +26,10 @@ impl RegionId {
     pub const LIMIT: usize = 32;
 }
 
+/// The region whose failure groups are named after the other regions, in which their members stand. Releases up to 0.3.0
+/// reject this name, so none of their regions has it.
+pub const SPANNING_REGION_NAME: &str = "$spanning";
+
 /// A set of regions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionSet(pub u32);

@@ -24,7 +24,7 @@ pub use error::{
     ACCESS_TOKEN_PREFIX, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, quote_bytes, redact_access_tokens,
 };
 pub use frontier::Frontier;
-pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
+pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, SPANNING_REGION_NAME, StreamId, Timestamp, WriterId};
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
 pub use refusal::RefusalKind;

@@ -1,8 +1,11 @@
 //! The replicas of a cluster, by region and failure group.
+//!
+//! A site is a geographic region. An ordinary region lies in one site, and is its ID. The spanning region has a failure group
+//! in each of several sites.
 
 use std::ops::Range;
 
-use latchdb_command::{RegionId, ReplicaId, StreamId};
+use latchdb_command::{RegionId, ReplicaId, SPANNING_REGION_NAME, StreamId};
 
 use crate::entry::{Descriptor, Holder};
 use crate::voters::{TieBreak, Voters};
@@ -32,6 +35,9 @@ pub struct Membership {
     members: Vec<Member>,
     member_regions: Vec<RegionId>,
     regions: Vec<Region>,
+    spanning_region: Option<RegionId>,
+    /// The site of each failure group of `spanning_region`, if a region has its name.
+    spanning_sites: Vec<Option<RegionId>>,
 }
 
 impl Membership {
@@ -52,6 +58,38 @@ impl Membership {
         self.members.push(Member { failure_group, is_removed: false });
         self.member_regions.push(region);
         replica
+    }
+
+    /// Identifies the spanning region and its sites by `region_names`, which is indexed by `RegionId`. Call it after adding members.
+    pub fn assign_sites(&mut self, region_names: &[impl AsRef<str>]) {
+        let find_region = |name: &str| {
+            region_names.iter().position(|other| other.as_ref() == name).map(|index| RegionId(index as u8))
+        };
+        self.spanning_region = find_region(SPANNING_REGION_NAME);
+        let groups = self.spanning_region.iter().flat_map(|region| &self.regions[usize::from(region.0)].failure_groups);
+        self.spanning_sites = groups.map(|name| find_region(name)).collect();
+    }
+
+    pub fn get_spanning_region(&self) -> Option<RegionId> {
+        self.spanning_region
+    }
+
+    pub fn is_spanning(&self, replica: ReplicaId) -> bool {
+        Some(self.get_region(replica)) == self.spanning_region
+    }
+
+    /// Returns the ordinary region in which `replica` stands, or the spanning region if its site has none.
+    pub fn get_site(&self, replica: ReplicaId) -> RegionId {
+        let site = if self.is_spanning(replica) { self.spanning_sites[self.get_failure_group(replica)] } else { None };
+        site.unwrap_or(self.get_region(replica))
+    }
+
+    /// Whether `left` and `right` are close to each other, and fail together in the outage of a site.
+    pub fn is_same_site(&self, left: ReplicaId, right: ReplicaId) -> bool {
+        if self.is_spanning(left) && self.is_spanning(right) {
+            return self.is_same_failure_group(left, right);
+        }
+        self.get_site(left) == self.get_site(right)
     }
 
     /// Returns whether `replica` was a member.
@@ -267,6 +305,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn only_the_reserved_name_makes_a_region_spanning() {
+        let mut membership = build_region(&[1, 1, 1]);
+        let [local, first, second] = ["eu", "us", "ap"].map(|group| membership.add_member(RegionId(1), group));
+        membership.assign_sites(&["eu", "spanning"]);
+        assert_eq!((membership.get_spanning_region(), membership.get_site(local)), (None, RegionId(1)));
+        assert!(membership.is_same_site(first, second) && !membership.is_same_site(local, ReplicaId(0)));
+
+        membership.assign_sites(&["eu", SPANNING_REGION_NAME]);
+        assert_eq!((membership.get_spanning_region(), membership.get_site(local)), (Some(RegionId(1)), RegionId(0)));
+        assert!(!membership.is_same_site(first, second) && membership.is_same_site(local, ReplicaId(0)));
     }
 
     #[test]

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{
-    Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId, Timestamp,
+    Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId,
+    SPANNING_REGION_NAME, Timestamp,
 };
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::{CATALOG_KEYSPACE, Store};
@@ -196,6 +197,7 @@ impl Catalog {
         for (region, member) in catalog.add_members(&genesis.members, &mut store).into_iter().zip(&genesis.members) {
             membership.add_member(region, &member.failure_group);
         }
+        membership.assign_sites(&catalog.regions);
         if genesis.has_keyed_event_hash() {
             store.enable_keyed_event_hash();
         }
@@ -370,7 +372,7 @@ impl Catalog {
             for (field, value) in
                 [("name", &member.name), ("region", &member.region), ("failure_group", &member.failure_group)]
             {
-                if !is_valid_name(value) {
+                if !is_valid_name(value) && (field, value.as_str()) != ("region", SPANNING_REGION_NAME) {
                     return Err(format!(
                         "invalid {field} {value:?}: expected 1 to 64 letters, digits, '_', '-' or '.'"
                     ));

@@ -71,6 +71,7 @@ impl Loader<'_> {
                 membership.add_member(region, &failure_group);
             }
         }
+        membership.assign_sites(catalog.get_regions());
         let id: ReplicaId = catalog
             .find_member(&options.name)
             .ok_or_else(|| StartError::Failed(format!("no member of the cluster is named {:?}", options.name)))?;

@@ -115,7 +115,8 @@ impl ReplicatedState {
         self.replicator.set_wire_version(self.get_wire_version());
         self.replicator.set_restored(self.catalog.is_restored());
         if !added_members.is_empty() {
-            self.replicator.add_members(added_members.iter().map(|(region, group)| (*region, group.as_str())));
+            let members = added_members.iter().map(|(region, group)| (*region, group.as_str()));
+            self.replicator.add_members(members, self.catalog.get_regions());
         }
         self.catalog.list_voters().for_each(|(region, voters)| self.replicator.set_voters(region, voters));
         self.token = None;

@@ -315,10 +315,11 @@ impl Replicator {
     }
 
     /// Adds replicas, each with its region and failure group. A new region comes with three failure groups at once.
-    pub fn add_members<'a>(&mut self, members: impl IntoIterator<Item = (RegionId, &'a str)>) {
+    pub fn add_members<'a>(&mut self, members: impl IntoIterator<Item = (RegionId, &'a str)>, region_names: &[String]) {
         for (region, failure_group) in members {
             self.view.membership.add_member(region, failure_group);
         }
+        self.view.membership.assign_sites(region_names);
         self.view.table.add_regions(&self.view.membership);
         self.view.update_grids();
         self.broadcaster.update_membership(&self.view);
