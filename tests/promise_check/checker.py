@@ -39,6 +39,8 @@ REPLY_LIMIT_S = 5.5
 SHUTDOWN_LIMIT_S = 13
 ISOLATION_MARGIN_S = 0.3
 RACE_MARGIN_S = 1.5
+MIN_UNKNOWN_DELAY_S = 0.05
+SERVER_READ_MARGIN_S = 0.02
 NO_SCORE = -(2**63)
 RETRYABLE_CODES = frozenset({"REFUSED", "OVERLOADED", "UNKNOWN", "LAGGING", "WRONGREGION"})
 TRANSIENT_CODES = RETRYABLE_CODES | {"EXPIRED", "NOREPLY"}
@@ -98,7 +100,6 @@ class Checker:
         self.counts: Counter[str] = Counter()
         self.race_order = RaceOrder()
         self.has_old_release = False
-        self.slowly_sealed_keys: set[str] = set()
         self.first_attempts: dict[tuple[Any, ...], tuple[int, str]] = {}  # By dot, its first request and key.
         self.closing_requests: defaultdict[str, set[int]] = defaultdict(set)
         self.reused_dots: set[tuple[Any, ...]] = set()
@@ -184,9 +185,6 @@ class Checker:
     def handle_upgrade_finished(self, event: Event) -> None:
         self.has_old_release = False
         self.counts["upgrades"] += 1
-
-    def handle_slow_send(self, event: Event) -> None:
-        self.slowly_sealed_keys.update(command[1] for command in event["commands"] if command[0] == "SEAL")
 
     def handle_stall(self, event: Event) -> None:
         self.require(False, "G7-stall", event["time"], event["description"])
@@ -402,10 +400,20 @@ class Checker:
         codes, index = list(map(get_error_code, exchange["replies"][: len(verbs)])), verbs.index("SEAL")
         if RETRYABLE_CODES.intersection(codes[:index]):
             self.require(codes[index], "Q35-seal-after-transient-error", verbs, codes, exchange)
-        # Over RESP, an update that arrives after the error of the SEAL looks like a retry. UNKNOWN is never immediate.
-        was_waiting = "UNKNOWN" in codes[: index + 1] and exchange["commands"][index][1] not in self.slowly_sealed_keys
-        if codes[index] in RETRYABLE_CODES and (exchange["interface"] != "resp" or was_waiting):
-            self.require(all(codes[index:]), "Q21-update-passed-failed-seal", verbs, codes, exchange)
+        for later_index in range(index + 1, len(codes)) if codes[index] in RETRYABLE_CODES else ():
+            if exchange["interface"] != "resp" or self.was_sent_before_error(exchange, later_index, index):
+                self.counts[f"{exchange['interface']}_updates_behind_failed_seal"] += 1
+                self.require(codes[later_index], "Q21-update-passed-failed-seal", verbs, codes, exchange)
+
+    def was_sent_before_error(self, exchange: Event, update_index: int, seal_index: int) -> bool:
+        """Over RESP, an update that the replica reads after the error of the SEAL looks like a retry."""
+        if "send_times" not in exchange:  # The pipeline was one write.
+            return True
+        send_time = exchange["send_times"][update_index]
+        is_error_delayed = "UNKNOWN" in map(get_error_code, exchange["replies"][: seal_index + 1])
+        if is_error_delayed and send_time < exchange["start"] + MIN_UNKNOWN_DELAY_S:
+            return True
+        return send_time + SERVER_READ_MARGIN_S < exchange["earliest_arrival_times"][seal_index]
 
     def check_pipeline_order(self, exchange: Event) -> None:
         if exchange["commands"][0][0] in UPDATE_COMMANDS and ":private" in exchange["commands"][0][1]:

@@ -8,6 +8,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,8 @@ from model import NO_REPLY, Command, Reply
 
 CONNECT_TIMEOUT_S = 1.0
 REPLY_TIMEOUT_S = 8.0
-SLOW_SEND_S = 0.05
+REPLY_POLL_INTERVAL_S = 0.01
+READ_ITERATION_COUNT = 3  # Of the event loop, from a readable socket until its reader has run.
 ERROR_CODES_WITH_TOKEN = frozenset({"NEVER", "CONFLICT", "SEALED", "RETIRED", "DUPLICATE"})
 
 Event = dict[str, Any]
@@ -37,6 +39,14 @@ def load_history(path: Path) -> list[Event]:
         return [json.loads(line) for line in file]
 
 
+@dataclass
+class Timing:
+    """Has an entry for each command of a pipeline. A busy client reads late, so an arrival has only a lower bound."""
+
+    send_times: list[float] = field(default_factory=list)
+    earliest_arrival_times: list[float] = field(default_factory=list)
+
+
 class Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.reader, self.writer = reader, writer
@@ -47,6 +57,10 @@ class Connection:
             parts.append(f"*{len(command)}\r\n")
             parts += [f"${len(argument)}\r\n{argument}\r\n" for argument in map(str, command)]
         self.writer.write("".join(parts).encode())
+
+    async def read_replies(self, replies: list[Reply], reply_count: int) -> None:
+        for _ in range(reply_count):
+            replies.append(await self.read_reply())
 
     async def read_reply(self) -> Reply:
         line = await self.reader.readuntil(b"\r\n")
@@ -114,25 +128,43 @@ class Recorder:
         pool_name: str,
         commands: Sequence[Command],
         timeout_s: float,
-        is_fragmented: bool = False,
+        timing: Timing | None = None,
     ) -> list[Any]:
         """Returns one reply for each command, and NO_REPLY after a timeout or a disconnection."""
-        replies = []
+        replies: list[Reply] = []
         try:
             async with asyncio.timeout(timeout_s):
-                start = self.get_time()
-                for fragment in [[command] for command in commands] if is_fragmented else [commands]:
-                    connection.send_commands(fragment)
-                    if is_fragmented and random.random() < 0.3:
-                        await asyncio.sleep(0.001)
-                if is_fragmented and self.get_time() > start + SLOW_SEND_S:
-                    self.record_event("slow_send", start=start, commands=commands)
-                for _ in commands:
-                    replies.append(await connection.read_reply())
+                if timing:
+                    await self.exchange_fragments(connection, commands, replies, timing)
+                else:
+                    connection.send_commands(commands)
+                    await connection.read_replies(replies, len(commands))
             self.idle_connections[replica.name, pool_name].append(connection)
         except (OSError, asyncio.IncompleteReadError):
             connection.writer.transport.abort()
         return replies + [NO_REPLY] * (len(commands) - len(replies))
+
+    async def exchange_fragments(
+        self, connection: Connection, commands: Sequence[Command], replies: list[Reply], timing: Timing
+    ) -> None:
+        """Sends each command separately, and fills `replies` and `timing`."""
+        for command in commands:
+            connection.send_commands([command])
+            timing.send_times.append(self.get_time())
+            if random.random() < 0.3:
+                await asyncio.sleep(0.001)
+        reader_task = asyncio.create_task(connection.read_replies(replies, len(commands)))
+        timing.earliest_arrival_times = [0] * len(commands)
+        try:
+            while not reader_task.done():
+                poll_time = self.get_time()
+                await asyncio.wait([reader_task], timeout=REPLY_POLL_INTERVAL_S)
+                for _ in range(READ_ITERATION_COUNT):
+                    await asyncio.sleep(0)
+                timing.earliest_arrival_times[len(replies) :] = [poll_time] * (len(commands) - len(replies))
+            await reader_task
+        finally:
+            reader_task.cancel()
 
     async def send_unrecorded(self, replica: Replica, commands: Sequence[Command], timeout_s: float) -> list[Any]:
         if connection := await self.open_connection(replica, "stateless"):
@@ -201,13 +233,14 @@ class Session:
             return [NO_REPLY] * len(commands)
         pipeline = [["SESSION", "NEW"], ["SESSION", self.token], *commands, ["SESSION"]]
         start, request_id = self.record_send()
-        replies = await self.recorder.exchange_commands(
-            replica, connection, "session", pipeline, timeout_s, is_fragmented
-        )
+        timing = Timing() if is_fragmented else None
+        replies = await self.recorder.exchange_commands(replica, connection, "session", pipeline, timeout_s, timing)
         has_token = replies[1] == "OK" and isinstance(replies[-1], str)
         if has_token:
             self.token = replies[-1]
-        self.record_exchange(replica, start, request_id, commands, replies[2:-1], has_token, None)
+        exchange = self.record_exchange(replica, start, request_id, commands, replies[2:-1], has_token, None)
+        if timing:
+            exchange |= {name: times[2:] for name, times in vars(timing).items()}
         return replies[2:-1]
 
     def record_send(self) -> tuple[float, int]:
@@ -224,8 +257,8 @@ class Session:
         has_token: bool,
         donor: "Session | None",
         interface_name: str = "resp",
-    ) -> None:
-        self.recorder.record_event(
+    ) -> Event:
+        return self.recorder.record_event(
             "exchange",
             id=request_id,
             start=start,

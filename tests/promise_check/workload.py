@@ -284,9 +284,10 @@ class Workload:
             items += page
             if cursor == "0":
                 self.recorder.record_event("paged_read", verb=query[0])
-                return session.record_exchange(
+                session.record_exchange(
                     replica, start, request_id, [[*query, "WAIT", 0] if is_final else query], [items], True, None
                 )
+                return
 
     async def run_client_step(self, client: Client) -> None:
         generator, replica = self.generator, client.replica
