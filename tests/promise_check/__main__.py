@@ -13,6 +13,7 @@ from pathlib import Path
 
 from checker import Checker
 from cluster import Topology
+from outages import DOUBLE_SHAPES, SINGLE_SHAPES
 from plant import count_undetected_violations
 from recorder import Event, load_history, save_history
 from run import Options, Run, StallError
@@ -53,6 +54,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=60, help="no period of faults starts after this time")
     parser.add_argument("--regions", type=split_names, default="eu,us", help="must include eu")
     parser.add_argument("--replicas-per-region", type=int, default=3)
+    parser.add_argument("--spanning", choices=["mixed", "all"], help="the keyspaces that survive a region")
+    parser.add_argument("--outage-shapes", type=split_names, default=SINGLE_SHAPES + DOUBLE_SHAPES)
     parser.add_argument("--faults", type=split_names, default="kill,terminate,pause,disk,partition,links")
     parser.add_argument("--fault-interval-s", type=float, default=2.5, help="the mean pause of each fault injector")
     parser.add_argument(
@@ -69,7 +72,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--round-trip-ms", type=int, default=20, help="between regions")
     parser.add_argument("--client-count", type=int, default=96)
     parser.add_argument("--think-time-s", type=float, default=0.04)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if unknown_shapes := set(arguments.outage_shapes) - {*SINGLE_SHAPES, *DOUBLE_SHAPES}:
+        parser.error(f"--outage-shapes has {sorted(unknown_shapes)}: expected {SINGLE_SHAPES + DOUBLE_SHAPES}")
+    if "destroy" in arguments.faults and (arguments.spanning != "all" or len(arguments.regions) < 4):
+        parser.error("the fault `destroy` needs `--spanning all` and at least 4 regions")
+    return arguments
 
 
 async def record_history(arguments: argparse.Namespace) -> list[Event]:
@@ -82,6 +90,7 @@ async def record_history(arguments: argparse.Namespace) -> list[Event]:
             arguments.tls,
             arguments.old_binary,
             arguments.round_trip_ms,
+            arguments.spanning,
         ),
         arguments.faults,
         arguments.operations,
@@ -94,6 +103,7 @@ async def record_history(arguments: argparse.Namespace) -> list[Event]:
         arguments.restore,
         arguments.interfaces,
         arguments.client_count,
+        arguments.outage_shapes,
     )
     run = Run(arguments.binary.resolve(), arguments.directory.resolve(), arguments.base_port, options)
     if task := asyncio.current_task():
@@ -133,6 +143,8 @@ def run_program() -> int:
         print(f"{name}: {[event[name] for event in events if event['type'] == 'convergence']}")
     if latencies := [event["max_s"] for event in events if event["type"] == "seal_latency"]:
         print(f"seal_latency_s: {latencies}")
+    if checker.probe_durations:
+        print(f"longest_outage_probe_s: {dict(checker.probe_durations)}")
     for rule, descriptions in checker.violations.items():
         print(f"VIOLATION {rule}: {len(descriptions)}")
         for description in descriptions[:PRINTED_VIOLATIONS_PER_RULE]:

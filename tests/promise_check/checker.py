@@ -139,6 +139,8 @@ class Checker:
         self.export_baselines: dict[int, dict[str, State]] = {}
         self.pauses = self.list_events("pause")
         self.isolations = self.list_events("isolation")
+        self.surviving_names = {event["keyspace"] for event in self.list_events("keyspace_survives_region")}
+        self.probe_durations: defaultdict[str, float] = defaultdict(float)  # The longest, by the shape of the outage.
 
     def list_events(self, event_type: str) -> list[Event]:
         return [event for event in self.events if event["type"] == event_type]
@@ -204,6 +206,14 @@ class Checker:
 
     def handle_seal_latency(self, event: Event) -> None:
         self.require(not event["failures"], "G7-seals-stalled", {**event, "statuses": None})
+
+    def handle_outage(self, event: Event) -> None:
+        self.counts[f"outages_{event['shape']}"] += 1
+
+    def handle_outage_probe(self, event: Event) -> None:
+        shape, duration_s = event["shape"], round(event["time"] - event["start"], 1)
+        self.probe_durations[shape] = max(self.probe_durations[shape], duration_s)
+        self.require(not event["failure"], f"{event['promise']}-probe-failed-{shape}", event["start"], event["failure"])
 
     def handle_session_probe(self, event: Event) -> None:
         if not self.has_removed_region:
@@ -531,7 +541,11 @@ class Checker:
                 ):
                     is_first_attempt = exchange["id"] == self.first_attempts[step.command[4], step.command[5]][0]
                     if is_first_attempt and exchange["time"] < (isolation["end"] or exchange["time"]):
-                        self.require(False, "B10-isolated-replica-acknowledged", step)
+                        if isolation.get("is_whole_region"):
+                            is_ordinary = step.command[1].partition(":")[0] not in self.surviving_names
+                            self.require(is_ordinary, "D1-isolated-region-acknowledged", step)
+                        else:
+                            self.require(False, "B10-isolated-replica-acknowledged", step)
         step.learned.cells[cell] = value
         if exchange["has_token"] and step.reply == "OK" and not self.has_old_release:
             self.race_order.record_acknowledgement(exchange["session"], keyspace, step.key, (cell, value))

@@ -20,6 +20,7 @@ LOOPBACK_HOST = "127.0.0.1"
 GRACEFUL_STOP_TIMEOUT_S = 20
 PORTS_PER_REPLICA = 4
 REMOVED_EXIT_STATUS = 3
+SPANNING_REGION = "$spanning"
 
 
 @dataclass(eq=False)
@@ -31,6 +32,7 @@ class Replica:
     http_port: int
     config_file: Path
     data_directory: Path
+    is_spanning: bool  # If so, `region` is where it stands.
     process: subprocess.Popen[bytes] | None = None
     pause_event: dict[str, Any] | None = None
     is_reserved: bool = False  # Whether a fault or an operator task controls the process.
@@ -45,11 +47,17 @@ class Replica:
     def address(self) -> str:
         return f"127.0.0.1:{self.resp_port}"
 
+    @property
+    def holder_region(self) -> str:
+        """The region whose members hold the logs of this replica's streams."""
+        return SPANNING_REGION if self.is_spanning else self.region
+
     @staticmethod
     def parse_manifest_entry(entry: dict[str, Any]) -> "Replica":
         resp_port, http_port = (int(entry[name].rpartition(":")[2]) for name in ("resp_address", "http_address"))
         paths = Path(entry["config_file"]), Path(entry["data_directory"])
-        return Replica(entry["name"], entry["region"], entry["failure_group"], resp_port, http_port, *paths)
+        names = entry["name"], entry["region"], entry["failure_group"]
+        return Replica(*names, resp_port, http_port, *paths, entry.get("spanning", False))
 
 
 @dataclass(frozen=True)
@@ -60,6 +68,7 @@ class Topology:
     has_tls: bool = False
     old_binary: Path | None = None  # It creates the cluster, and every second replica runs it.
     round_trip_ms: int = 20  # Between regions, unless a fault changes it.
+    spanning_mode: str | None = None  # Which of the initial keyspaces survive a region: "mixed" or "all".
 
 
 class Cluster:
@@ -86,6 +95,9 @@ class Cluster:
     def list_replicas(self, region: str) -> list[Replica]:
         return [replica for replica in self.replicas if replica.region == region]
 
+    def list_regions(self) -> list[str]:
+        return sorted({replica.region for replica in self.replicas})
+
     def list_other_replicas(self, excluded: Sequence[Replica]) -> list[Replica]:
         return [replica for replica in self.replicas if replica not in excluded]
 
@@ -111,7 +123,7 @@ class Cluster:
 
     async def start_cluster(self, backup_path: Path | None = None) -> None:
         schema_path = self.directory.parent / "schema.toml"
-        schema_path.write_text(format_initial_schema())
+        schema_path.write_text(format_initial_schema(self.topology.spanning_mode))
         await self.run_cluster_command(
             "start",
             *(("--restore", backup_path) if backup_path else ("--schema", schema_path)),
@@ -123,6 +135,7 @@ class Cluster:
             ",".join(self.topology.regions),
             "--replicas-per-region",
             self.topology.replicas_per_region,
+            *["--spanning"] * bool(self.topology.spanning_mode),
             *["--tls"] * self.topology.has_tls,
             *(f"--set={setting}" for setting in self.topology.settings),
         )
@@ -265,10 +278,12 @@ class Cluster:
         await self.run_cluster_command("partition", *names, *(["--one-way"] if is_one_way else []))
         self.record_event("fault", action="one_way_partition" if is_one_way else "partition", sides=names)
 
-    async def isolate_replicas(self, replicas: Sequence[Replica]) -> None:
-        """Partitions `replicas`, which are of one failure group, from all others."""
+    async def isolate_replicas(self, replicas: Sequence[Replica], is_whole_region: bool = False) -> None:
+        """Partitions `replicas`, which are of one failure group or are a whole region, from all others."""
         await self.partition_network(replicas, self.list_other_replicas(replicas))
-        self.isolation_event = self.record_event("isolation", replicas=[replica.name for replica in replicas], end=None)
+        self.isolation_event = self.record_event(
+            "isolation", replicas=[replica.name for replica in replicas], is_whole_region=is_whole_region, end=None
+        )
 
     def end_isolation(self) -> None:
         if self.isolation_event:
@@ -284,7 +299,7 @@ class Cluster:
         await self.run_cluster_command("network", "--round-trip-ms", round_trip_ms, "--loss-percent", loss_percent)
         self.record_event("fault", action="link_conditions", round_trip_ms=round_trip_ms, loss_percent=loss_percent)
 
-    async def allocate_replica(self, region: str, failure_group: str) -> tuple[Replica, list[str]]:
+    async def allocate_replica(self, region: str, failure_group: str, is_spanning: bool) -> tuple[Replica, list[str]]:
         """Adds a replica to the proxy's manifest. Returns it with its lines of a topology file."""
         async with self.manifest_lock:
             manifest = self.load_manifest()
@@ -296,10 +311,16 @@ class Cluster:
             member = {"name": name, "region": region, "failure_group": failure_group}
             member |= {"resp_address": resp, "http_address": http, "peer_address": peer}
             paths = {"config_file": str(directory / "latchdb.toml"), "data_directory": str(directory / "data")}
-            manifest["replicas"].append(member | paths | {"peer_listen_address": listen, "pid": None})
+            manifest["replicas"].append(
+                member | paths | {"peer_listen_address": listen, "pid": None, "spanning": is_spanning}
+            )
             (self.directory / "cluster.json").write_text(json.dumps(manifest))
+        if self.isolation_event and self.isolation_event["is_whole_region"]:
+            self.end_isolation()  # The new replica is on no side of the partition, and therefore reaches all.
         # Any network command makes the proxy reload the manifest.
         await self.set_link_conditions(manifest["conditions"]["round_trip_ms"], 0)
         lines = ["[[replicas]]", *(f'{key} = "{value}"' for key, value in member.items())]
         lines.append(f'listen = {{ resp = "{resp}", http = "{http}", peer = "{listen}" }}')
+        if is_spanning:
+            lines = [line for line in lines if not line.startswith("failure_group")] + ["spanning = true"]
         return Replica.parse_manifest_entry(manifest["replicas"][-1]), lines

@@ -58,6 +58,7 @@ class Keyspace:
     is_hot: bool = False  # Whether all updates go to a few keys for the whole run.
     triggers: tuple[Trigger, ...] = ()
     is_large: bool = False  # Whether a key gets enough members for an index, and for several pieces in a snapshot.
+    survives: str = ""  # Empty if the definition omits it.
 
     @property
     def is_counter(self) -> bool:
@@ -72,6 +73,7 @@ class Keyspace:
         lines += ["sealable = true"] * (self.is_sealable and self.kind != "slots")
         lines += ["requires_seal = true"] * self.requires_seal
         lines += [f'home_region = "{HOME_REGION}"'] * self.has_home_region
+        lines += [f'survives = "{self.survives}"'] * bool(self.survives)
         if self.kind in ("weighted", "max", "set") or (self.kind == "unit" and not self.capacity):
             lines.append(f"progress_cap = {PROGRESS_CAP}")
         lines += [f"progress_top = {PROGRESS_TOP}"] * self.is_map
@@ -125,6 +127,11 @@ KEYSPACES = {
         Keyspace("prounds", "slots", "slots(2)", True, capacity=2),
     )
 }
+# With `--spanning mixed`, these have `survives = "region"`.
+SURVIVING_NAMES = frozenset(
+    {"ttally", "tcounter", "stally", "scounter", "wins", "race", "wrace", "hot", "lap", "badges", "cboard", "lboard"}
+    | {"rounds", "srounds"}
+)
 
 
 def build_season_keyspace(template_name: str, name: str) -> Keyspace:
@@ -134,8 +141,23 @@ def build_season_keyspace(template_name: str, name: str) -> Keyspace:
     return replace(template, name=name, triggers=triggers)
 
 
-def format_initial_schema() -> str:
-    definitions = [keyspace.format_definition() for keyspace in KEYSPACES.values()]
+def set_survival(keyspace: Keyspace, survives_region: bool) -> Keyspace:
+    if survives_region:
+        return replace(keyspace, survives="region", has_home_region=False)
+    return replace(keyspace, survives="failure_group")
+
+
+def build_initial_keyspaces(spanning_mode: str | None) -> dict[str, Keyspace]:
+    if spanning_mode is None:
+        return dict(KEYSPACES)
+    return {
+        name: set_survival(keyspace, spanning_mode == "all" or name in SURVIVING_NAMES)
+        for name, keyspace in KEYSPACES.items()
+    }
+
+
+def format_initial_schema(spanning_mode: str | None) -> str:
+    definitions = [keyspace.format_definition() for keyspace in build_initial_keyspaces(spanning_mode).values()]
     return "\n".join(
         definitions + [f'[keyspaces.{name}]\ntype = "{lattice_type}"\n' for name, lattice_type in BULK_TYPES.items()]
     )

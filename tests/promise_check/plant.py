@@ -189,6 +189,14 @@ def replace_positions(trigger_name: str, positions: dict[str, int], exchange: Ev
     return {"replies": [[cursor, events]]}
 
 
+def pass_failed_seal(exchange: Event) -> Event:
+    """Refuses the SEAL of a fragmented pipeline 1 s after its start, and acknowledges its other updates."""
+    if "send_times" not in exchange:
+        return {}
+    replies = [build_error("REFUSED")(None) if command[0] == "SEAL" else "OK" for command in exchange["commands"][:-1]]
+    return {"replies": [*replies, None], "earliest_arrival_times": [exchange["start"] + 1] * len(replies)}
+
+
 def count_undetected_violations(events: list[Event]) -> int:
     def list_violations(history: list[Event]) -> dict[str, int]:
         checker = Checker(history)
@@ -219,9 +227,24 @@ def count_undetected_violations(events: list[Event]) -> int:
         ("a feed misses an event", "F2-event-missed", drop_keys(lambda event: event["trigger"] == "wins_t")),
         ("a race has too few winners", "Q18-wrong-winner", drop_keys(lambda event: event["trigger"] == "race_first20")),
         ("a finisher overtakes the one whose token it had", "Q34", swap_ordered_finishers()),
+        (
+            "an update passes a failed SEAL",
+            "Q21-update-passed-failed",
+            mutate_events(events, "exchange", pass_failed_seal),
+        ),
         ("an export lacks a key", "O13", mutate_events(events, "export", drop_rows)),
         ("convergence is slow", "G2", mutate_events(events, "convergence", lambda _: {"equal_digests_s": 11})),
     ]
+    if any(event["type"] == "keyspace_survives_region" for event in events):
+        names = sorted({event["replica"] for event in events if event["type"] == "exchange"})
+        isolation = {
+            "type": "isolation",
+            "time": 0,
+            "end": events[-1]["time"],
+            "replicas": names,
+            "is_whole_region": True,
+        }
+        plants.append(("a cut-off region acknowledges an increment", "D1", [*events, isolation]))
     baseline, undetected_count = list_violations(events), 0
     for name, expected_rule, history in plants:
         rules = [rule for rule, count in list_violations(history).items() if count > baseline.get(rule, 0)]

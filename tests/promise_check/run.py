@@ -15,7 +15,17 @@ from typing import Any
 
 from cluster import Cluster, Replica, Topology
 from interfaces import INTERFACE_TYPES
-from model import BULK_KEYSPACE, HOME_REGION, KEYSPACES, UNCONSUMED_GROUP, Trigger, build_season_keyspace
+from model import (
+    BULK_KEYSPACE,
+    HOME_REGION,
+    KEYSPACES,
+    UNCONSUMED_GROUP,
+    Keyspace,
+    Trigger,
+    build_season_keyspace,
+    set_survival,
+)
+from outages import Outages
 from recorder import Recorder, Session, get_error_code
 from workload import Workload, build_state_queries
 
@@ -26,6 +36,9 @@ TERMINAL_PIPELINE_LENGTH = 500
 TERMINAL_REPLICA_COUNT = 3
 BULK_ROW_PREFIX = f'{{"key":"{BULK_KEYSPACE}'
 STATUS_COUNTERS = ("state_deltas", "cold_loads", "digest_mismatches")
+MIN_SPANNING_REGION_COUNT = 3
+# With any other fault or operation, an outage is not the only fault, and need not let answers proceed.
+NON_BLOCKING_NAMES = frozenset({"outage", "destroy", "clock", "drift", "schema", "export"})
 Task = Callable[[], Coroutine[Any, Any, None]]
 
 
@@ -47,6 +60,7 @@ class Options:
     restores_backup: bool
     interfaces: tuple[str, ...]
     client_count: int
+    outage_shapes: tuple[str, ...]
 
 
 class Run:
@@ -60,6 +74,10 @@ class Run:
         self.workload.interfaces = [
             None if name == "resp" else INTERFACE_TYPES[name](self.cluster) for name in options.interfaces
         ]
+        self.outages = Outages(self.cluster, self.recorder, self.workload, self.generator)
+        self.outage_shapes: list[str] = []  # Those that remain of one permutation.
+        self.has_spanning_region = options.topology.spanning_mode is not None
+        self.has_lost_region = False
         self.period_end = asyncio.Event()
         self.is_upgrading = options.topology.old_binary is not None
         self.damaged_replicas: dict[str, Replica] = {}  # By region, until `check-restart` has passed.
@@ -89,9 +107,17 @@ class Run:
         fault_tasks += [self.inject_sync_fault] * ("sync" in faults) + [self.jump_clock] * ("clock" in faults)
         fault_tasks += [self.cut_off_region] * ("region" in faults) + [self.hold_single_fault] * ("single" in faults)
         fault_tasks += [self.advance_monotonic_clocks] * ("drift" in faults)
+        fault_tasks += [self.inject_outage] * ("outage" in faults)
         operator_tasks = {"schema": self.change_schema, "export": self.export_state, "members": self.change_members}
         operator_tasks |= {"regions": self.change_regions, "upgrade": self.continue_upgrade}
+        operator_tasks["spanning"] = self.add_spanning_region
         await self.measure_convergence()
+        for keyspace in self.workload.keyspaces.values():
+            self.record_survival(keyspace, keyspace.name)
+        if self.has_spanning_region:
+            await self.repeat_admin_request(
+                {"request": "apply_schema", "schema": self.outages.define_probe_keyspaces()}
+            )
         while self.recorder.get_time() < self.options.duration_s:
             self.period_end.clear()
             operators = [
@@ -119,6 +145,8 @@ class Run:
             await asyncio.gather(*(self.probe_session(client.session) for client in self.workload.clients))
             if self.options.restores_backup and self.generator.random() < 0.6:
                 await self.restore_backup()
+            if "destroy" in faults and len(self.cluster.list_regions()) > MIN_SPANNING_REGION_COUNT:
+                await self.destroy_region()
 
     async def probe_session(self, session: Session) -> None:
         """Records whether a converged replica serves a session that has lived through the faults."""
@@ -213,14 +241,14 @@ class Run:
 
     async def claim_disk_loss(self, replica: Replica) -> bool:
         """Returns whether the fault model allows the loss of the disk of `replica` now."""
-        async with self.disk_locks[replica.region]:
-            damaged = self.damaged_replicas.get(replica.region, replica)
+        async with self.disk_locks[replica.holder_region]:
+            damaged = self.damaged_replicas.get(replica.holder_region, replica)
             if damaged is not replica:
                 arguments = ["replica", "--address", damaged.address, "--timeout-seconds", 1, "check-restart"]
                 if (await self.cluster.run_latchdb(*arguments))[0] != 0:
                     return False
                 self.recorder.record_event("check_restart_passed", replica=damaged.name)
-            self.damaged_replicas[replica.region] = replica
+            self.damaged_replicas[replica.holder_region] = replica
             return True
 
     async def lose_disk(self, replica: Replica, killed: Sequence[Replica]) -> None:
@@ -264,6 +292,53 @@ class Run:
         await self.cluster.partition_network(region, self.cluster.list_other_replicas(region))
         if await self.sleep_within_period(2, 10):
             await self.cluster.heal_network()
+
+    async def inject_outage(self) -> None:
+        shapes = self.options.outage_shapes
+        self.outage_shapes = self.outage_shapes or self.generator.sample(shapes, len(shapes))
+        blocking_names = {*self.options.faults, *self.options.operations} - NON_BLOCKING_NAMES
+        is_only_fault = self.has_spanning_region and not blocking_names
+        if is_only_fault:
+            await self.wait_for_spanning_members()
+        await self.outages.hold_outage(self.outage_shapes.pop(), is_only_fault)
+        await self.heal_faults()
+
+    async def wait_for_spanning_members(self) -> None:
+        """Waits until the previous outage is repaired, since the next one would otherwise be a second fault."""
+        commands = [
+            self.cluster.run_latchdb("replica", "check-restart", "--address", replica.address)
+            for replica in self.cluster.replicas
+            if replica.is_spanning
+        ]
+        for status, output in await asyncio.gather(*commands):
+            if status != 0:
+                self.recorder.record_event("stall", description=f"check-restart fails after an outage: {output[-300:]}")
+
+    async def destroy_region(self) -> None:
+        """Probes the survivors under load before `declare-destroyed`, and between it and `accept-loss`."""
+        cluster = self.cluster
+        dark = cluster.list_replicas(self.generator.choice(cluster.list_regions()))
+        arguments = [*(replica.name for replica in dark), "--cluster-directory", cluster.directory / "deployment"]
+        await self.wait_for_spanning_members()
+        self.has_lost_region = True
+        self.damaged_replicas = {name: peer for name, peer in self.damaged_replicas.items() if peer not in dark}
+        try:
+            async with (
+                asyncio.timeout(3 * STALL_TIMEOUT_S),
+                self.workload.generate_load(self.options.bulk_updates_per_second),
+            ):
+                await asyncio.sleep(3)
+                visit = await self.outages.destroy_region(dark)
+                await self.outages.probe_survivors(dark, "destroyed", visit)
+                await self.repeat_command("replica", "declare-destroyed", "--yes", *arguments)
+                self.distribute_join_catalog()
+                await self.outages.probe_survivors(dark, "declared", visit)
+                await self.repeat_command("replica", "accept-loss", "--yes")
+        except TimeoutError:
+            await self.report_stall("`declare-destroyed` or `accept-loss` is unfinished")
+        await self.heal_faults()
+        await self.measure_convergence()
+        await asyncio.gather(*(self.probe_session(client.session) for client in self.workload.clients))
 
     async def hold_single_fault(self) -> None:
         """Impairs one replica or failure group until every other replica has sealed new rounds."""
@@ -358,6 +433,20 @@ class Run:
     def get_current_name(self, name: str) -> str:
         return self.workload.current_names.get(name, [name])[0]
 
+    def select_survival(self, keyspace: Keyspace, name: str) -> Keyspace:
+        """Decides whether the new keyspace `name`, which is otherwise like `keyspace`, survives a region."""
+        if self.has_spanning_region:
+            survives_region = self.options.topology.spanning_mode == "all" or self.generator.random() < 0.6
+            keyspace = set_survival(keyspace, survives_region)
+            self.record_survival(keyspace, name)
+        elif "spanning" in self.options.operations and not self.is_upgrading:
+            keyspace = set_survival(keyspace, False)  # The default changes with the first spanning members.
+        return keyspace
+
+    def record_survival(self, keyspace: Keyspace, name: str) -> None:
+        if keyspace.survives == "region":
+            self.recorder.record_event("keyspace_survives_region", keyspace=name)
+
     async def change_schema(self) -> None:
         workload, generator = self.workload, self.generator
         self.change_count += 1
@@ -381,6 +470,7 @@ class Run:
         else:
             template_name = generator.choice(list(KEYSPACES))
             keyspace = build_season_keyspace(template_name, f"{template_name}{self.change_count}")
+            keyspace = self.select_survival(keyspace, keyspace.name)
             self.recorder.record_event("keyspace_added", template=template_name, keyspace=keyspace.name)
             workload.keyspaces[keyspace.name] = keyspace
             workload.active_names += [keyspace.name] * 2  # Clients use the keyspace while the change is undecided.
@@ -452,6 +542,7 @@ class Run:
         keyspace = workload.keyspaces[name]
         if keyspace.is_sealable and self.generator.random() < 0.6:
             keyspace = replace(keyspace, has_home_region=not keyspace.has_home_region)
+        keyspace = self.select_survival(keyspace, destination)
         self.recorder.record_event("move_started", source=source, destination=destination)
         workload.current_names[name] = [source, destination]
         schema = keyspace.format_definition(destination)
@@ -497,19 +588,27 @@ class Run:
         errors = [
             [key, totals.get(key), low, high]
             for key, (low, high) in bounds.items()
-            if not low <= totals.get(key, 0) <= high
+            if not (0 if self.has_lost_region else low) <= totals.get(key, 0) <= high  # They do not survive a region.
         ]
         self.recorder.record_event(
             "bulk_totals", acknowledged_count=sum(low for low, _ in bounds.values()), errors=errors[:20]
         )
 
+    def list_holder_peers(self, replica: Replica) -> list[Replica]:
+        return [peer for peer in self.cluster.replicas if peer.holder_region == replica.holder_region]
+
+    async def add_spanning_region(self) -> None:
+        if not self.has_spanning_region and not self.is_upgrading:
+            await self.add_replicas([(region, region) for region in self.cluster.list_regions()], is_spanning=True)
+            self.has_spanning_region = True
+
     async def change_members(self) -> None:
         """Adds a replica to a region of the initial size or less. Otherwise removes one whose failure group has two."""
         first = self.generator.choice(self.cluster.replicas)
-        region = self.cluster.list_replicas(first.region)
+        region, topology = self.list_holder_peers(first), self.options.topology
         groups = [replica.failure_group for replica in region]
-        if len(region) <= self.options.topology.replicas_per_region:
-            await self.add_replicas(first.region, [first.failure_group])
+        if len(region) <= (len(set(groups)) if first.is_spanning else topology.replicas_per_region):
+            await self.add_replicas([(first.region, first.failure_group)], first.is_spanning)
         else:
             await self.remove_replica(
                 self.generator.choice([peer for peer in region if groups.count(peer.failure_group) > 1])
@@ -519,10 +618,10 @@ class Run:
     async def change_regions(self) -> None:
         """Adds a third region, or removes one that is not HOME_REGION."""
         cluster = self.cluster
-        regions = sorted({replica.region for replica in cluster.replicas})
+        regions = cluster.list_regions()
         if len(regions) < 3:
             region = f"region{len(self.recorder.events)}"
-            await self.add_replicas(region, [f"{region}-{group}" for group in "abc"])
+            await self.add_replicas([(region, f"{region}-{group}") for group in "abc"])
         else:
             region = self.generator.choice([region for region in regions if region != HOME_REGION])
             leaving = cluster.list_replicas(region)
@@ -578,16 +677,17 @@ class Run:
         for member in self.cluster.replicas:
             shutil.copy(self.cluster.directory / "deployment/join-catalog.bin", member.config_file.parent)
 
-    async def add_replicas(self, region: str, failure_groups: Sequence[str]) -> None:
+    async def add_replicas(self, placements: Sequence[tuple[str, str]], is_spanning: bool = False) -> None:
+        """Each of `placements` is a region and a failure group."""
         cluster, deployment = self.cluster, self.cluster.directory / "deployment"
-        allocations = [await cluster.allocate_replica(region, failure_group) for failure_group in failure_groups]
+        allocations = [await cluster.allocate_replica(*placement, is_spanning) for placement in placements]
         added, topology_path = [replica for replica, _ in allocations], cluster.directory / "added.toml"
         topology_path.write_text(
             "\n".join([*cluster.topology.settings, *(line for _, lines in allocations for line in lines)])
         )
         await self.repeat_command("replica", "add", "--topology", topology_path, "--cluster-directory", deployment)
         self.distribute_join_catalog()
-        is_new_region = not cluster.list_replicas(region)
+        is_new_region = not self.list_holder_peers(added[0])
         for replica in added:
             replica.is_reserved = is_new_region
         cluster.replicas += added
@@ -624,7 +724,9 @@ class Run:
                 self.cluster.start_replicas([replica])
                 return
         self.cluster.replicas.remove(replica)
-        self.damaged_replicas[replica.region] = peer
+        self.damaged_replicas[replica.holder_region] = (
+            self.generator.choice(self.list_holder_peers(replica)) if replica.is_spanning or peer.is_spanning else peer
+        )
         self.recorder.record_event("replica_removed", replica=replica.name)
 
     # Terminal reads

@@ -25,6 +25,7 @@ from model import (
     Command,
     Keyspace,
     Reply,
+    build_initial_keyspaces,
     normalize_key,
 )
 from recorder import Recorder, Session, get_error_code
@@ -63,7 +64,7 @@ class Client:
 class Workload:
     def __init__(self, cluster: Cluster, recorder: Recorder, generator: random.Random, think_time_s: float) -> None:
         self.cluster, self.recorder, self.generator, self.think_time_s = cluster, recorder, generator, think_time_s
-        self.keyspaces = dict(KEYSPACES)
+        self.keyspaces = build_initial_keyspaces(cluster.topology.spanning_mode)
         self.active_names = list(KEYSPACES)
         self.current_names: dict[str, list[str]] = {}  # The names under which a moved keyspace is addressed.
         self.sealed_names: set[str] = set()
