@@ -16,32 +16,15 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from pinned_cluster import DEFAULT_BINARY, assign_cores, start_cluster
+from pinned_cluster import DEFAULT_BINARY, assign_cores, read_process_field, read_thread_cpu_ns, start_cluster
 
 CPU_SAMPLE_INTERVAL_S = 0.5
 IDLE_SETTLING_S = 2
 IDLE_DURATION_S = 5
 Report = dict[str, Any]
-
-
-def read_thread_cpu_ns(pid: int) -> Counter[str]:
-    """Returns the CPU time of the process by thread name."""
-    times: Counter[str] = Counter()
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        try:
-            times[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0])
-        except OSError:
-            continue  # The thread has exited.
-    return times
-
-
-def read_process_field(pid: int, file_name: str, field: str) -> int:
-    lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith(field))
 
 
 def measure_idle_replica(pid: int) -> str:

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,14 +24,35 @@ class CoreAssignment:
 
 
 def assign_cores(cores_per_replica: int) -> CoreAssignment:
-    """Divides the cores that this process may use. The generator gets those that the replicas do not need."""
+    """Divides the cores that this process may use. The generator gets those that the replicas do not need.
+
+    If `cores_per_replica` is 0, all processes share all cores.
+    """
     cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    if cores_per_replica == 0:
+        return CoreAssignment([",".join(cores)] * REPLICA_COUNT, ",".join(cores))
     server_core_count = REPLICA_COUNT * cores_per_replica
     if len(cores) < server_core_count + MIN_GENERATOR_CORE_COUNT:
         sys.exit(f"{len(cores)} cores are available: expected {server_core_count + MIN_GENERATOR_CORE_COUNT}")
     starts = range(0, server_core_count, cores_per_replica)
     replicas = [",".join(cores[start : start + cores_per_replica]) for start in starts]
     return CoreAssignment(replicas, ",".join(cores[server_core_count:]))
+
+
+def read_thread_cpu_ns(pid: int) -> Counter[str]:
+    """Returns the CPU time of the process by thread name."""
+    times: Counter[str] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        try:
+            times[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0])
+        except OSError:
+            continue  # The thread has exited.
+    return times
+
+
+def read_process_field(pid: int, file_name: str, field: str) -> int:
+    lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(field))
 
 
 def run_command(*arguments: str) -> str:

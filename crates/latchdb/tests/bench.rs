@@ -3,6 +3,7 @@
 mod common;
 
 use std::net::TcpListener;
+use std::time::Duration;
 
 use common::{BINARY, RespConnection};
 use latchdb_bench::workload::{Cell, Dataset, Family, KeyNamer, NameStyle, format_schema};
@@ -98,6 +99,36 @@ async fn answer_before_its_deciding_update_fails_the_run() {
     connection.retry_update("TALLY wins:player:probe:0:1000 unscheduled 100").await;
     let output = fixture.run_latchdb(&format!("bench {SMALL_RUN}")).await.unwrap_err();
     assert!(output.contains("wins:player:probe:0:1000 is DecidedEvent before its deciding update"), "{output}");
+}
+
+#[tokio::test]
+async fn retrying_run_counts_each_update_once_despite_an_outage() {
+    let fixture = Fixture::start(&["eu"]).await;
+    let interrupt_run = async {
+        let connection = RespConnection::open(&fixture.cluster, "eu-1").await;
+        let namer =
+            KeyNamer::new(&Dataset { name: "player".to_owned(), key_count: 3_000, names: NameStyle::Numeric }, 0);
+        while !connection.is_at_least(&namer.describe_cell(Cell { family: Family::Shots, player: 0 }), 1).await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fixture.cluster.partition_network(&["eu-1", "eu-2", "eu-3"]).await.unwrap();
+        // The client library gives up after its `request_timeout` of 10 s.
+        tokio::time::sleep(Duration::from_secs(13)).await;
+        fixture.cluster.heal_network().await.unwrap();
+    };
+    let arguments = format!("{SMALL_RUN} --retry --history history --history-sample 3");
+    let (report, ()) = tokio::join!(fixture.run_benchmark(&arguments), interrupt_run);
+
+    for kind in ["tally", "counter", "max", "leaderboard"] {
+        let summary = &report["kinds"][kind];
+        assert!(summary["retried_count"].as_u64().unwrap() > 0, "{kind}: {summary}");
+        assert_eq!(summary["latency"]["miss_count"], 0, "{kind}: {summary}");
+        let rows = report["timeline"].as_array().unwrap().iter();
+        let acknowledged_count: u64 = rows.map(|row| row["kinds"][kind]["acknowledged_count"].as_u64().unwrap()).sum();
+        assert_eq!(summary["acknowledged_count"], acknowledged_count, "{kind}");
+    }
+    assert_eq!(report["exact_read_back_count"], report["read_back_count"]);
+    fixture.run_latchdb("check history").await.unwrap();
 }
 
 #[tokio::test]

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use latchdb_client::{Client, ClientOptions, ConnectError, UpdateBatch, UpdateFailure};
+use latchdb_client::{Client, ClientOptions, ConnectError, UpdateBatch};
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
 use latchdb_command::{Answer, CommandError, Operation, PackedQueries, Query, QueryPacker, Update};
 
 use crate::cluster::Replica;
 use crate::model::Outcome;
 use crate::workload::{Cell, KeyNamer, UpdateBuffer, Write};
+
+const UNKNOWN_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, Args)]
 pub struct Credentials {
@@ -120,15 +122,35 @@ impl Connection {
 
     /// Returns the failures in order of index.
     pub async fn send_updates(&self, batch: UpdateBatch) -> Vec<Failure> {
-        if batch.is_empty() {
-            return Vec::new();
+        self.resolve_updates(batch, || false).await
+    }
+
+    /// Like `send_updates`, but while `may_retry` returns true, it retries the unknown updates with their dots.
+    pub async fn resolve_updates(&self, batch: UpdateBatch, may_retry: impl Fn() -> bool) -> Vec<Failure> {
+        let (mut next_batch, mut failures) = (Some(batch).filter(|batch| !batch.is_empty()), Vec::new());
+        // For each update of a retry, its index in `batch`.
+        let mut original_indexes: Option<Vec<usize>> = None;
+        while let Some(batch) = next_batch {
+            let outcome = self.client.submit_updates(batch).await;
+            next_batch = may_retry().then(|| outcome.build_retry()).flatten();
+            let mut retried_indexes = Vec::new();
+            for failure in outcome.get_failures() {
+                let index = failure.index as usize;
+                let index = original_indexes.as_ref().map_or(index, |indexes| indexes[index]);
+                if next_batch.is_some() && failure.needs_retry() {
+                    retried_indexes.push(index);
+                } else {
+                    let outcome = if failure.is_unknown { Outcome::Unknown } else { Outcome::Refused };
+                    failures.push(Failure { index, outcome, error: failure.error.clone() });
+                }
+            }
+            original_indexes = Some(retried_indexes);
+            if next_batch.is_some() {
+                tokio::time::sleep(UNKNOWN_RETRY_DELAY).await;
+            }
         }
-        let convert_failure = |failure: &UpdateFailure| Failure {
-            index: failure.index as usize,
-            outcome: if failure.is_unknown { Outcome::Unknown } else { Outcome::Refused },
-            error: failure.error.clone(),
-        };
-        self.client.submit_updates(batch).await.get_failures().iter().map(convert_failure).collect()
+        failures.sort_by_key(|failure| failure.index);
+        failures
     }
 
     /// Returns one result for each query.

@@ -51,11 +51,15 @@ impl Ledger {
         }
     }
 
-    /// Adds a ledger of other updates, in time proportional to its number of runs.
+    /// Adds a ledger of other updates.
     pub fn merge_ledger(&mut self, other: Ledger) {
         for (key, other_runs) in other.failures {
             let runs = self.failures.entry(key).or_default();
+            // A request whose failures alternate with successes has many runs, and each would move all later ones.
+            let last_block = other_runs.last().map_or(u64::MAX, |run| run.0);
+            let later_runs = runs.split_off(runs.partition_point(|run| run.0 < last_block));
             other_runs.into_iter().for_each(|run| insert_run(runs, run));
+            runs.extend(later_runs);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{Count, Metric, Report};
+use super::{Count, Metric, Report, UpdateKind};
 use crate::latency::LatencySummary;
 
 fn get_metric_label(metric: Metric) -> &'static str {
@@ -42,6 +42,43 @@ impl Report {
             writeln!(formatter)?;
         }
         writeln!(formatter)
+    }
+
+    fn write_kind_timeline(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let titles = UpdateKind::ALL.map(|kind| format!("{:>20}", <&str>::from(kind))).concat();
+        let subtitles = format!("{:>11}{:>9}", "failures", "ack p99").repeat(UpdateKind::ALL.len());
+        writeln!(formatter, "      {titles}\nsecond{subtitles}")?;
+        for row in &self.timeline {
+            write!(formatter, "{:>6}", row.start_s)?;
+            for summary in row.kinds.values() {
+                let p99 = summary.latency.format_quantile(summary.latency.p99_ms);
+                write!(formatter, " {:>10} {p99:>8}", summary.count_failures())?;
+            }
+            writeln!(formatter)?;
+        }
+        writeln!(formatter)
+    }
+
+    fn write_kinds(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let titles = ["acknowledged", "refused", "unknown", "not sent", "retries"].map(|title| format!("{title:>13}"));
+        writeln!(formatter, "\nkind        {}  ack p50  ack p99  ack max", titles.concat())?;
+        for (&kind, summary) in &self.kinds {
+            write!(formatter, "{:<12}", <&str>::from(kind))?;
+            for count in [
+                summary.acknowledged_count,
+                summary.refused_count,
+                summary.unknown_count,
+                summary.unsent_count,
+                summary.retried_count,
+            ] {
+                write!(formatter, " {count:>12}")?;
+            }
+            for quantile_ms in [summary.latency.p50_ms, summary.latency.p99_ms, summary.latency.max_ms] {
+                write!(formatter, " {:>8}", summary.latency.format_quantile(quantile_ms))?;
+            }
+            writeln!(formatter)?;
+        }
+        Ok(())
     }
 
     fn write_load(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -140,8 +177,10 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         if formatter.alternate() {
             self.write_timeline(formatter)?;
+            self.write_kind_timeline(formatter)?;
         }
         self.write_load(formatter)?;
+        self.write_kinds(formatter)?;
         writeln!(formatter, "\n{:<34}{}", "latency, ms", LatencySummary::HEADER)?;
         for (&metric, summary) in &self.latencies {
             writeln!(formatter, "{:<34}{summary}", get_metric_label(metric))?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use latchdb_command::CommandError;
 use serde::{Deserialize, Serialize};
 
+use super::kinds::{KindMeasurements, Submission, UpdateKind};
 use crate::latency::Latencies;
 use crate::workload::Workload;
 
@@ -47,6 +48,8 @@ pub enum Count {
     UnknownUpdates,
     /// Dropped by the generator, because too many of the replica's requests were unanswered.
     UnsentUpdates,
+    /// Refusals after which `--retry` submitted the update again.
+    RetriedUpdates,
     VerifiedAnswers,
     VerifiedFeedEvents,
     /// Probes and rounds that are not timed at a replica, because that replica was down.
@@ -60,6 +63,8 @@ pub(super) struct Interval {
     pub answered_query_count: u64,
     /// By the scheduled time, in the order of [`Metric::TIMELINE`].
     pub latencies: [Latencies<1>; 3],
+    /// Latencies by the scheduled time, and counts by the time of the reply.
+    pub kinds: KindMeasurements<1>,
 }
 
 /// The updates and queries that failed with one error code.
@@ -80,6 +85,7 @@ pub struct Measurements {
     pub(super) acknowledged_count: u64,
     pub(super) answered_query_count: u64,
     pub(super) latencies: BTreeMap<Metric, Latencies>,
+    pub(super) kinds: KindMeasurements<2>,
     /// `Metric::ThresholdExcess`, by the name of the replica.
     pub(super) excess_by_replica: BTreeMap<String, Latencies<2>>,
     pub(super) counts: BTreeMap<Count, u64>,
@@ -111,6 +117,49 @@ impl Measurements {
         {
             interval.latencies[index].record_samples(latency_us, count);
         }
+    }
+
+    /// Records that the submission of `count` updates ended at `complete_us`.
+    pub fn record_submissions(
+        &mut self,
+        kind: UpdateKind,
+        submission: Submission,
+        scheduled_us: u64,
+        complete_us: u64,
+        count: u64,
+    ) {
+        let latency_us = (submission == Submission::Acknowledged).then(|| complete_us.saturating_sub(scheduled_us));
+        match submission {
+            Submission::Acknowledged => {
+                self.record_replies(complete_us, count, 0);
+                self.record_latency(Metric::SuccessfulAcknowledgement, scheduled_us, latency_us, count);
+            }
+            Submission::Refused => self.add_count(Count::RefusedUpdates, count),
+            Submission::Unknown => self.add_count(Count::UnknownUpdates, count),
+            Submission::Unsent => self.add_count(Count::UnsentUpdates, count),
+            Submission::Retried => self.add_count(Count::RetriedUpdates, count),
+        }
+        self.kinds.add_count(kind, submission, count);
+        if let Some(interval) = self.find_interval(complete_us) {
+            interval.kinds.add_count(kind, submission, count);
+        }
+        // An update has one latency sample: that of its last submission.
+        if submission == Submission::Retried {
+            return;
+        }
+        self.record_latency(Metric::Acknowledgement, scheduled_us, latency_us, count);
+        if scheduled_us >= self.warmup_us {
+            self.kinds.record_latency(kind, latency_us, count);
+        }
+        if let Some(interval) = self.find_interval(scheduled_us) {
+            interval.kinds.record_latency(kind, latency_us, count);
+        }
+    }
+
+    /// Makes the timeline include `time_us`, which may follow the end of the schedule.
+    pub fn extend_timeline(&mut self, time_us: u64) {
+        let interval_count = self.timeline.len().max(self.get_interval_index(time_us) + 1);
+        self.timeline.resize_with(interval_count, Interval::default);
     }
 
     pub fn record_replica_excess(&mut self, replica_name: &str, scheduled_us: u64, excess_us: Option<u64>) {
@@ -160,14 +209,22 @@ impl Measurements {
         self.excess_by_replica.extend(other.excess_by_replica.clone());
         other.counts.iter().for_each(|(&name, &count)| self.add_count(name, count));
         other.errors.iter().for_each(|(code, errors)| self.add_errors(code, errors.count, &errors.example));
+        self.kinds.merge_measurements(&other.kinds);
+        self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Interval::default);
         for (interval, other) in self.timeline.iter_mut().zip(&other.timeline) {
             interval.acknowledged_count += other.acknowledged_count;
             interval.answered_query_count += other.answered_query_count;
+            interval.kinds.merge_measurements(&other.kinds);
             interval.latencies.iter_mut().zip(&other.latencies).for_each(|(ours, theirs)| ours.merge_samples(theirs));
         }
     }
 
     fn find_interval(&mut self, time_us: u64) -> Option<&mut Interval> {
-        self.timeline.get_mut((time_us / (self.interval_s * 1_000_000)) as usize)
+        let index = self.get_interval_index(time_us);
+        self.timeline.get_mut(index)
+    }
+
+    fn get_interval_index(&self, time_us: u64) -> usize {
+        (time_us / (self.interval_s * 1_000_000)) as usize
     }
 }

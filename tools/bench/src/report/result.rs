@@ -11,7 +11,7 @@ use crate::json::parse_json;
 use crate::model::{Ledger, Observations, ReadBack, WrongAnswers};
 use crate::workload::Plan;
 
-pub const RESULT_FORMAT_VERSION: u32 = 1;
+pub const RESULT_FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GeneratorResult {

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 
-use super::{Convergence, Count, ErrorCount, GeneratorResult, Measurements, Metric, ReplicaUsage};
+use super::{
+    Convergence, Count, ErrorCount, GeneratorResult, KindSummary, Measurements, Metric, ReplicaUsage, UpdateKind,
+};
 use crate::coordination::ClockError;
 use crate::latency::LatencySummary;
 use crate::model::{Finding, Observations, WrongAnswers, audit_run};
@@ -22,6 +24,7 @@ pub struct Report {
     pub acknowledged_per_s: f64,
     pub answered_queries_per_s: f64,
     pub latencies: BTreeMap<Metric, LatencySummary>,
+    pub kinds: BTreeMap<UpdateKind, KindSummary>,
     /// `Metric::ThresholdExcess`, by the name of the replica.
     pub excess_by_replica: BTreeMap<String, LatencySummary>,
     pub counts: BTreeMap<Count, u64>,
@@ -47,6 +50,8 @@ pub struct TimelineRow {
     pub acknowledged_per_s: u64,
     pub answered_queries_per_s: u64,
     pub latencies: BTreeMap<Metric, LatencySummary>,
+    /// The counts are those of the whole interval.
+    pub kinds: BTreeMap<UpdateKind, KindSummary>,
 }
 
 impl Report {
@@ -125,6 +130,7 @@ fn summarize_result(result: GeneratorResult) -> Report {
         acknowledged_per_s: interval.acknowledged_count / interval_s,
         answered_queries_per_s: interval.answered_query_count / interval_s,
         latencies: Metric::TIMELINE.into_iter().zip(interval.latencies.iter().map(|l| l.compute_summary())).collect(),
+        kinds: interval.kinds.list_summaries().collect(),
     });
     Report {
         generator_count: result.generator_count,
@@ -141,6 +147,7 @@ fn summarize_result(result: GeneratorResult) -> Report {
         excess_by_replica: (measurements.excess_by_replica.iter())
             .map(|(name, samples)| (name.clone(), samples.compute_summary()))
             .collect(),
+        kinds: measurements.kinds.list_summaries().collect(),
         timeline: timeline.collect(),
         counts: measurements.counts,
         errors: measurements.errors,

@@ -45,6 +45,8 @@ pub(super) struct Context {
     pub one_way_delays_us: Vec<Vec<u64>>,
     pub send_interval_us: u64,
     pub answer_timeout: Duration,
+    /// With `--retry`, the time from which no update is submitted again.
+    pub retry_deadline_us: Option<u64>,
     pub records: Mutex<Records>,
 }
 
@@ -59,6 +61,10 @@ impl Context {
 
     pub fn get_end_us(&self) -> u64 {
         self.schedule.plan.workload.get_end_us()
+    }
+
+    pub fn may_retry(&self) -> bool {
+        self.retry_deadline_us.is_some_and(|deadline_us| self.get_elapsed_us() < deadline_us)
     }
 
     /// Returns the duration until `lead_us` before `time_us`.

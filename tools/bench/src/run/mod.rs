@@ -43,6 +43,12 @@ pub struct RunOptions {
     /// A threshold or sealed answer that takes longer is a miss, in seconds
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=3_000))]
     pub answer_timeout_s: u64,
+    /// Submits each update again until it is acknowledged or has a permanent error, as the consumer of a queue does
+    #[arg(long)]
+    pub retry: bool,
+    /// How long --retry continues after the end of the schedule, in seconds
+    #[arg(long, default_value_t = 300, requires = "retry", value_parser = clap::value_parser!(u64).range(..=3_000))]
+    pub retry_timeout_s: u64,
     /// Starts the warm-up no earlier than this Unix time, in seconds, so that faults can be scheduled against it
     #[arg(long, value_name = "SECONDS")]
     pub start_time: Option<u32>,
@@ -74,6 +80,9 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
     let start_time = deployment.group.broadcast_value(Some(options.start_time.unwrap_or(0))).await?;
     let context = Arc::new(Context {
         records: Records::new(&schedule.plan.workload).into(),
+        retry_deadline_us: options
+            .retry
+            .then(|| schedule.plan.workload.get_end_us() + options.retry_timeout_s * 1_000_000),
         schedule,
         namer,
         bounds,

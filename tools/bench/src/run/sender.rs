@@ -1,7 +1,10 @@
 //! Submits one lane's updates and queries on schedule, whether or not earlier requests have been answered.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
@@ -11,12 +14,16 @@ use super::queries::QueryBatch;
 use crate::connection::Connection;
 use crate::deployment::Target;
 use crate::model::{Ledger, Outcome};
-use crate::report::{Count, Measurements, Metric};
+use crate::report::{Measurements, Metric, Submission, UpdateKind};
 use crate::workload::{Cell, ScheduledUpdate, SplitMix, Write};
 
 const MAX_REQUEST_LENGTH: usize = 8_192;
 /// Once this much of the schedule is unanswered, new requests are dropped and count as misses.
 const MAX_BACKLOG_US: u64 = 10_000_000;
+/// With `--retry`, a lane that has this many unfinished updates leaves the later ones in the schedule, as in a queue.
+const MAX_RETRIED_UPDATE_COUNT: u32 = 2_000_000;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// A generator that is behind its schedule combines at most this many send intervals into one request.
 const MAX_COMBINED_INTERVALS: u64 = 16;
 /// The items of a request are timed in this many groups, each from the scheduled time of its earliest item.
@@ -33,14 +40,64 @@ pub(super) struct Sender {
 
 /// Returns once every update has completed. The result waits for the queries, whose check can wait for the model.
 pub(super) async fn drive_lane(context: Arc<Context>, target: Arc<Target>) -> JoinHandle<()> {
-    let permit_count = (MAX_BACKLOG_US / context.send_interval_us) as u32;
-    let [update_permits, query_permits] = [(); 2].map(|()| Arc::new(Semaphore::new(permit_count as usize)));
+    let is_retrying = context.retry_deadline_us.is_some();
+    let query_permit_count = (MAX_BACKLOG_US / context.send_interval_us) as u32;
+    let update_permit_count = if is_retrying { MAX_RETRIED_UPDATE_COUNT } else { query_permit_count };
+    let [update_permits, query_permits] =
+        [update_permit_count, query_permit_count].map(|count| Arc::new(Semaphore::new(count as usize)));
     let sender = Arc::new(Sender { context, target, acknowledged_score: None.into(), update_permits, query_permits });
+    // With `--retry`, the updates can fall behind the schedule, which must not delay the queries.
+    let pacers: &[&[Submit]] = match is_retrying {
+        true => &[&[Sender::submit_updates], &[Sender::submit_queries]],
+        false => &[&[Sender::submit_updates, Sender::submit_queries]],
+    };
     // The runtime's timers have a resolution of 1 ms, which would add to every latency.
-    let (paced_sender, runtime) = (sender.clone(), Handle::current());
-    tokio::task::spawn_blocking(move || paced_sender.pace_requests(&runtime)).await.expect("a sender panicked");
-    drop(sender.update_permits.acquire_many(permit_count).await);
-    tokio::spawn(async move { drop(sender.query_permits.acquire_many(permit_count).await) })
+    let start_pacer = |&functions| {
+        let sender = sender.clone();
+        tokio::task::spawn_blocking(move || sender.pace_requests(functions))
+    };
+    try_join_all(pacers.iter().map(start_pacer)).await.expect("a sender panicked");
+    drop(sender.update_permits.acquire_many(update_permit_count).await);
+    tokio::spawn(async move { drop(sender.query_permits.acquire_many(query_permit_count).await) })
+}
+
+/// Starts the requests of one window of the schedule.
+type Submit = fn(&Arc<Sender>, &Window);
+
+struct Window {
+    range_us: Range<u64>,
+    /// When its requests were due.
+    due_us: u64,
+}
+
+/// For each outcome, kind and group of a request's updates, the earliest scheduled time and the number of updates.
+struct SubmissionGroups([[[(u64, u64); LATENCY_GROUP_COUNT]; UpdateKind::ALL.len()]; Submission::ALL.len()]);
+
+impl SubmissionGroups {
+    fn new(updates: &[ScheduledUpdate], submissions: &[Submission]) -> SubmissionGroups {
+        let mut groups = [[[(u64::MAX, 0); _]; _]; _];
+        let group_length = updates.len().div_ceil(LATENCY_GROUP_COUNT).max(1);
+        for (index, (updates, submissions)) in
+            updates.chunks(group_length).zip(submissions.chunks(group_length)).enumerate()
+        {
+            for (update, &submission) in updates.iter().zip(submissions) {
+                let group: &mut (u64, u64) =
+                    &mut groups[submission as usize][UpdateKind::classify_write(update.write) as usize][index];
+                *group = (group.0.min(update.time_us), group.1 + 1);
+            }
+        }
+        SubmissionGroups(groups)
+    }
+
+    fn record_submissions(&self, measurements: &mut Measurements, complete_us: u64) {
+        for (submission, kinds) in Submission::ALL.into_iter().zip(&self.0) {
+            for (kind, groups) in UpdateKind::ALL.into_iter().zip(kinds) {
+                for &(scheduled_us, count) in groups.iter().filter(|group| group.1 > 0) {
+                    measurements.record_submissions(kind, submission, scheduled_us, complete_us, count);
+                }
+            }
+        }
+    }
 }
 
 /// The earliest scheduled time and the number of items of each group of a request.
@@ -64,100 +121,133 @@ impl LatencyGroups {
 }
 
 impl Sender {
-    fn pace_requests(self: Arc<Sender>, runtime: &Handle) {
+    fn pace_requests(self: Arc<Sender>, functions: &[Submit]) {
         let (context, lane) = (&self.context, self.target.lane);
         let interval_us = context.send_interval_us;
         // Each lane has its own phase, so that the replicas do not all receive their requests at once.
         let mut due_us = 1 + SplitMix::new(lane.region as u64, lane.index as u64).draw_below(interval_us);
         let mut start_us = 0;
-        let mut updates = Vec::new();
         while start_us < context.get_end_us() {
             std::thread::sleep(context.get_duration_until(due_us, 0));
             let missed_count =
                 (context.get_elapsed_us().saturating_sub(due_us) / interval_us).min(MAX_COMBINED_INTERVALS - 1);
             let end_us = (due_us + missed_count * interval_us).min(context.get_end_us());
-
-            updates.clear();
-            context.schedule.append_updates(lane, start_us..end_us, &mut updates);
-            for chunk in updates.chunks(MAX_REQUEST_LENGTH) {
-                match self.update_permits.clone().try_acquire_owned() {
-                    Ok(permit) => drop(runtime.spawn(self.clone().send_updates(chunk.to_vec(), due_us, permit))),
-                    Err(_) => self.drop_updates(chunk),
-                }
-            }
-            let arrivals = context.schedule.get_query_arrivals(lane.region).list_arrivals(lane.index, start_us..end_us);
-            for chunk in Vec::from_iter(arrivals.map(|(_, index)| index)).chunks(MAX_REQUEST_LENGTH) {
-                let batch = QueryBatch::new(&self, chunk);
-                match self.query_permits.clone().try_acquire_owned() {
-                    Ok(permit) => drop(runtime.spawn(batch.send_queries(self.clone(), permit))),
-                    Err(_) => batch.drop_queries(context),
-                }
-            }
+            functions.iter().for_each(|submit| submit(&self, &Window { range_us: start_us..end_us, due_us }));
             (start_us, due_us) = (end_us, end_us + interval_us);
         }
     }
 
-    async fn send_updates(
+    fn submit_updates(self: &Arc<Sender>, window: &Window) {
+        let mut updates = Vec::new();
+        self.context.schedule.append_updates(self.target.lane, window.range_us.clone(), &mut updates);
+        for chunk in updates.chunks(MAX_REQUEST_LENGTH) {
+            match self.acquire_update_permit(chunk.len()) {
+                Some(permit) => drop(tokio::spawn(self.clone().deliver_updates(chunk.to_vec(), window.due_us, permit))),
+                None => self.drop_updates(chunk),
+            }
+        }
+    }
+
+    /// With `--retry`, it blocks until it has one permit for each update. Otherwise a request takes one, if there is one.
+    fn acquire_update_permit(&self, update_count: usize) -> Option<OwnedSemaphorePermit> {
+        let permits = self.update_permits.clone();
+        if self.context.retry_deadline_us.is_none() {
+            permits.try_acquire_owned().ok()
+        } else if self.context.may_retry() {
+            Handle::current().block_on(permits.acquire_many_owned(update_count as u32)).ok()
+        } else {
+            permits.try_acquire_many_owned(update_count as u32).ok()
+        }
+    }
+
+    fn submit_queries(self: &Arc<Sender>, window: &Window) {
+        let lane = self.target.lane;
+        let arrivals = self.context.schedule.get_query_arrivals(lane.region);
+        let indexes = arrivals.list_arrivals(lane.index, window.range_us.clone()).map(|(_, index)| index);
+        for chunk in Vec::from_iter(indexes).chunks(MAX_REQUEST_LENGTH) {
+            let batch = QueryBatch::new(self, chunk);
+            match self.query_permits.clone().try_acquire_owned() {
+                Ok(permit) => drop(tokio::spawn(batch.send_queries(self.clone(), permit))),
+                Err(_) => batch.drop_queries(&self.context),
+            }
+        }
+    }
+
+    async fn deliver_updates(
         self: Arc<Sender>,
-        mut updates: Vec<ScheduledUpdate>,
+        updates: Vec<ScheduledUpdate>,
         due_us: u64,
-        _permit: OwnedSemaphorePermit,
+        mut permit: OwnedSemaphorePermit,
     ) {
+        let mut refused_updates = self.send_updates(updates, Some(due_us)).await;
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while !refused_updates.is_empty() {
+            drop(permit.split(permit.num_permits() - refused_updates.len()));
+            tokio::time::sleep(retry_delay.mul_f64(rand::random_range(0.5..1.5))).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            refused_updates = self.send_updates(refused_updates, None).await;
+        }
+    }
+
+    /// Returns the refused updates that are to be submitted again. Only a first submission has a `due_us`.
+    async fn send_updates(&self, updates: Vec<ScheduledUpdate>, due_us: Option<u64>) -> Vec<ScheduledUpdate> {
         let (context, connection) = (&self.context, &self.target.connection);
         let batch = Connection::pack_writes(&context.namer, updates.iter().map(|update| update.write));
-        let delay_us = context.get_elapsed_us().saturating_sub(due_us);
-        let (failures, call) = context.history.time_call(connection, connection.send_updates(batch)).await;
+        let send_us = context.get_elapsed_us();
+        let request = connection.resolve_updates(batch, || context.may_retry());
+        let (failures, call) = context.history.time_call(connection, request).await;
         let complete_us = context.convert_clock_time(call.get_complete_us());
         call.record_writes(&context.namer, updates.iter().map(|update| update.write), &failures);
 
         // Under overload most updates fail. All lanes share the lock, so failures are combined before it is taken.
-        let mut ledger = Ledger::default();
+        let (mut ledger, mut retried_updates, may_retry) = (Ledger::default(), Vec::new(), context.may_retry());
+        let mut submissions = vec![Submission::Acknowledged; updates.len()];
         for failure in &failures {
-            let update = &updates[failure.index];
-            ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome);
+            let (update, is_refused) = (updates[failure.index], failure.outcome == Outcome::Refused);
+            submissions[failure.index] = if may_retry && is_refused && failure.error.code.is_transient() {
+                retried_updates.push(update);
+                Submission::Retried
+            } else {
+                ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome);
+                if is_refused { Submission::Refused } else { Submission::Unknown }
+            };
         }
-        let failure_groups = Vec::from_iter(
-            failures
-                .chunk_by(|a, b| (a.outcome, a.error.code) == (b.outcome, b.error.code))
-                .map(|group| (group, LatencyGroups::new(group, |failure| updates[failure.index].time_us))),
-        );
-        if !failures.is_empty() {
-            let (mut failed_indexes, mut indexes) = (failures.iter().map(|failure| failure.index).peekable(), 0..);
-            updates.retain(|_| indexes.next().and_then(|index| failed_indexes.next_if_eq(&index)).is_none());
-        }
-        let acknowledged = LatencyGroups::new(&updates, |update| update.time_us);
+        let failure_groups = Vec::from_iter(failures.chunk_by(|a, b| a.error.code == b.error.code));
+        let submission_groups = SubmissionGroups::new(&updates, &submissions);
+        *self.acknowledged_score.lock().expect("a sender panicked") =
+            updates.iter().zip(submissions).find_map(|(update, submission)| match (update.write, submission) {
+                (Write::Number { cell, amount, .. }, Submission::Acknowledged) if cell.family.is_maximum() => {
+                    Some((cell, amount.into()))
+                }
+                _ => None,
+            });
 
         let records = &mut *context.lock_records();
         records.ledger.merge_ledger(ledger);
-        records.measurements.record_latency(Metric::GeneratorDelay, due_us, Some(delay_us), 1);
-        for (group, latency_groups) in failure_groups {
-            let (outcome, length) = (group[0].outcome, group.len() as u64);
-            let count = if outcome == Outcome::Refused { Count::RefusedUpdates } else { Count::UnknownUpdates };
-            records.measurements.add_count(count, length);
-            records.measurements.add_errors(group[0].error.code.as_str(), length, &group[0].error.message);
-            latency_groups.record_latencies(&mut records.measurements, Metric::Acknowledgement, None);
+        if let Some(due_us) = due_us {
+            records.measurements.record_latency(
+                Metric::GeneratorDelay,
+                due_us,
+                Some(send_us.saturating_sub(due_us)),
+                1,
+            );
         }
-        for metric in [Metric::Acknowledgement, Metric::SuccessfulAcknowledgement] {
-            acknowledged.record_latencies(&mut records.measurements, metric, Some(complete_us));
+        for group in failure_groups {
+            records.measurements.add_errors(group[0].error.code.as_str(), group.len() as u64, &group[0].error.message);
         }
-        records.measurements.record_replies(complete_us, updates.len() as u64, 0);
-        *self.acknowledged_score.lock().expect("a sender panicked") =
-            updates.iter().find_map(|update| match update.write {
-                Write::Number { cell, amount, .. } if cell.family.is_maximum() => Some((cell, amount.into())),
-                _ => None,
-            });
+        if may_retry {
+            records.measurements.extend_timeline(complete_us);
+        }
+        submission_groups.record_submissions(&mut records.measurements, complete_us);
+        retried_updates
     }
 
     fn drop_updates(&self, updates: &[ScheduledUpdate]) {
+        let submission_groups = SubmissionGroups::new(updates, &vec![Submission::Unsent; updates.len()]);
         let records = &mut *self.context.lock_records();
         for update in updates {
             records.ledger.record_failure(self.target.lane, update.source, update.block, Outcome::Refused);
         }
-        records.measurements.add_count(Count::UnsentUpdates, updates.len() as u64);
-        LatencyGroups::new(updates, |update| update.time_us).record_latencies(
-            &mut records.measurements,
-            Metric::Acknowledgement,
-            None,
-        );
+        submission_groups.record_submissions(&mut records.measurements, self.context.get_elapsed_us());
     }
 }
