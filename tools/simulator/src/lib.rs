@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `scenario` | Draws the parameters of a schedule |
+//! | `scenario`, `spanning_scenario` | Draws the parameters of a schedule |
 //! | `simulation` | Runs its phases, and checks progress after faults |
 //! | `cluster` | Drives the replicas, their disks and the network |
 //! | `faults` | Injects and reverts faults |
@@ -31,6 +31,7 @@ mod scenario;
 #[cfg(test)]
 mod scripted;
 mod simulation;
+mod spanning_scenario;
 mod time;
 mod violation;
 mod workload;
@@ -39,4 +40,5 @@ pub use coverage::Coverage;
 pub use faults::{FAULT_KINDS, FaultKind};
 pub use load::{LoadOptions, LoadReport, run_load};
 pub use runner::{CampaignOptions, Outcome, Summary, run_campaign, run_schedule};
+pub use spanning_scenario::FIRST_SPANNING_SEED;
 pub use violation::{Violation, ViolationKind};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use latchdb_simulator::{CampaignOptions, Summary, ViolationKind, run_campaign, run_schedule};
+use latchdb_simulator::{CampaignOptions, FIRST_SPANNING_SEED, Summary, ViolationKind, run_campaign, run_schedule};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,6 +23,9 @@ struct Arguments {
     trace: bool,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
+    /// Adds 1,000,000,000 to --first-seed. The schedules from that seed on have a spanning region.
+    #[arg(long, conflicts_with = "seed")]
+    spanning: bool,
     /// The number of schedules.
     #[arg(long, default_value_t = 10_000)]
     count: u64,
@@ -61,7 +64,8 @@ fn main() -> ExitCode {
         println!("seed {seed}: {}", violation.as_ref().map_or("passed".to_owned(), ToString::to_string));
         return ExitCode::from(u8::from(violation.is_some()));
     }
-    let (first_seed, count) = arguments.seed.map_or((arguments.first_seed, arguments.count), |seed| (seed, 1));
+    let first_seed = arguments.first_seed.saturating_add(if arguments.spanning { FIRST_SPANNING_SEED } else { 0 });
+    let (first_seed, count) = arguments.seed.map_or((first_seed, arguments.count), |seed| (seed, 1));
     let options = CampaignOptions {
         seeds: first_seed..first_seed.saturating_add(count),
         is_timed_only: arguments.timed_only,

@@ -9,7 +9,7 @@ use latchdb_replica::RequestId;
 
 use crate::cluster::{Cluster, MAX_NODE_COUNT, NodeIndex, Reply, Timer};
 use crate::random::Random;
-use crate::scenario::{HOME_REGION, define_member};
+use crate::scenario::define_member;
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, ensure};
 use crate::workload::Clients;
@@ -133,9 +133,11 @@ impl Operator {
             OperationKind::AddReplica => {
                 let sibling = self.random.choose_from(cluster.list_nodes()).expect("a cluster has nodes");
                 let group_index = self.random.draw_index(4);
-                AdminRequest::AddReplicas {
-                    replicas: vec![self.name_member(&cluster.get_definition(sibling).region, group_index)],
+                let mut member = self.name_member(&cluster.get_definition(sibling).region, group_index);
+                if cluster.is_spanning(sibling) {
+                    member.failure_group.clone_from(&cluster.get_definition(sibling).failure_group);
                 }
+                AdminRequest::AddReplicas { replicas: vec![member] }
             }
             OperationKind::AddRegion if !std::mem::replace(&mut self.has_added_region, true) => {
                 AdminRequest::AddReplicas { replicas: (0..3).map(|index| self.name_member("added", index)).collect() }
@@ -144,7 +146,10 @@ impl Operator {
             OperationKind::RaceSchemaChanges => {
                 let create_task = |keyspace: &'static Keyspace| Task {
                     new_keyspace: Some(keyspace),
-                    ..Task::new(AdminRequest::ApplySchema { schema: keyspace.format_toml(HOME_REGION), backfill: None })
+                    ..Task::new(AdminRequest::ApplySchema {
+                        schema: keyspace.format_toml(cluster.get_home_region()),
+                        backfill: None,
+                    })
                 };
                 return RIVAL_KEYSPACES.map(create_task).to_vec();
             }
@@ -153,7 +158,7 @@ impl Operator {
                 let Some(keyspace) = self.random.choose_from(candidates) else { return Vec::new() };
                 // A second operator may repeat the change with the other choice.
                 let create_task = |_| {
-                    let schema = keyspace.format_extended_toml(HOME_REGION);
+                    let schema = keyspace.format_extended_toml(cluster.get_home_region());
                     let request = AdminRequest::ApplySchema { schema, backfill: Some(self.random.draw_percent(40)) };
                     Task { extended_keyspace: Some(keyspace), ..Task::new(request) }
                 };

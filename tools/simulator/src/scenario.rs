@@ -1,24 +1,27 @@
 //! Draws the parameters of a schedule from its seed.
 
-use latchdb_command::ClusterId;
 use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ClusterId, SPANNING_REGION_NAME};
 use latchdb_replica::{Genesis, Settings};
 
-use crate::faults::{FAULT_KINDS, FaultOptions};
+use crate::faults::{FAULT_KINDS, FaultKind, FaultOptions, SiteFault};
 use crate::operator::{OPERATION_KINDS, OperationKind};
 use crate::random::Random;
+use crate::spanning_scenario::{self, FIRST_SPANNING_SEED};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::workload::ClientOptions;
-use crate::workload::keyspaces::{KEYSPACES, Keyspace, PROBE_KEYSPACE, RESENT_KEYSPACE, ROUNDS_KEYSPACE};
+use crate::workload::keyspaces::{
+    HOME_PROBE_KEYSPACE, KEYSPACES, Keyspace, PROBE_KEYSPACE, RESENT_KEYSPACE, ROUNDS_KEYSPACE,
+};
 
-const REGION_NAMES: [&str; 5] = ["eu", "us", "ap", "sa", "af"];
+pub const REGION_NAMES: [&str; 5] = ["eu", "us", "ap", "sa", "af"];
 
 /// The longest duration of most fault rounds.
 const SHORT_ROUND: Micros = 5 * SECOND;
 /// A few values of this size fill a snapshot chunk, so that state deltas and checkpoints take several.
 const LARGE_VALUE_BYTES: usize = 20 << 10;
 
-/// The home of every keyspace that has one.
+/// The home of every keyspace that has one, in a cluster without a spanning region.
 pub const HOME_REGION: &str = REGION_NAMES[0];
 
 /// A step of a schedule. Each ends with a converged cluster.
@@ -52,12 +55,16 @@ pub enum Round {
     RegionRemoval,
     /// The home region is destroyed, and an operator moves its keyspaces.
     HomeLoss(DestructionKind),
+    /// A site of a healthy cluster with a spanning region fails for a while.
+    SiteOutage { fault: SiteFault, has_restart: bool },
+    /// It fails for good, and an operator later declares it destroyed.
+    SiteDestruction,
 }
 
 impl Round {
     /// Whether seals must resume within a time limit.
     pub fn is_timed(&self) -> bool {
-        matches!(self, Round::Outage { .. } | Round::Isolations)
+        matches!(self, Round::Outage { .. } | Round::Isolations | Round::SiteOutage { .. } | Round::SiteDestruction)
     }
 
     /// Returns the name of the variant.
@@ -120,18 +127,29 @@ pub fn define_member(index: usize, region: &str, group_index: usize) -> MemberDe
     }
 }
 
+/// Returns the home of every keyspace that has one, in a cluster that starts with `members`.
+pub fn get_home_region(members: &[MemberDefinition]) -> &'static str {
+    if members.iter().any(|member| member.region == SPANNING_REGION_NAME) { SPANNING_REGION_NAME } else { HOME_REGION }
+}
+
 impl Scenario {
     pub fn generate(seed: u64) -> Scenario {
         let random = &mut Random::new(seed);
-        let members = generate_members(random);
-        let rounds = generate_rounds(random, &members);
+        let is_spanning = seed >= FIRST_SPANNING_SEED;
+        let members = if is_spanning { spanning_scenario::generate_members(random) } else { generate_members(random) };
+        let mut rounds = generate_rounds(random, &members);
         let mut keyspaces = random.choose_swarm(KEYSPACES, 25);
         let has_large_values = random.draw_percent(3);
         if has_large_values && keyspaces.iter().all(|entry| entry.0 != ROUNDS_KEYSPACE) {
             keyspaces.push((ROUNDS_KEYSPACE, 4));
         }
+        if is_spanning {
+            spanning_scenario::add_site_rounds(random, &mut rounds);
+            spanning_scenario::assign_homes(random, &mut keyspaces);
+        }
         let definitions = keyspaces.iter().map(|entry| entry.0).chain([PROBE_KEYSPACE, RESENT_KEYSPACE]);
-        let schema = definitions.map(|keyspace| keyspace.format_toml(HOME_REGION)).collect();
+        let definitions = definitions.chain(is_spanning.then_some(HOME_PROBE_KEYSPACE));
+        let schema = definitions.map(|keyspace| keyspace.format_toml(get_home_region(&members))).collect();
         let cluster_id = ClusterId(random.draw_u64());
         let has_long_round =
             rounds.iter().any(|round| matches!(round, Round::Faults { duration, .. } if *duration > SHORT_ROUND));
@@ -164,12 +182,21 @@ impl Scenario {
             rounds,
         };
         scenario.append_last_rounds(random);
+        if is_spanning {
+            let weight = scenario.faults.kinds.iter().map(|&(_, weight)| weight).sum::<u32>().div_ceil(2);
+            scenario.faults.kinds.push((FaultKind::Site, weight));
+            scenario.rounds.retain(|round| !matches!(round, Round::RegionRemoval | Round::HomeLoss(_)));
+        }
         scenario
     }
 
     /// Appends the rounds that need every member, or particular settings.
     fn append_last_rounds(&mut self, random: &mut Random) {
-        if self.rounds.iter().any(|round| matches!(round, Round::Outage { is_replaced: false, .. })) {
+        if self
+            .rounds
+            .iter()
+            .any(|round| matches!(round, Round::Outage { is_replaced: false, .. } | Round::SiteDestruction))
+        {
             return;
         }
         let has_cold_keys = self.settings.eviction_threshold_bytes == Some(0);

@@ -254,8 +254,8 @@ impl Cluster {
             if receiver.process.is_none() && receiver.is_host_up && self.random.draw_percent(30) {
                 self.send_reset(destination, source);
             }
-            let regions = (self.get_region(source), self.get_region(destination));
-            let transmission = Transmission { link: (source, destination), regions, lane, byte_count: message.len() };
+            let sites = (self.get_site(source), self.get_site(destination));
+            let transmission = Transmission { link: (source, destination), sites, lane, byte_count: message.len() };
             if let Some(model) = self.processor_model {
                 self.send_packets(model, transmission, message);
                 continue;
@@ -302,7 +302,7 @@ impl Cluster {
 
     /// Tells `destination` that its connection to `source` was reset.
     pub fn send_reset(&mut self, source: NodeIndex, destination: NodeIndex) {
-        let delay = self.network.get_delay(self.get_region(source), self.get_region(destination));
+        let delay = self.network.get_delay(self.get_site(source), self.get_site(destination));
         let input = Input::PeerDisconnected { peer: ReplicaId(source as u16) };
         self.queue.push_event(self.now + delay, Event::Arrival { source, destination, input });
     }

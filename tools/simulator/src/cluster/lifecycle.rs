@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::{Input, Replica, StartOptions};
@@ -24,6 +25,14 @@ pub enum StopKind {
     PowerLoss,
 }
 
+/// Returns the index of `name` in `names`.
+fn find_or_add_name(names: &mut Vec<String>, name: &str) -> usize {
+    names.iter().position(|other| other == name).unwrap_or_else(|| {
+        names.push(name.to_owned());
+        names.len() - 1
+    })
+}
+
 impl Cluster {
     pub fn pause_bulk_joins(&mut self, node: NodeIndex, is_paused: bool) {
         if let Some(replica) = self.get_replica_mut(node) {
@@ -35,14 +44,15 @@ impl Cluster {
     pub fn add_nodes(&mut self, definitions: Vec<MemberDefinition>, join_catalog: &[u8]) {
         let known_region_count = self.region_names.len();
         for definition in definitions {
-            let region = self.region_names.iter().position(|name| *name == definition.region).unwrap_or_else(|| {
-                self.region_names.push(definition.region.clone());
-                self.region_names.len() - 1
-            });
+            let region = find_or_add_name(&mut self.region_names, &definition.region);
+            let is_spanning = definition.region == SPANNING_REGION_NAME;
+            let site_name = if is_spanning { &definition.failure_group } else { &definition.region };
+            let site = find_or_add_name(&mut self.site_names, site_name);
             let disk = Arc::new(MemoryFileSystem::new(self.random.draw_u64()));
             self.nodes.push(Node {
                 definition,
                 region,
+                site,
                 join_catalog: join_catalog.to_vec(),
                 is_initial_member: region >= known_region_count,
                 disk,

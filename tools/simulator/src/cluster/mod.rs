@@ -14,7 +14,7 @@ use std::hash::Hasher;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, PackedUpdates, Request, Response, UpdateTokens};
+use latchdb_command::{CommandError, PackedUpdates, Request, Response, SPANNING_REGION_NAME, UpdateTokens};
 use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings, UpdateContext, encode_initial_catalog};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -125,6 +125,7 @@ pub struct Cluster {
     /// Those of the next process that starts.
     pub settings: Settings,
     region_names: Vec<String>,
+    site_names: Vec<String>,
     nodes: Vec<Node>,
     invariants: Invariants,
     next_request_id: RequestId,
@@ -163,6 +164,7 @@ impl Cluster {
             genesis,
             settings,
             region_names: Vec::new(),
+            site_names: Vec::new(),
             nodes: Vec::new(),
             next_request_id: 0,
             send_watch: None,
@@ -221,6 +223,24 @@ impl Cluster {
 
     pub fn get_region(&self, node: NodeIndex) -> usize {
         self.nodes[node].region
+    }
+
+    pub fn get_site(&self, node: NodeIndex) -> usize {
+        self.nodes[node].site
+    }
+
+    pub fn is_spanning(&self, node: NodeIndex) -> bool {
+        self.nodes[node].definition.region == SPANNING_REGION_NAME
+    }
+
+    /// Returns the home of every keyspace of the workload that has one.
+    pub fn get_home_region(&self) -> &'static str {
+        crate::scenario::get_home_region(&self.genesis.members)
+    }
+
+    /// Returns the nodes whose site satisfies `is_selected`, and the others. It omits lost nodes.
+    pub fn split_by_site(&self, is_selected: impl Fn(usize) -> bool) -> [Vec<NodeIndex>; 2] {
+        self.list_nodes().partition(|&node| is_selected(self.get_site(node))).into()
     }
 
     pub fn get_region_name(&self, region: usize) -> &str {

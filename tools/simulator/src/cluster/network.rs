@@ -9,8 +9,8 @@ use crate::time::{MILLISECOND, Micros};
 /// The maximum number of nodes in a schedule, including those that join.
 pub const MAX_NODE_COUNT: usize = 64;
 
-/// The maximum number of regions in a schedule, including one that joins.
-const MAX_REGION_COUNT: usize = 6;
+/// The maximum number of sites in a schedule, including one that joins.
+const MAX_SITE_COUNT: usize = 6;
 
 /// An index into the nodes of a cluster. It equals the node's `ReplicaId`.
 pub type NodeIndex = usize;
@@ -22,8 +22,8 @@ pub type Link = (NodeIndex, NodeIndex);
 #[derive(Clone, Copy)]
 pub struct Transmission {
     pub link: Link,
-    /// The regions of the source and the destination.
-    pub regions: (usize, usize),
+    /// The sites of the source and the destination.
+    pub sites: (usize, usize),
     pub lane: Lane,
     pub byte_count: usize,
 }
@@ -53,10 +53,10 @@ pub struct Network {
     /// The maximum number of nodes.
     capacity: usize,
     links: Vec<LinkState>,
-    /// One-way delays, indexed by the regions of the source and the destination.
+    /// One-way delays, indexed by the sites of the source and the destination.
     pub region_delays: Vec<Vec<Micros>>,
     pub conditions: Conditions,
-    /// The loss that TCP hides on the links between regions.
+    /// The loss that TCP hides on the links between sites.
     pub wide_area_loss: Option<TcpLoss>,
 }
 
@@ -66,7 +66,7 @@ impl Network {
         let mut draw_delay =
             |is_local| if is_local { local_delay } else { random.draw_range(10 * MILLISECOND..=130 * MILLISECOND) };
         let region_delays =
-            (0..MAX_REGION_COUNT).map(|a| (0..MAX_REGION_COUNT).map(|b| draw_delay(a == b)).collect()).collect();
+            (0..MAX_SITE_COUNT).map(|a| (0..MAX_SITE_COUNT).map(|b| draw_delay(a == b)).collect()).collect();
         let capacity = initial_node_count.max(MAX_NODE_COUNT);
         let links = vec![LinkState::default(); capacity * capacity];
         Network { random, capacity, links, region_delays, conditions: Conditions::default(), wide_area_loss: None }
@@ -102,8 +102,8 @@ impl Network {
         self.links[source * self.capacity + destination].cut_count > 0
     }
 
-    pub fn get_delay(&self, source_region: usize, destination_region: usize) -> Micros {
-        self.region_delays[source_region][destination_region]
+    pub fn get_delay(&self, source_site: usize, destination_site: usize) -> Micros {
+        self.region_delays[source_site][destination_site]
     }
 
     /// Returns when the last message on `link` and `lane` was sent.
@@ -113,18 +113,18 @@ impl Network {
 
     /// Returns the arrival time of each copy of `message`, which is sent at `now`.
     pub fn route_message(&mut self, now: Micros, message: &Transmission) -> [Option<Micros>; 2] {
-        let Transmission { link, regions, lane, byte_count } = *message;
-        let (conditions, delay) = (self.conditions, self.get_delay(regions.0, regions.1));
+        let Transmission { link, sites, lane, byte_count } = *message;
+        let (conditions, delay) = (self.conditions, self.get_delay(sites.0, sites.1));
         if self.is_cut(link) || self.random.draw_percent(conditions.loss_percent) {
             return [None; 2];
         }
         let jitter = self.random.draw_range(0..=delay.min(4 * MILLISECOND));
         let is_reordered = self.random.draw_percent(conditions.reorder_percent);
-        let round_trip = delay + self.get_delay(regions.1, regions.0);
+        let round_trip = delay + self.get_delay(sites.1, sites.0);
         let state = &mut self.links[link.0 * self.capacity + link.1];
         let connection = &mut state.connections[lane as usize];
         let mut arrival = now.max(state.stall_end) + delay + jitter;
-        if let Some(loss) = self.wide_area_loss.filter(|_| regions.0 != regions.1) {
+        if let Some(loss) = self.wide_area_loss.filter(|_| sites.0 != sites.1) {
             arrival += connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip);
         }
         connection.sent_at = now;

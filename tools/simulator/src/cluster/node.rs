@@ -17,6 +17,8 @@ use crate::time::{Clock, Micros};
 pub struct Node {
     pub definition: MemberDefinition,
     pub region: usize,
+    /// Selects the delays of its links. It equals `region` in a cluster without spanning members.
+    pub site: usize,
     /// What `StartOptions::join_catalog` gets.
     pub join_catalog: Vec<u8>,
     /// What `StartOptions::is_initial_member` gets. A process that sees its region start clears it.

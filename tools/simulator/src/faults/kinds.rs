@@ -5,6 +5,8 @@ macro_rules! define_faults {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum FaultKind {
             $($(#[$comment])* $variant,)*
+            /// Any `SiteFault`. Every schedule with a spanning region has it, and no other.
+            Site,
         }
 
         /// Each fault with its relative frequency.
@@ -15,6 +17,7 @@ macro_rules! define_faults {
             pub fn get_name(self) -> &'static str {
                 match self {
                     $(FaultKind::$variant => concat!("fault.", $name),)*
+                    FaultKind::Site => "fault.site",
                 }
             }
         }

@@ -5,6 +5,7 @@
 mod disks;
 mod kinds;
 mod network;
+mod sites;
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Lane;
 
 pub use kinds::{FAULT_KINDS, FaultKind};
+pub use sites::SiteFault;
 
 use crate::cluster::{Cluster, Conditions, Link, NodeIndex, StopKind, Timer};
 use crate::random::Random;
@@ -202,6 +204,10 @@ impl FaultInjector {
         cluster.list_region_nodes(cluster.get_region(node)).into_iter().for_each(|peer| self.copy_disk(cluster, peer));
         match kind {
             FaultKind::Pause => cluster.pause_process(node, duration),
+            FaultKind::Site => {
+                let fault = self.random.choose_item(&SiteFault::ALL);
+                self.inject_site_fault(cluster, fault, cluster.get_site(node), duration)?;
+            }
             FaultKind::BulkBacklog => {
                 for victim in self.draw_sides(cluster)[0].clone() {
                     cluster.pause_bulk_joins(victim, true);

@@ -17,6 +17,7 @@ use report::{MISS, Outcomes, count_learner_connections, list_totals};
 use crate::cluster::{Cluster, NodeIndex, Notice, ProcessorModel, Reply, StopKind, TcpLoss, list_two_way_links};
 use crate::random::Random;
 use crate::scenario::define_members;
+use crate::spanning_scenario::define_spanning_member;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, ensure};
 
@@ -106,9 +107,9 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     let survivors = run.nodes.clone();
     let started_at = run.cluster.get_time();
     let initial_totals = list_totals(&run.cluster, &survivors);
-    let (first_region, others): (Vec<_>, Vec<_>) =
-        run.cluster.list_nodes().partition(|&node| run.cluster.get_region(node) == 0);
-    let partition = list_two_way_links(&first_region, &others);
+    let [cut_nodes, others] = run.cluster.split_by_site(|site| site == options.cut_region);
+    let partition = list_two_way_links(&cut_nodes, &others);
+    run.nodes.retain(|node| !(options.survives_region && options.cut_s > 0 && cut_nodes.contains(node)));
     for second in 0..options.duration_s {
         if options.restart_after_s == Some(second) {
             failed_nodes.iter().try_for_each(|&node| run.cluster.start_process(node, 0))?;
@@ -138,12 +139,21 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
     let mut region_sizes =
         vec![options.remote_region_size.unwrap_or(options.region_size).into(); options.region_count.into()];
     region_sizes[0] = options.region_size.into();
-    let members = define_members(&region_sizes);
+    let (mut members, mut schema) = (define_members(&region_sizes), SCHEMA.to_owned());
+    if options.spanning {
+        ensure!(options.region_count >= 3, "invalid_option", "--spanning needs a --region-count of at least 3");
+        for region in 0..options.region_count {
+            members.push(define_spanning_member(members.len(), &format!("r{region}")));
+        }
+        if options.survives_region {
+            schema += "keyspaces.wins.sealable = true\nkeyspaces.wins.home_region = \"$spanning\"\nkeyspaces.rounds.home_region = \"$spanning\"\n";
+        }
+    }
     let mut settings = Settings::default();
     settings.replication.cache_bytes_per_region = usize::from(options.cache_mib) << 20;
     settings.replication.origins_per_failure_group = options.origins_per_failure_group;
     settings.log_segment_bytes = 256 << 10;
-    let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema: SCHEMA.to_owned() };
+    let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema };
     let mut cluster = Cluster::new(random, genesis, settings, false);
     cluster.max_turn_delay = 200;
     cluster.processor_model = Some(ProcessorModel {
@@ -187,9 +197,14 @@ impl LoadRun<'_> {
             let keys =
                 Vec::from_iter((0..key_count).map(|_| self.keys[self.random.draw_index(self.keys.len())].clone()));
             let origin = self.draw_node_of_any_region();
-            let id = self.submit_updates(origin, &keys, Operation::Max(now as i64));
-            self.pending
-                .extend(second.map(|second| (id, (second, (Measurement::Acknowledgement { update_count }, now)))));
+            let parts: (Vec<_>, Vec<_>) = keys.into_iter().partition(|key| self.is_spanning_key(key));
+            for keys in [parts.0, parts.1].into_iter().filter(|keys| !keys.is_empty()) {
+                let id = self.submit_updates(origin, &keys, Operation::Max(now as i64));
+                let measurement = Measurement::Acknowledgement { update_count: keys.len() as u64 * update_weight };
+                let floor =
+                    if self.is_spanning_key(&keys[0]) { self.compute_floor(&keys[0], origin, origin) } else { 0 };
+                self.pending.extend(second.map(|second| (id, (second, (measurement, now + floor)))));
+            }
         }
         for probe_index in 0..count_due(self.options.probe_rate) {
             self.submit_probe(&format!("{now}-{probe_index}"), second);
@@ -199,9 +214,27 @@ impl LoadRun<'_> {
 
     /// Every region is equally likely, whatever its size.
     fn draw_node_of_any_region(&mut self) -> NodeIndex {
-        let region = self.random.draw_index(self.cluster.get_region_count());
+        let region = self.random.draw_index(self.options.region_count.into());
         let members = self.nodes.iter().copied().filter(|&node| self.cluster.get_region(node) == region);
-        self.random.choose_from(members).expect("two failure groups of each region run")
+        self.random.choose_from(members).unwrap_or_else(|| self.draw_node_of_any_region())
+    }
+
+    fn is_spanning_key(&self, key: &str) -> bool {
+        self.options.survives_region && !key.starts_with("best:")
+    }
+
+    /// Returns the network's share of the time from an update of `key` at `origin` until `observer` may apply it.
+    fn compute_floor(&self, key: &str, origin: NodeIndex, observer: NodeIndex) -> Micros {
+        let get_delay =
+            |from, to| self.cluster.network.get_delay(self.cluster.get_site(from), self.cluster.get_site(to));
+        if !self.is_spanning_key(key) {
+            return get_delay(origin, observer);
+        }
+        let is_mirror =
+            |&node: &_| self.cluster.is_spanning(node) && self.cluster.get_site(node) != self.cluster.get_site(origin);
+        let mut mirrors = Vec::from_iter(self.nodes.iter().copied().filter(is_mirror));
+        mirrors.sort_by_key(|&mirror| get_delay(origin, mirror));
+        mirrors.iter().take(2).map(|&mirror| get_delay(origin, mirror) + get_delay(mirror, observer)).min().unwrap_or(0)
     }
 
     fn submit_updates(&mut self, origin: NodeIndex, keys: &[String], operation: Operation<'_>) -> RequestId {
@@ -209,6 +242,12 @@ impl LoadRun<'_> {
         for key in keys {
             packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).expect("the update is valid");
         }
+        // A client library sends each update to the region of its keyspace, within its own site.
+        let is_receiver = |&node: &NodeIndex| {
+            self.cluster.get_site(node) == self.cluster.get_site(origin)
+                && (self.options.forward_updates || self.cluster.is_spanning(node) == self.is_spanning_key(&keys[0]))
+        };
+        let origin = [origin].iter().chain(&self.nodes).copied().find(is_receiver).unwrap_or(origin);
         let replica = self.cluster.get_replica(origin).filter(|_| !self.options.forward_updates);
         let target = replica.and_then(|replica| replica.get_replicator().find_forwarding_target());
         let origin =
@@ -226,7 +265,9 @@ impl LoadRun<'_> {
     fn submit_probe(&mut self, name: &str, second: Option<usize>) {
         let (now, origin) = (self.cluster.get_time(), self.random.choose_item(&self.nodes));
         let (threshold_keys, seal_key) = ([format!("wins:{name}"), format!("best:{name}")], format!("rounds:{name}"));
-        self.submit_updates(origin, &threshold_keys, Operation::Max(1));
+        for keys in threshold_keys.chunks(if self.options.survives_region { 1 } else { 2 }) {
+            self.submit_updates(origin, keys, Operation::Max(1));
+        }
         self.submit_fill(origin, seal_key.clone());
         let path = Path::ROOT;
         let [threshold, bulk_threshold] = threshold_keys.each_ref().map(|key| {
@@ -234,14 +275,13 @@ impl LoadRun<'_> {
         });
         let seal = Query::Final { key: seal_key.as_bytes(), path, cursor: None, count: None };
         let Some(second) = second else { return };
-        for _ in 0..OBSERVER_COUNT_PER_REGION * self.cluster.get_region_count() {
+        for _ in 0..OBSERVER_COUNT_PER_REGION * usize::from(self.options.region_count) {
             let observer = self.random.choose_item(&self.nodes);
-            let delay =
-                self.cluster.network.get_delay(self.cluster.get_region(origin), self.cluster.get_region(observer));
+            let [floor, bulk_floor] = threshold_keys.each_ref().map(|key| self.compute_floor(key, origin, observer));
             for (query, measurement) in [
-                (&threshold, (Measurement::Threshold, now + delay)),
+                (&threshold, (Measurement::Threshold, now + floor)),
                 (&seal, (Measurement::Seal, now)),
-                (&bulk_threshold, (Measurement::BulkThreshold, now + delay)),
+                (&bulk_threshold, (Measurement::BulkThreshold, now + bulk_floor)),
             ] {
                 let mut packer = QueryPacker::default();
                 packer.push(query).expect("the query is valid");

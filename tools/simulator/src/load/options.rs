@@ -15,6 +15,12 @@ pub struct LoadOptions {
     /// The size of every region but the first. By default it is --region-size
     #[arg(long, value_parser = value_parser!(u16).range(3..=800))]
     pub remote_region_size: Option<u16>,
+    /// Adds a spanning member to each region.
+    #[arg(long)]
+    pub spanning: bool,
+    /// Makes the spanning region the home of the keyspaces that seal or have a trigger. A region that is cut off then has no clients.
+    #[arg(long, requires = "spanning")]
+    pub survives_region: bool,
     /// With a third of --region-size or more, every replica owns a stream
     #[arg(long)]
     pub origins_per_failure_group: Option<std::num::NonZeroUsize>,
@@ -56,7 +62,10 @@ pub struct LoadOptions {
     /// Replaces `cache_bytes_per_region`, because all replicas share the memory of one machine.
     #[arg(long, default_value_t = 2)]
     pub cache_mib: u16,
-    /// Cuts the first region off for this long when the measurement begins.
+    /// The index of the region for --cut-s.
+    #[arg(long, default_value_t = 0)]
+    pub cut_region: usize,
+    /// Cuts that region off for this long when the measurement begins.
     #[arg(long, default_value_t = 0)]
     pub cut_s: u64,
     /// Cuts the power of this many replicas of one failure group when the measurement begins.

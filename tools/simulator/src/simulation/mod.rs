@@ -8,6 +8,7 @@ mod outage;
 mod recovery;
 mod removal;
 mod restore;
+mod site_outage;
 mod topology;
 
 use latchdb_checker::history::Event;
@@ -24,7 +25,7 @@ use crate::runner::Outcome;
 use crate::scenario::{HOME_REGION, Round, Scenario};
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, violation};
-use crate::workload::keyspaces::PROBE_KEYSPACE;
+use crate::workload::keyspaces::{HOME_PROBE_KEYSPACE, PROBE_KEYSPACE};
 use crate::workload::{Clients, Resender, check_race_order};
 
 /// The interval between two checks of the whole cluster.
@@ -109,6 +110,8 @@ impl Simulation {
                 Round::AddressChange => self.run_address_change_round(),
                 Round::RegionRemoval => self.run_region_removal_round(),
                 Round::HomeLoss(kind) => self.run_home_loss_round(kind),
+                Round::SiteOutage { fault, has_restart } => self.run_site_outage_round(fault, has_restart),
+                Round::SiteDestruction => self.run_site_destruction_round(),
             };
             let add_round =
                 |violation: Violation| Violation { detail: format!("in {round:?}: {}", violation.detail), ..violation };
@@ -129,8 +132,12 @@ impl Simulation {
         self.finish_round()
     }
 
-    fn begin_fault_phase(&mut self, duration: Micros) {
+    fn record_fault(&mut self) {
         self.clients.history.push(Event::Fault { time_us: self.cluster.get_time(), description: String::new() });
+    }
+
+    fn begin_fault_phase(&mut self, duration: Micros) {
+        self.record_fault();
         self.resender.is_running = true;
         self.clients.start_workload(&mut self.cluster);
         self.faults.begin_phase(&mut self.cluster, duration);
@@ -217,7 +224,7 @@ impl Simulation {
     }
 
     fn check_history(&mut self) -> Result<(), Violation> {
-        let keyspaces = self.clients.list_keyspaces().chain([PROBE_KEYSPACE]);
+        let keyspaces = self.clients.list_keyspaces().chain([PROBE_KEYSPACE, HOME_PROBE_KEYSPACE]);
         let text =
             String::from_iter(keyspaces.map(|keyspace| match self.clients.list_group_additions(keyspace).next() {
                 Some(_) => keyspace.format_extended_toml(HOME_REGION),

@@ -9,7 +9,7 @@ use crate::cluster::{NodeIndex, StopKind, list_two_way_links};
 use crate::scenario::OutageExtent;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
-use crate::workload::keyspaces::PROBE_KEYSPACE;
+use crate::workload::keyspaces::{Keyspace, PROBE_KEYSPACE};
 
 /// Seals resume within this time of losing one replica or one failure group.
 const SEAL_RESUMPTION_LIMIT: Micros = 3 * SECOND;
@@ -25,7 +25,8 @@ impl Simulation {
         self.run_for(delay)?;
         self.lose_nodes(&victims)?;
         let survivors = Vec::from_iter(self.cluster.list_nodes());
-        self.max_seal_delay = self.max_seal_delay.max(self.time_seal(&survivors, SEAL_RESUMPTION_LIMIT)?);
+        self.max_seal_delay =
+            self.max_seal_delay.max(self.time_seal(PROBE_KEYSPACE, &survivors, SEAL_RESUMPTION_LIMIT)?);
         self.cluster.coverage.count_event("check.seals_resume_after_outage");
         self.clients.stop_workload(&mut self.cluster);
         if is_replaced {
@@ -36,7 +37,7 @@ impl Simulation {
     }
 
     /// Until the votes of removed replicas have moved, `check-restart` fails, and the loss of a failure group can leave a minority.
-    fn wait_for_voters(&mut self) -> Result<Micros, Violation> {
+    pub(super) fn wait_for_voters(&mut self) -> Result<Micros, Violation> {
         self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
             let replica =
                 simulation.list_replicas().find(|replica| replica.get_replicator().is_awaiting_voter_change())?;
@@ -78,7 +79,7 @@ impl Simulation {
             let links = list_two_way_links(&[isolated], &others);
             self.cluster.trace_phase(|| format!("isolate n{isolated}"));
             self.cluster.network.cut_links(&links);
-            self.time_seal(&others, limit)?;
+            self.time_seal(PROBE_KEYSPACE, &others, limit)?;
             self.cluster.network.restore_links(&links);
         }
         self.cluster.coverage.count_event("check.seals_resume_after_isolations");
@@ -117,9 +118,14 @@ impl Simulation {
     }
 
     /// Fills a key right after the failure, and returns the time until it is final at all of `nodes`.
-    fn time_seal(&mut self, nodes: &[NodeIndex], limit: Micros) -> Result<Micros, Violation> {
+    pub(super) fn time_seal(
+        &mut self,
+        keyspace: &'static Keyspace,
+        nodes: &[NodeIndex],
+        limit: Micros,
+    ) -> Result<Micros, Violation> {
         let (failed_at, first_event) = (self.cluster.get_time(), self.clients.history.len());
-        let key = format!("{}:{failed_at}", PROBE_KEYSPACE.name);
+        let key = format!("{}:{failed_at}", keyspace.name);
         let request = Request::Final { key: key.clone(), path: Vec::new() };
         let (mut deadline, mut next_query_at) = (Deadline::new(failed_at, limit), failed_at);
         loop {
@@ -127,7 +133,7 @@ impl Simulation {
                 self.clients.send_probe_queries(&mut self.cluster, nodes, &key, (limit / MILLISECOND) as u32);
                 next_query_at += limit;
             }
-            self.clients.send_probe_update(&mut self.cluster, nodes, &key);
+            self.clients.send_probe_update(&mut self.cluster, nodes, keyspace, &key);
             self.run_for(PROBE_RETRY_INTERVAL)?;
             let find_final_time = |&node: &NodeIndex| {
                 self.clients.history[first_event..].iter().find_map(|event| match event {

@@ -237,7 +237,7 @@ impl Simulation {
         self.cluster.network.cut_links(&links);
         let key = format!("{}:{}", PROBE_KEYSPACE.name, self.cluster.get_time());
         let nodes = Vec::from_iter(self.cluster.list_nodes());
-        self.clients.send_probe_update(&mut self.cluster, &nodes, &key);
+        self.clients.send_probe_update(&mut self.cluster, &nodes, PROBE_KEYSPACE, &key);
         // A replica keeps asking for entries that it knows to be on the other side, so repair messages do not count.
         self.wait_until_quiet(|cluster| cluster.logged_batch_count)?;
         self.cluster.network.restore_links(&links);

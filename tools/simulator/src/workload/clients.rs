@@ -12,7 +12,7 @@ use latchdb_stream::StreamTable;
 
 use super::dots::interpret_outcome;
 use super::generator::{Generator, UpdateItem};
-use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
+use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace};
 use super::names::KeyspaceNames;
 use super::referee::{RefereeAction, choose_referee_action};
 use super::survival::ReplyBases;
@@ -492,10 +492,16 @@ impl Clients {
         })
     }
 
-    /// Fills `key`, which is in `PROBE_KEYSPACE`, at one of `nodes`.
-    pub fn send_probe_update(&mut self, cluster: &mut Cluster, nodes: &[NodeIndex], key: &str) {
+    /// Fills `key`, which is in the `slots(1)` `keyspace`, at one of `nodes`.
+    pub fn send_probe_update(
+        &mut self,
+        cluster: &mut Cluster,
+        nodes: &[NodeIndex],
+        keyspace: &'static Keyspace,
+        key: &str,
+    ) {
         let operation = Operation::Fill { index: 0, value: "probe".to_owned() };
-        let item = UpdateItem { keyspace: PROBE_KEYSPACE, key: key.to_owned(), path: Vec::new(), operation };
+        let item = UpdateItem { keyspace, key: key.to_owned(), path: Vec::new(), operation };
         let node = self.random.choose_item(nodes);
         self.send_updates_to(cluster, 0, node, vec![item], MAX_ATTEMPT_COUNT);
     }

@@ -170,6 +170,9 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
 /// Every schema has this keyspace. The liveness checks use it to time seals.
 pub const PROBE_KEYSPACE: &Keyspace = &define_keyspace("probes", "slots(1)", &[(&[], Leaf::Slots { slot_count: 1 })]);
 
+/// The same in the spanning region, for the schemas that have one.
+pub const HOME_PROBE_KEYSPACE: &Keyspace = &Keyspace { name: "home_probes", has_home_region: true, ..*PROBE_KEYSPACE };
+
 /// Every schema has this keyspace. Only the `Resender` uses it, and the history omits it.
 pub const RESENT_KEYSPACE: &Keyspace = &define_keyspace("resent", "max", &[(&[], Leaf::Max)]);
 
