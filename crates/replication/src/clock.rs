@@ -34,7 +34,7 @@ struct WallClocks {
     peer_offsets: BTreeMap<ReplicaId, Timestamp>,
 }
 
-/// Estimates the delay of the replies from one region. An excess would advance every clock of the cluster for good.
+/// Estimates the delay of the replies from one site. An excess would advance every clock of the cluster for good.
 #[derive(Default)]
 struct DelayEstimator {
     min_round_trip: Option<Micros>,
@@ -121,13 +121,13 @@ impl HybridClock {
         (self.timestamp, self.updated_at) = (timestamp, now);
     }
 
-    /// Advances to the clock of a serving peer in `region`, whose reply after `round_trip` had `reading`.
+    /// Advances to the clock of a serving peer in `site`, whose reply after `round_trip` had `reading`.
     ///
     /// Timestamps alone leave this clock one network delay behind the fastest. This replica would then pass the close
     /// timestamp of a key only on receiving it, and its seal would take three trips between regions instead of two.
-    pub fn synchronize_with_peer(&mut self, now: Micros, region: RegionId, reading: Timestamp, round_trip: Micros) {
+    pub fn synchronize_with_peer(&mut self, now: Micros, site: RegionId, reading: Timestamp, round_trip: Micros) {
         self.wall_clocks = None;
-        let delay = self.delay_estimators.entry(region).or_default().estimate_delay(now, round_trip);
+        let delay = self.delay_estimators.entry(site).or_default().estimate_delay(now, round_trip);
         self.observe_timestamp(now, self.read(now).max(reading + delay));
     }
 }

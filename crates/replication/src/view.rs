@@ -1,7 +1,7 @@
 //! What this replica knows about the cluster. The parts of the protocol read it, and only the `Replicator` changes it.
 
 use latchdb_command::{RegionId, ReplicaId, StreamId, Timestamp};
-use latchdb_stream::{Holder, Membership, Scope, StreamTable};
+use latchdb_stream::{Descriptor, Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -20,6 +20,8 @@ const GATHER_INTERVAL: Micros = 300;
 const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
 /// Bounds the queries per second in a large region.
 const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
+/// The distance to another site until a probe has measured it.
+const UNMEASURED_DISTANCE: Micros = 250 * MILLISECOND;
 
 /// The seeded generator that all parts share.
 pub(crate) type Random = ChaCha8Rng;
@@ -64,6 +66,42 @@ impl ClusterView {
 
     pub fn is_local(&self, replica: ReplicaId) -> bool {
         self.membership.get_region(replica) == self.region
+    }
+
+    pub fn is_spanning(&self) -> bool {
+        self.membership.is_spanning(self.replica)
+    }
+
+    pub fn is_same_site(&self, replica: ReplicaId) -> bool {
+        self.membership.is_same_site(self.replica, replica)
+    }
+
+    /// Returns the base round trip to `peer` if that is in this region and in another site, and otherwise 0. The timeouts
+    /// within a region are those for one site plus a multiple of it.
+    pub fn get_distance(&self, peer: ReplicaId) -> Micros {
+        let is_distant = self.is_local(peer) && !self.is_same_site(peer);
+        if is_distant { self.detector.get_base_round_trip(peer).unwrap_or(UNMEASURED_DISTANCE) } else { 0 }
+    }
+
+    pub fn get_max_distance(&self, peers: impl IntoIterator<Item = ReplicaId>) -> Micros {
+        if self.is_spanning() { peers.into_iter().map(|peer| self.get_distance(peer)).max().unwrap_or(0) } else { 0 }
+    }
+
+    /// Returns the greatest distance to a holder of `descriptor`.
+    pub fn get_holder_distance(&self, descriptor: &Descriptor) -> Micros {
+        self.get_max_distance(descriptor.holders.map(|holder| holder.replica))
+    }
+
+    /// Returns the part of the last round trip to `peer` that its distance does not explain.
+    pub fn get_excess_round_trip(&self, peer: ReplicaId) -> Option<Micros> {
+        Some(self.detector.get_last_round_trip(peer)?.saturating_sub(self.get_distance(peer)))
+    }
+
+    /// Returns the spanning members in the site of this replica, unless it is one itself.
+    pub fn list_spanning_neighbors(&self) -> Vec<ReplicaId> {
+        let region = self.membership.get_spanning_region().filter(|_| !self.is_spanning());
+        let members = region.into_iter().flat_map(|region| self.membership.get_region_members(region));
+        members.copied().filter(|&member| self.is_same_site(member)).collect()
     }
 
     /// Returns the other members of this replica's region.
@@ -150,7 +188,9 @@ impl ClusterView {
 
     /// Returns the minimum interval between two frames of one hub.
     pub fn get_wide_area_tick(&self) -> Micros {
-        let interval = FRAME_INTERVAL * self.get_grid().get_degree().max(HUB_COUNT * (self.grids.len() - 1)) as u64;
+        let site_count = self.grids.len() - usize::from(self.membership.get_spanning_region().is_some());
+        let interval =
+            FRAME_INTERVAL * self.get_grid().get_degree().max(HUB_COUNT * site_count.saturating_sub(1)) as u64;
         self.settings
             .wide_area_tick_us
             .or(self.settings.broadcast_tick_us)
@@ -165,10 +205,16 @@ impl ClusterView {
     }
 
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it
-    /// is at least what leaves the CPU for their frames.
+    /// is at least what leaves the CPU for their frames. A spanning member may also mirror every other site.
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_count() as u64;
-        let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
+        let minimum = if self.is_spanning() {
+            3000
+        } else if self.grids.len() > 1 {
+            1500
+        } else {
+            200
+        };
         self.settings
             .batch_interval_us
             .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
@@ -177,6 +223,7 @@ impl ClusterView {
     /// Returns the interval between two queries to every member of this region.
     pub fn get_round_interval(&self) -> Micros {
         ROUND_INTERVAL.max(ROUND_INTERVAL_PER_MEMBER * self.membership.get_region_members(self.region).len() as u64)
+            + self.get_max_distance(self.list_local_peers())
     }
 
     /// Returns a time between `delay` and twice `delay` from now.

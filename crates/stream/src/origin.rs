@@ -13,6 +13,8 @@ use crate::table::StreamTable;
 use crate::watermark::Scope;
 
 /// The caller appends no batch while this many are uncommitted. Updates then accumulate into a larger batch.
+///
+/// It bounds how far the log of a mirror can be ahead of the origin's. That of a spanning stream never is, so it may have more.
 pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 4;
 
 /// What the caller chooses about a batch. Any timestamp and any watermarks are safe.
@@ -34,6 +36,7 @@ pub struct OwnStream {
     descriptor: Descriptor,
     region: RegionId,
     is_unmirrored: bool,
+    is_spanning: bool,
     /// Control records for the next batch.
     control: Control,
     uncommitted: VecDeque<Batch>,
@@ -53,6 +56,7 @@ impl OwnStream {
             descriptor,
             region,
             is_unmirrored: membership.has_single_failure_group(descriptor.stream.get_origin()),
+            is_spanning: membership.is_spanning(descriptor.stream.get_origin()),
             control: Control { descriptor: Some(descriptor), ..Control::default() },
             uncommitted: VecDeque::new(),
             committed: 0,
@@ -70,6 +74,25 @@ impl OwnStream {
     /// alone, and may carry only heartbeats and the catalog changes that give the region new replicas.
     pub fn is_unmirrored(&self) -> bool {
         self.is_unmirrored
+    }
+
+    pub fn is_spanning(&self) -> bool {
+        self.is_spanning
+    }
+
+    /// Returns the last batch that a mirror may get. A spanning origin must have synced it, and have committed the first
+    /// batch before it sends the second.
+    pub fn get_sendable_sequence(&self) -> u64 {
+        match self.is_spanning {
+            true if self.committed == 0 => self.synced[0].min(1),
+            true => self.synced[0],
+            false => u64::MAX,
+        }
+    }
+
+    /// Whether the holder at `holder_index` may lack the batch at `sequence`, and may get it.
+    pub fn may_send_batch(&self, holder_index: usize, sequence: u64) -> bool {
+        self.synced[holder_index] < sequence && (holder_index == 0 || sequence <= self.get_sendable_sequence())
     }
 
     pub fn get_committed_sequence(&self) -> u64 {
@@ -132,7 +155,7 @@ impl OwnStream {
         self.uncommitted.push_back_mut(batch)
     }
 
-    /// Returns the request that stores `batch`. It may go to any holder, any number of times.
+    /// Returns the request that stores `batch`. If `may_send_batch` holds, it may be sent any number of times.
     pub fn build_append(&self, batch: &Batch) -> Request {
         Request::Append { descriptor: self.descriptor, committed: self.committed, batch: batch.clone() }
     }

@@ -39,6 +39,7 @@ pub(crate) struct Grid {
     /// This many members at the start of each failure group are its preferred origins.
     pub origin_quota: usize,
     member_count: usize,
+    is_spanning: bool,
     region_index: usize,
     region_count: usize,
 }
@@ -52,7 +53,9 @@ impl Grid {
         let origins = Vec::from_iter(groups.iter().flat_map(|group| group.iter().take(origin_quota)).copied());
         groups.iter_mut().for_each(|group| group.reverse());
         let (region_index, region_count) = (usize::from(region.0), membership.get_region_count());
-        let mut grid = Grid { groups, origin_quota, member_count, region_index, region_count, ..Grid::default() };
+        let is_spanning = membership.get_spanning_region() == Some(region);
+        let mut grid =
+            Grid { groups, origin_quota, member_count, is_spanning, region_index, region_count, ..Grid::default() };
         if member_count > 0 {
             grid.columns = grid.assign_forwarders(membership, &origins);
         }
@@ -126,7 +129,7 @@ impl Grid {
 
     /// Whether the region's own batches pass its hubs too.
     pub fn has_forwarders(&self) -> bool {
-        self.member_count > MAX_FAN_OUT
+        self.member_count > MAX_FAN_OUT && !self.is_spanning
     }
 
     /// Returns the least number of frames that the senders on one path to a member send in all.
@@ -143,6 +146,17 @@ impl Grid {
         let mut peers = Vec::from_iter(column.members.iter().rev().copied().filter(|&peer| peer != replica));
         peers.sort_by_key(|peer| !column.forwarders.contains(peer));
         peers
+    }
+
+    /// Whether `replica` is in the first column for the frames of `source` whose preferred forwarders are not all `is_failed`.
+    pub fn is_in_first_column(
+        &self,
+        source: RegionId,
+        replica: ReplicaId,
+        is_failed: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
+        let mut earlier = self.list_columns(source).take_while(|column| !column.members.contains(&replica));
+        earlier.all(|column| column.forwarders.into_iter().all(&is_failed))
     }
 
     fn list_columns(&self, source: RegionId) -> impl Iterator<Item = &Column> {

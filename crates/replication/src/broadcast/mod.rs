@@ -3,6 +3,9 @@
 //!
 //! Only origins and hubs wait for a tick. This module sends an origin's frames, and selects the routes on which `router`
 //! passes frames on. See `journal/two-hubs.md`.
+//!
+//! The spanning region has no trees, since each hop would cross between sites. Each of its members acts as both hubs for its own
+//! entries, and is a leaf of the trees in its site.
 
 mod frame_queue;
 pub(crate) mod grid;
@@ -12,7 +15,7 @@ mod send_window;
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{ReplicaId, StreamId};
+use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder};
 
 use crate::broadcast::frame_queue::FrameQueue;
@@ -37,7 +40,7 @@ pub(crate) struct Broadcaster {
     accepts_other_regions: bool,
     /// The members of this region, in the order in which they become hubs.
     hub_candidates: Vec<ReplicaId>,
-    /// The same for the relays of each other region that has members.
+    /// The same for the relays of each other ordinary region that has members.
     relay_candidates: Vec<Vec<ReplicaId>>,
     /// The replicas of other regions with which this one exchanges probes and gossip, by region and in order of preference.
     contacts: Vec<Vec<ReplicaId>>,
@@ -51,14 +54,19 @@ impl Broadcaster {
     pub fn update_membership(&mut self, view: &ClusterView) {
         self.hub_candidates = view.get_grid().rank_roots(view.region);
         let own_rank = self.hub_candidates.iter().position(|&member| member == view.replica).unwrap_or(0);
-        self.is_probing_relays |= own_rank < CANDIDATE_COUNT;
+        self.is_probing_relays |= own_rank < CANDIDATE_COUNT || view.is_spanning();
         // Between regions of equal size, replicas then probe those that probe them, over the same connections.
         let first_contact_index = own_rank - own_rank % CANDIDATE_COUNT;
         (self.relay_candidates, self.contacts) = Default::default();
         for (region, grid) in view.membership.list_regions().zip(&view.grids) {
             if region != view.region && !view.membership.get_region_members(region).is_empty() {
-                self.relay_candidates.push(grid.rank_roots(view.region).into_iter().take(CANDIDATE_COUNT).collect());
                 let mut contacts = grid.rank_contacts(first_contact_index);
+                if view.membership.get_spanning_region() == Some(region) {
+                    contacts.sort_by_key(|&contact| !view.is_same_site(contact));
+                    self.contacts.push(contacts.into_iter().take(CANDIDATE_COUNT).collect());
+                    continue;
+                }
+                self.relay_candidates.push(grid.rank_roots(view.region).into_iter().take(CANDIDATE_COUNT).collect());
                 contacts.truncate(CANDIDATE_COUNT);
                 let pair_index = (own_rank - first_contact_index) / HUB_COUNT * HUB_COUNT % contacts.len();
                 contacts.rotate_left(pair_index);
@@ -85,6 +93,9 @@ impl Broadcaster {
 
     /// Origins that disagree multiply the frames of the whole cluster, so one late probe does not replace a hub.
     fn select_hubs(&self, view: &ClusterView) -> Vec<ReplicaId> {
+        if view.is_spanning() {
+            return vec![view.replica; HUB_COUNT];
+        }
         select_roots(view, &self.hub_candidates, |peer| view.rate_peer(peer))
     }
 
@@ -97,14 +108,12 @@ impl Broadcaster {
         let rate_forwarder = |peer| (rate_carrier(peer), is_origin(peer) || hubs.contains(&peer));
         let select_trees = |source| [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_forwarder));
         let round_trip = hubs.first().and_then(|&hub| view.detector.get_last_round_trip(hub));
+        let direct_receivers = list_direct_receivers(view, &relay_pairs);
+        let list_relays = |hub_index: usize| relay_pairs.iter().map(move |pair| &pair[hub_index]);
         Routes {
-            relays: [0, 1].map(|hub_index| relay_pairs.iter().map(|pair| pair[hub_index]).collect()),
+            relays: [0, 1].map(|hub_index| direct_receivers.iter().chain(list_relays(hub_index)).copied().collect()),
             forwarders: view.membership.list_regions().filter(|_| grid.has_forwarders()).map(select_trees).collect(),
-            column_peers: view
-                .membership
-                .list_regions()
-                .map(|source| grid.list_column_peers(source, view.replica))
-                .collect(),
+            column_peers: view.membership.list_regions().map(|source| list_leaves(view, source)).collect(),
             second_hub: hubs.get(1).copied(),
             // One late probe must not move the phase far.
             first_hub_delay: (round_trip.unwrap_or(0) / 2).min(hub_tick / 8),
@@ -146,7 +155,13 @@ impl Broadcaster {
         if view.get_grid().has_forwarders() && entry.get_stream().get_origin() == view.replica {
             self.window.insert_entry(view.now, &entry);
         }
-        self.own.push_entry(entry);
+        if !view.is_spanning() {
+            return self.own.push_entry(entry);
+        }
+        let (mut router, entries) = (self.router.lock_router(), [entry]);
+        for hub_index in [0, 1] {
+            router.route_engine_frame(view.now, view.replica, Hop::Hub(hub_index), &entries);
+        }
     }
 
     /// Returns how many bytes this origin may append before more of its batches have passed the hubs.
@@ -193,7 +208,11 @@ impl Broadcaster {
                 .send_message(hub, Message::Frame { hop: Hop::Hub(hub_index), entries: entries.clone(), commit: None });
         }
         if !has_forwarders {
-            let peers = view.list_local_peers().filter(|peer| !hubs.contains(peer)).collect();
+            let peers = view
+                .list_local_peers()
+                .filter(|peer| !hubs.contains(peer))
+                .chain(view.list_spanning_neighbors())
+                .collect();
             send_to_peers(view, outbox, peers, entries, mirrored);
         }
     }
@@ -208,6 +227,36 @@ impl Broadcaster {
             sequence <= router.get_fanned_out_sequence(stream) || view.table.is_closed(stream)
         });
     }
+}
+
+/// Returns the spanning members to which this replica sends as a hub, since no relay of `relay_pairs` passes its frames to them.
+fn list_direct_receivers(view: &ClusterView, relay_pairs: &[Vec<ReplicaId>]) -> Vec<ReplicaId> {
+    if view.is_spanning() {
+        return view.list_local_peers().collect();
+    }
+    let membership = &view.membership;
+    let has_relay = |member: ReplicaId| {
+        let mut relays = relay_pairs.iter().flatten().chain([&view.replica]);
+        relays.any(|&relay| membership.is_same_site(relay, member) && view.rate_peer(relay) != Health::Unreachable)
+    };
+    let members = membership.get_spanning_region().into_iter().flat_map(|region| membership.get_region_members(region));
+    members.copied().filter(|&member| !has_relay(member)).collect()
+}
+
+/// Returns the peers to which this replica sends the frames of `source` as a forwarder.
+fn list_leaves(view: &ClusterView, source: RegionId) -> Vec<ReplicaId> {
+    if view.is_spanning() {
+        return Vec::new();
+    }
+    let mut leaves = view.get_grid().list_column_peers(source, view.replica);
+    if view.membership.get_spanning_region().is_some_and(|region| region != source)
+        && view.get_grid().is_in_first_column(source, view.replica, |peer| view.rate_peer(peer) == Health::Unreachable)
+    {
+        // Seals wait for the spanning members, so only the other forwarder precedes them.
+        let index = leaves.len().min(1);
+        leaves.splice(index..index, view.list_spanning_neighbors());
+    }
+    leaves
 }
 
 /// Returns the root of each hub's tree: the first two `candidates`, or substitutes in different failure groups. The

@@ -115,7 +115,7 @@ impl Closer {
     pub fn is_admissible(&self, view: &ClusterView, descriptor: Descriptor, watermarks: [Timestamp; 2]) -> bool {
         // Half of the timeout keeps an origin near the limit from being closed and admitted in turn.
         let age = if view.is_local(descriptor.stream.get_origin()) {
-            get_lag_timeout(view, LAG_TIMEOUT) / 2
+            get_lag_timeout(view, LAG_TIMEOUT) / 2 + view.get_distance(descriptor.stream.get_origin())
         } else {
             get_long_lag_timeout(view)
         };
@@ -125,13 +125,16 @@ impl Closer {
     }
 
     /// Returns what a stream must show to stay open. The short timeout is for a few slow machines, not for overload.
-    fn select_expectation(&self, view: &ClusterView) -> Expectation {
-        let recent = self.find_expectation(view.now, get_lag_timeout(view, LAG_TIMEOUT));
+    ///
+    /// An origin at `distance` may learn of an entry half a round trip after this replica. It takes one more to commit its
+    /// heartbeat, and another half to deliver that.
+    fn select_expectation(&self, view: &ClusterView, distance: Micros) -> Expectation {
+        let recent = self.find_expectation(view.now, get_lag_timeout(view, LAG_TIMEOUT) + 2 * distance);
         let expected = recent.bounds[Scope::Global.get_index()];
         let counted = view.table.list_counted_streams(view.region, Scope::Global);
         let lagging_count = counted.filter(|(_, bounds)| bounds.meet(expected) != expected).count();
         let member_count = view.membership.get_region_members(view.region).len();
-        let old = self.find_expectation(view.now, get_lag_timeout(view, get_long_lag_timeout(view)));
+        let old = self.find_expectation(view.now, get_lag_timeout(view, get_long_lag_timeout(view)) + 2 * distance);
         if view.overload.is_region_congested() {
             old
         } else if lagging_count > member_count.div_ceil(16) {
@@ -152,7 +155,9 @@ impl Closer {
         for (state, _) in view.table.list_counted_streams(view.region, Scope::Regional) {
             let origin = state.descriptor.holders[0];
             // After a restart of the region, no member may be able to reach the global watermark that its streams announce.
-            let is_admitted = view.get_live_status(origin.replica).is_some_and(|status| status.role.is_admitted);
+            // The status of a spanning origin does not say whether it has.
+            let is_admitted = !view.is_spanning()
+                && view.get_live_status(origin.replica).is_some_and(|status| status.role.is_admitted);
             for (scope, highest) in Scope::BOTH.into_iter().zip(&mut peer_watermarks) {
                 if view.is_running(origin) && (is_admitted || scope == Scope::Regional) {
                     *highest = state.get_announced_watermark(scope).max(*highest);
@@ -166,7 +171,8 @@ impl Closer {
             peer_watermarks,
             update_timestamp: view.table.get_update_timestamp(),
         });
-        let max_age = get_lag_timeout(view, get_long_lag_timeout(view));
+        let max_age =
+            get_lag_timeout(view, get_long_lag_timeout(view)) + 2 * view.get_max_distance(view.list_local_peers());
         while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= view.now) {
             self.expectations.pop_front();
         }
@@ -211,8 +217,12 @@ impl Closer {
     ) {
         self.sample_expectation(view, is_current);
         self.update_candidates(view, held);
-        let expected = self.select_expectation(view);
+        let mut expectations = BTreeMap::new();
+        for distance in self.candidates.keys().map(|stream| view.get_distance(stream.get_origin())) {
+            expectations.entry(distance).or_insert_with(|| self.select_expectation(view, distance));
+        }
         for candidate in self.candidates.values_mut() {
+            let expected = expectations[&view.get_distance(candidate.descriptor.stream.get_origin())];
             if candidate.descriptor.is_genesis()
                 && !may_close_genesis(view, held, &candidate.descriptor, self.is_restored)
             {
@@ -370,6 +380,11 @@ fn get_lag_timeout(view: &ClusterView, base_timeout: Micros) -> Micros {
 }
 
 impl Candidate {
+    /// Returns the time that the two phases of a ballot spend between sites.
+    fn get_ballot_delay(&self, view: &ClusterView) -> Micros {
+        2 * view.get_holder_distance(&self.descriptor)
+    }
+
     /// Returns why the stream must end and how long to wait before proposing, or `None` if it may stay open.
     fn find_close_reason(
         &self,
@@ -380,6 +395,8 @@ impl Candidate {
     ) -> Option<(CloseReason, Micros)> {
         let descriptor = &self.descriptor;
         let stream_origin = descriptor.holders[0];
+        let [proposer_stagger, competitor_timeout] =
+            [PROPOSER_STAGGER, COMPETITOR_TIMEOUT].map(|timeout| timeout + self.get_ballot_delay(view));
         if origin.get_descriptor().as_ref() == Some(descriptor) {
             return None;
         }
@@ -388,20 +405,20 @@ impl Candidate {
             let members = view.membership.get_region_members(view.membership.get_stream_region(descriptor.stream));
             // The successor must be in the stream's region, for as long as that region has a member.
             let is_eligible = members.is_empty() || members.contains(&view.replica);
-            let delay = SECOND + PROPOSER_STAGGER * u64::from(view.replica.0 % 16);
+            let delay = SECOND + proposer_stagger * u64::from(view.replica.0 % 16);
             return (is_orphaned && is_eligible).then_some((CloseReason::OriginRemoved, delay));
         };
         if descriptor.is_genesis() {
-            return Some((CloseReason::Genesis, PROPOSER_STAGGER * rank as u64));
+            return Some((CloseReason::Genesis, proposer_stagger * rank as u64));
         }
         // A learner must open a stream to name a successor, and give it up again, so origins propose first.
         let is_learner = !view.status.role.is_origin;
         if rank == 0 {
-            return Some((CloseReason::Abandoned, if is_learner { 2 * COMPETITOR_TIMEOUT } else { 0 }));
+            return Some((CloseReason::Abandoned, if is_learner { 2 * competitor_timeout } else { 0 }));
         }
         let other_mirror = descriptor.holders[3 - rank].replica;
         let is_first = (is_learner, rank) < (is_known_learner(view, other_mirror), 3 - rank);
-        let stagger = if is_first { 0 } else { PROPOSER_STAGGER };
+        let stagger = if is_first { 0 } else { proposer_stagger };
         if !view.membership.is_member(stream_origin.replica) {
             return Some((CloseReason::OriginRemoved, stagger));
         }
@@ -413,7 +430,7 @@ impl Candidate {
             None if may_judge => {
                 return Some((
                     CloseReason::OriginUnreachable,
-                    stagger + if is_confirmed { 0 } else { COMPETITOR_TIMEOUT },
+                    stagger + if is_confirmed { 0 } else { competitor_timeout },
                 ));
             }
             Some(status) if is_confirmed && status.incarnation != stream_origin.incarnation => {
@@ -422,7 +439,7 @@ impl Candidate {
             Some(status) if is_confirmed && status.active_generation > descriptor.generation => {
                 return Some((
                     CloseReason::Abandoned,
-                    stagger + if status.is_leaving || !status.role.is_origin { 0 } else { COMPETITOR_TIMEOUT },
+                    stagger + if status.is_leaving || !status.role.is_origin { 0 } else { competitor_timeout },
                 ));
             }
             _ => {}
@@ -481,7 +498,7 @@ impl Candidate {
 
     /// Gives the proposer of `ballot` at least `timeout` to finish, and longer in a late round for as long as it runs.
     fn yield_to_ballot(&mut self, view: &ClusterView, random: &mut Random, ballot: Ballot, timeout: Micros) {
-        self.next_attempt_at = view.draw_deadline(random, timeout);
+        self.next_attempt_at = view.draw_deadline(random, timeout) + self.get_ballot_delay(view);
         let backoff = (self.next_attempt_at - view.now) * compute_backoff_factor(ballot.round);
         self.backoff = Some((ballot.proposer, view.now + backoff));
     }
@@ -537,7 +554,9 @@ impl Candidate {
                 Some(close) => Proposal::new_superseding(ballot, close),
             });
         }
-        self.next_attempt_at = view.now + retransmit_timeout * backoff_factor.min(MAX_RETRANSMISSION_BACKOFF_FACTOR);
+        self.next_attempt_at = view.now
+            + retransmit_timeout * backoff_factor.min(MAX_RETRANSMISSION_BACKOFF_FACTOR)
+            + view.get_holder_distance(&self.descriptor);
         self.proposal.as_ref()
     }
 }

@@ -4,6 +4,7 @@ use latchdb_command::ReplicaId;
 use latchdb_stream::Holder;
 
 use crate::commit::role::is_working_origin;
+use crate::failure_detection::health::SLOW_ROUND_TRIP;
 use crate::view::ClusterView;
 
 /// Compares two pairs of mirrors. Greater is better.
@@ -31,7 +32,16 @@ pub(crate) fn can_mirror(view: &ClusterView, holder: Holder) -> bool {
     view.is_running(holder) && view.get_live_status(holder.replica).is_some_and(|status| status.can_mirror)
 }
 
-/// Selects two mirrors in two other failure groups, working ones if possible.
+/// Whether a new stream would have two working mirrors that are clearly nearer than `mirrors`.
+pub(crate) fn has_nearer_mirrors(view: &ClusterView, mirrors: [Holder; 2]) -> bool {
+    let sum_distances = |pair: [Holder; 2]| pair.iter().map(|mirror| view.get_distance(mirror.replica)).sum::<u64>();
+    let is_better = |best| {
+        rate_mirrors(view, best).working_count == 2 && sum_distances(best) + SLOW_ROUND_TRIP < sum_distances(mirrors)
+    };
+    view.is_spanning() && is_better(select_mirrors(view))
+}
+
+/// Selects two mirrors in two other failure groups, working ones if possible, and of those the nearest.
 ///
 /// The replicas that have the same index in three groups prefer each other. With such triples, few pairs of failures
 /// hit two holders of one stream. Origins go before learners, which would need a new stream to propose a `Close`.
@@ -62,7 +72,9 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
         processes.min_by_key(rank_process).or_else(|| group.iter().find_map(find_reservation)).unwrap_or(unreachable)
     };
     let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
-    mirrors.sort_by_key(|&mirror| (!can_mirror(view, mirror), !view.is_running(mirror), is_overdue(mirror)));
+    mirrors.sort_by_key(|&mirror| {
+        (!can_mirror(view, mirror), !view.is_running(mirror), is_overdue(mirror), view.get_distance(mirror.replica))
+    });
     if let [only] = mirrors[..] {
         // A removed third holder could not vote, so after any restart the `Close` would need every member of the cluster.
         mirrors.push(Holder { incarnation: 0, ..only });

@@ -11,8 +11,9 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::clock::{HybridClock, MILLISECOND, Micros, SECOND};
-use crate::commit::mirrors::{can_mirror, rate_mirrors, select_mirrors};
-use crate::failure_detection::health::{RESPONSE_TIMEOUT, SLOW_COMMIT, SLOW_ROUND_TRIP};
+use crate::commit::demotion::DebouncedFlag;
+use crate::commit::mirrors::{can_mirror, has_nearer_mirrors, rate_mirrors, select_mirrors};
+use crate::failure_detection::health::{RECOVERY_PERIOD, RESPONSE_TIMEOUT, SLOW_COMMIT, SLOW_ROUND_TRIP};
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
@@ -21,10 +22,14 @@ use crate::view::{ClusterView, Random};
 const FAST_COMMIT: Micros = 2 * MILLISECOND;
 /// For this long after a key has closed, heartbeats run ahead of the next one, which saves its seal a network delay.
 const SPECULATION_PERIOD: Micros = SECOND;
+/// Bounds the uncommitted batches beyond `MAX_UNCOMMITTED_BATCH_COUNT`, since a promise carries them all in one message.
+const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
 
 /// An `OwnStream` with the timing of its transmissions.
 struct Sender {
     stream: OwnStream,
+    /// How many batches may be uncommitted.
+    window_size: usize,
     /// When each uncommitted batch was appended.
     append_times: VecDeque<Micros>,
     /// The index of the mirror that gets every batch. The other gets a batch only if this one is slow, which halves the
@@ -43,11 +48,23 @@ impl Sender {
     /// Sends the uncommitted batches after `sequence` to the holders at `indexes` that lack them.
     fn send_batches_after(&self, outbox: &mut Outbox, sequence: u64, indexes: &[usize]) {
         for batch in self.stream.get_uncommitted_batches().iter().filter(|batch| batch.sequence > sequence) {
-            let lacking = indexes.iter().filter(|&&index| self.stream.get_synced_sequence(index) < batch.sequence);
+            let lacking = indexes.iter().filter(|&&index| self.stream.may_send_batch(index, batch.sequence));
             let holders = lacking.map(|&index| self.stream.get_descriptor().holders[index]);
             let destinations = holders.filter(|holder| holder.incarnation != 0).map(|holder| holder.replica).collect();
             outbox.multicast_message(destinations, Message::Request(self.stream.build_append(batch)));
         }
+    }
+
+    fn is_window_full(&self) -> bool {
+        let uncommitted = self.stream.get_uncommitted_batches();
+        uncommitted.len() >= self.window_size
+            || (uncommitted.len() >= MAX_UNCOMMITTED_BATCH_COUNT
+                && uncommitted.iter().map(|batch| batch.payload.len()).sum::<usize>() >= MAX_UNCOMMITTED_BYTES)
+    }
+
+    fn schedule_retransmission(&mut self, view: &ClusterView, timeout: Micros) {
+        let distance = view.get_holder_distance(&self.stream.get_descriptor());
+        self.retransmit_at = view.now + view.overload.scale_timeout(timeout) + distance;
     }
 
     fn get_secondary_index(&self) -> usize {
@@ -61,6 +78,9 @@ impl Sender {
 
     /// Returns when the oldest batch that is on no mirror goes to the secondary one.
     fn get_hedge_time(&self) -> Option<Micros> {
+        if self.stream.is_spanning() {
+            return None;
+        }
         let covered = self.hedged.max(self.stream.get_synced_sequence(self.primary_index));
         let appended_at =
             self.append_times.get(covered.saturating_sub(self.stream.get_committed_sequence()) as usize)?;
@@ -88,6 +108,7 @@ pub(crate) struct Origin {
     next_admission_request_at: Micros,
     /// Since when better mirrors than those of the current stream have seemed to be available.
     improvable_since: Option<Micros>,
+    nearer_mirrors: DebouncedFlag,
     has_lost_stream: bool,
     /// Whether this region is leaving, and needs no further stream.
     is_drained: bool,
@@ -108,6 +129,7 @@ impl Origin {
             appended_at: 0,
             next_admission_request_at: 0,
             improvable_since: None,
+            nearer_mirrors: DebouncedFlag::default(),
             has_lost_stream: false,
             is_drained: false,
             wire_version: 0,
@@ -199,6 +221,7 @@ impl Origin {
         self.next_admission_request_at = view.now + SLOW_COMMIT;
         self.current = Some(Sender {
             stream: OwnStream::new(descriptor, &view.membership),
+            window_size: MAX_UNCOMMITTED_BATCH_COUNT,
             append_times: VecDeque::new(),
             primary_index: 1,
             primary_since: 1,
@@ -209,8 +232,8 @@ impl Origin {
         descriptor
     }
 
-    /// Replaces the current stream if it is fenced, or if a new one would have more working mirrors. Returns a mirror
-    /// that must answer a probe first.
+    /// Replaces the current stream if it is fenced, or if a new one would have more working mirrors or nearer ones. Returns
+    /// a mirror that must answer a probe first.
     #[must_use]
     pub fn maintain_stream(
         &mut self,
@@ -240,6 +263,12 @@ impl Origin {
             .flatten()
             .any(|mirror| view.is_running(mirror) && view.shutdown_records.is_superseded(view.now, mirror))
         {
+            self.open_stream(view, random, 0);
+            return None;
+        }
+        // A site that has just returned may fail again, and a new stream delays updates by two round trips.
+        let is_improvable = current.is_some_and(|mirrors| has_nearer_mirrors(view, mirrors));
+        if self.nearer_mirrors.update_flag(view.now, is_improvable, if is_improvable { RECOVERY_PERIOD } else { 0 }) {
             self.open_stream(view, random, 0);
             return None;
         }
@@ -287,8 +316,7 @@ impl Origin {
 
     /// Returns when the next batch may be appended, or `None` while there is no stream or its window is full.
     pub fn get_append_time(&self, view: &ClusterView) -> Option<Micros> {
-        (self.get_stream()?.get_uncommitted_batches().len() < MAX_UNCOMMITTED_BATCH_COUNT)
-            .then(|| self.appended_at + view.get_batch_interval())
+        (!self.current.as_ref()?.is_window_full()).then(|| self.appended_at + view.get_batch_interval())
     }
 
     /// Returns when an empty batch is due. Once every stream has shown a watermark past the newest update, none is.
@@ -322,19 +350,28 @@ impl Origin {
         let sender = self.current.as_mut().expect("append_batch requires a stream");
         // Announcing the watermark of a peer delays this replica's sealable updates, so one frame's delay is tolerated.
         let margin = if self.is_behind { 0 } else { SLOW_ROUND_TRIP };
+        let mut min_watermarks = self.peer_watermarks.map(|watermark| watermark.saturating_sub(margin));
+        if view.is_spanning() && !self.is_behind {
+            // The last batches of a failed site reach the others unevenly, which must not make them refuse updates.
+            min_watermarks[Scope::Regional.get_index()] = 0;
+        }
         let content = BatchContent {
             payload,
             has_sealable_update,
             has_checksum: self.has_checksums,
             min_timestamp: self.clock.get_next_timestamp(view.now),
-            min_watermarks: self.peer_watermarks.map(|watermark| watermark.saturating_sub(margin)),
+            min_watermarks,
         };
         let &Batch { stream, sequence, timestamp, .. } = sender.stream.append_batch(&view.table, content);
         self.clock.observe_timestamp(view.now, timestamp);
         sender.send_batches_after(outbox, sequence - 1, &[0, sender.primary_index]);
         if sender.append_times.is_empty() {
-            sender.retransmit_at = view.now + view.overload.scale_timeout(RESPONSE_TIMEOUT / 2);
+            sender.schedule_retransmission(view, RESPONSE_TIMEOUT / 2);
         }
+        // A lost packet costs a second round trip.
+        let commit_time = 2 * view.get_holder_distance(&sender.stream.get_descriptor());
+        sender.window_size =
+            MAX_UNCOMMITTED_BATCH_COUNT + (commit_time / view.get_batch_interval().max(MILLISECOND)) as usize;
         self.appended_at = view.now;
         sender.append_times.push_back(view.now);
         (stream, sequence)
@@ -351,9 +388,11 @@ impl Origin {
     ) -> Vec<Batch> {
         let sender = self.current.as_mut().filter(|sender| sender.stream.get_descriptor().stream == stream);
         let Some(sender) = sender else { return Vec::new() };
+        let sent_sequence = sender.stream.get_sendable_sequence();
         let Some(index) = sender.stream.record_sync(source, sequence) else { return Vec::new() };
         let committed = sender.stream.get_committed_sequence();
-        if index == sender.get_secondary_index()
+        if !sender.stream.is_spanning()
+            && index == sender.get_secondary_index()
             && sequence > sender.stream.get_synced_sequence(sender.primary_index).max(committed)
         {
             // The secondary mirror has overtaken the primary, so they change roles.
@@ -362,8 +401,13 @@ impl Origin {
             sender.primary_index = index;
         }
         let batches = sender.stream.commit_batches();
-        if let Some(appended_at) = sender.append_times.drain(..batches.len()).next() {
-            sender.retransmit_at = view.now + view.overload.scale_timeout(RESPONSE_TIMEOUT / 2);
+        if sender.stream.get_sendable_sequence() > sent_sequence {
+            // Between sites, hedging would cost a round trip, so both mirrors get every batch.
+            sender.send_batches_after(outbox, sent_sequence, &[1, 2]);
+        }
+        let first_append_time = sender.append_times.drain(..batches.len()).next();
+        if let Some(appended_at) = first_append_time {
+            sender.schedule_retransmission(view, RESPONSE_TIMEOUT / 2);
             sender.commit_latency = (7 * sender.commit_latency + (view.now - appended_at).min(SLOW_COMMIT)) / 8;
         }
         batches
@@ -392,7 +436,7 @@ impl Origin {
         if self.has_mirror(view)
             && let Some(sender) = self.current.as_mut().filter(|sender| view.now >= sender.retransmit_at)
         {
-            sender.retransmit_at = view.now + view.overload.scale_timeout(RESPONSE_TIMEOUT);
+            sender.schedule_retransmission(view, RESPONSE_TIMEOUT);
             sender.send_batches_after(outbox, 0, &[0, 1, 2]);
         }
     }
@@ -413,7 +457,8 @@ impl Origin {
             (view.membership.get_genesis_descriptor(view.region), list_counted_origins(view, Scope::Global))
         };
         if let Some(origin) = origins.into_iter().choose(random) {
-            let interval = if view.is_local(origin) { SLOW_COMMIT } else { 2 * RESPONSE_TIMEOUT };
+            let interval =
+                if view.is_local(origin) { SLOW_COMMIT + view.get_distance(origin) } else { 2 * RESPONSE_TIMEOUT };
             self.next_admission_request_at = view.draw_deadline(random, view.overload.scale_timeout(interval));
             let watermarks = Scope::BOTH.map(|scope| view.get_watermark(scope));
             outbox.send_message(origin, Message::RequestAdmission { descriptor, watermarks });

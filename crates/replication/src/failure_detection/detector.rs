@@ -14,6 +14,10 @@ use crate::failure_detection::health::{PeerStatus, RESPONSE_TIMEOUT};
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
 /// A peer is overdue when a probe has had no reply for two round trips and this margin, which few pauses of a host exceed.
 const OVERDUE_MARGIN: Micros = 50 * MILLISECOND;
+/// A base round trip follows a longer route over about this many replies, so that a queue of a few seconds barely raises it.
+const BASE_ROUND_TRIP_SAMPLE_COUNT: u64 = 64;
+/// No route takes longer. A first reply may have waited for a connection or for a heal.
+const MAX_BASE_ROUND_TRIP: Micros = 800 * MILLISECOND;
 
 pub(crate) struct ProbeTarget {
     pub replica: ReplicaId,
@@ -41,6 +45,8 @@ struct Peer {
     /// The latest time that `is_confirmed_since` was asked about. No report replaces a probe until one has passed it.
     awaited_at: Cell<Micros>,
     round_trip: Micros,
+    /// About the shortest recent round trip, which excludes queues.
+    base_round_trip: Option<Micros>,
     live_until: Micros,
     probed_at: Micros,
     /// When the first connection failed after the last reply.
@@ -53,6 +59,13 @@ struct Peer {
 }
 
 impl Peer {
+    fn record_round_trip(&mut self, round_trip: Micros) {
+        let sample = round_trip.min(MAX_BASE_ROUND_TRIP);
+        let base = self.base_round_trip.map_or(sample, |base| base.min(sample));
+        self.base_round_trip = Some(base + (sample - base) / BASE_ROUND_TRIP_SAMPLE_COUNT);
+        self.round_trip = round_trip;
+    }
+
     fn request_probe(&mut self, now: Micros) {
         self.next_probe_at = self.next_probe_at.min(now);
         self.awaited_at.update(|awaited_at| awaited_at.max(self.confirmed_at));
@@ -87,6 +100,11 @@ impl FailureDetector {
     /// Returns the duration of the last probe that `replica` answered.
     pub fn get_last_round_trip(&self, replica: ReplicaId) -> Option<Micros> {
         self.get_peer(replica).filter(|peer| peer.status.incarnation != 0).map(|peer| peer.round_trip)
+    }
+
+    /// Returns the round trip to `replica` without queues, or `None` before its first reply.
+    pub fn get_base_round_trip(&self, replica: ReplicaId) -> Option<Micros> {
+        self.get_peer(replica)?.base_round_trip
     }
 
     /// Whether a probe of `replica` is late. That is known well before its failure timeout, and may be a lost packet.
@@ -201,7 +219,7 @@ impl FailureDetector {
         if let Some(peer) = self.get_peer_mut(source).filter(|peer| sent_at >= peer.confirmed_at) {
             peer.status = status;
             peer.confirmed_at = sent_at;
-            peer.round_trip = now.saturating_sub(sent_at);
+            peer.record_round_trip(now.saturating_sub(sent_at));
             peer.live_until = sent_at + peer.lease;
             (peer.reported_at, peer.disconnected_at) = (None, None);
             peer.unanswered_since = (peer.probed_at > sent_at).then_some(peer.probed_at);
@@ -240,7 +258,8 @@ impl FailureDetector {
     /// Discards the status of `replica`, which describes a process that has ended, and probes for the new one.
     pub fn handle_restart(&mut self, replica: ReplicaId, now: Micros) {
         if let Some(peer) = self.get_peer_mut(replica) {
-            *peer = Peer { confirmed_at: now, lease: peer.lease, ..Peer::default() };
+            *peer =
+                Peer { confirmed_at: now, lease: peer.lease, base_round_trip: peer.base_round_trip, ..Peer::default() };
         }
     }
 

@@ -52,15 +52,15 @@ impl Prober {
     }
 
     pub fn record_round_trip(&mut self, view: &ClusterView, peer: ReplicaId) {
-        self.round_trips.extend(view.detector.get_last_round_trip(peer).filter(|_| view.is_local(peer)));
+        self.round_trips.extend(view.get_excess_round_trip(peer).filter(|_| view.is_local(peer)));
         let excess_count = self.round_trips.len().saturating_sub(view.membership.get_region_members(view.region).len());
         self.round_trips.drain(..excess_count);
     }
 
-    /// Returns the last round trip to each of `peers`, or as many recent ones if most members are only reported.
+    /// Returns the last excess round trip to each of `peers`, or as many recent ones if most members are only reported.
     pub fn list_round_trips(&self, view: &ClusterView, peers: impl Iterator<Item = ReplicaId>) -> Vec<Micros> {
         if self.anchors.is_empty() {
-            peers.filter_map(|peer| view.detector.get_last_round_trip(peer)).collect()
+            peers.filter_map(|peer| view.get_excess_round_trip(peer)).collect()
         } else {
             self.round_trips.iter().copied().collect()
         }
@@ -110,7 +110,7 @@ impl Prober {
             } else {
                 slow_interval
             };
-            let timeout = if view.is_local(replica) { timeout } else { 2 * timeout };
+            let timeout = if view.is_local(replica) { timeout + view.get_distance(replica) } else { 2 * timeout };
             ProbeTarget { replica, interval, lease: timeout + interval - base_interval }
         };
         ProbePlan { suspects, targets: peers.into_iter().filter(needs_probes).map(build_target).collect() }

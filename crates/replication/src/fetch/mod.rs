@@ -164,7 +164,7 @@ impl Repairer {
         gap.advertised_at = view.now;
         gap.suppliers.retain(|known| known.0 != supplier);
         gap.suppliers.push((supplier, sequence));
-        let is_alike = |known: &(ReplicaId, u64)| view.is_local(known.0) == view.is_local(supplier);
+        let is_alike = |known: &(ReplicaId, u64)| view.is_same_site(known.0) == view.is_same_site(supplier);
         if gap.suppliers.iter().filter(|known| is_alike(known)).count() > MAX_SUPPLIER_COUNT {
             let oldest = gap.suppliers.iter().position(is_alike).unwrap_or(0);
             gap.suppliers.remove(oldest);
@@ -323,9 +323,9 @@ impl Repairer {
                 Route::Direct => gap.due_sequence.max(reply.applied.min(gap.target)),
                 _ => gap.target,
             };
-            gap.is_relayed_here |= !view.is_local(reply.source);
+            gap.is_relayed_here |= !is_near(view, reply.stream, reply.source);
             if matches!(gap.route, Route::Import | Route::Fallback) {
-                gap.route = if view.is_local(reply.source) { Route::Fallback } else { Route::Import };
+                gap.route = if is_near(view, reply.stream, reply.source) { Route::Fallback } else { Route::Import };
             }
         } else {
             if reply.applied >= reply.first {
@@ -352,6 +352,11 @@ pub(crate) struct FetchReply {
     pub byte_count: usize,
     pub applied: u64,
     pub descriptor: Option<Descriptor>,
+}
+
+/// Whether a fetch of `stream` from `peer` stays within this site, or within the stream's region.
+fn is_near(view: &ClusterView, stream: StreamId, peer: ReplicaId) -> bool {
+    view.is_same_site(peer) || (view.is_local(peer) && view.is_local(stream.get_origin()))
 }
 
 fn may_answer(view: &ClusterView, peer: ReplicaId) -> bool {
@@ -494,7 +499,8 @@ impl Gap {
         let is_backlog =
             last.min(self.target) - received > MAX_LOST_ENTRY_COUNT || view.now >= self.progressed_at + RELAY_TIMEOUT;
         if self.route == Route::Direct && is_backlog && !view.is_local(stream.get_origin()) {
-            (self.route, self.attempt_count) = (Route::Tree, 0);
+            // The ordinary region in the site of a spanning member imports the same backlog.
+            (self.route, self.attempt_count) = (if view.is_spanning() { Route::Fallback } else { Route::Tree }, 0);
         } else if self.attempt_count >= 2 {
             // The root has had the time to ask a second supplier.
             self.leave_tree(view);
@@ -559,7 +565,9 @@ impl Gap {
 
     /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.
     fn select_supplier(&self, view: &ClusterView, stream: StreamId) -> Option<ReplicaId> {
-        let first_relay = view.rank_relays(stream.get_origin(), view.region).first().copied();
+        let is_near = |peer| is_near(view, stream, peer);
+        let first_relay =
+            view.rank_relays(stream.get_origin(), view.region).first().copied().filter(|_| !view.is_spanning());
         let is_importer = match self.route {
             Route::Tree => return build_tree(view, stream).find_neighbor(view.replica).or(Some(stream.get_origin())),
             Route::Direct => self.is_relayed_here || first_relay == Some(view.replica),
@@ -569,28 +577,28 @@ impl Gap {
         let may_cross_regions =
             is_importer || !self.evictions.peers.is_empty() || view.now >= self.progressed_at + RELAY_TIMEOUT;
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
-        let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| view.is_local(peer));
+        let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| is_near(peer));
         let holders =
             self.descriptor.map_or_else(|| vec![stream.get_origin()], |descriptor| descriptor.list_replicas());
         let mut candidates: Vec<ReplicaId> = Vec::new();
         // Once a cache in the stream's region lacks the entry, the others probably do too.
         let remote = if self.evictions.has_home_peer && self.has_unheard_holder(view) { Vec::new() } else { remote };
         for peer in local.into_iter().chain(remote).chain(holders) {
-            let is_allowed = peer != view.replica && (view.is_local(peer) || may_cross_regions);
+            let is_allowed = peer != view.replica && (is_near(peer) || may_cross_regions);
             if may_answer(view, peer) && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);
             }
         }
-        if self.evictions.peers.iter().any(|&peer| view.is_local(peer))
-            && candidates.iter().any(|&peer| !view.is_local(peer) && !self.evictions.peers.contains(&peer))
+        if self.evictions.peers.iter().any(|&peer| is_near(peer))
+            && candidates.iter().any(|&peer| !is_near(peer) && !self.evictions.peers.contains(&peer))
         {
-            candidates.retain(|&peer| !view.is_local(peer) || view.is_local(stream.get_origin()));
+            candidates.retain(|&peer| !is_near(peer) || view.is_local(stream.get_origin()));
         }
         if candidates.iter().any(|peer| !self.evictions.peers.contains(peer)) {
             candidates.retain(|peer| !self.evictions.peers.contains(peer));
         }
         if self.route == Route::Import {
-            candidates.sort_by_key(|&peer| view.is_local(peer));
+            candidates.sort_by_key(|&peer| is_near(peer));
         }
         candidates.get(self.attempt_count % candidates.len().max(1)).copied()
     }

@@ -128,10 +128,12 @@ impl Replicator {
         self.get_own_stream().is_some_and(|stream| self.view.table.is_counted(stream, scope))
     }
 
-    /// Whether the next batch may carry updates to every sealable key that can still change.
+    /// Whether the next batch may carry updates to every sealable key that can still change. A spanning origin needs only
+    /// its own scope: it may inherit a global watermark that it cannot reach until a failed site returns.
     pub(super) fn is_fully_admitted(&self) -> bool {
         let is_region_destroyed = self.view.get_watermark(Scope::Regional) == Timestamp::MAX;
-        self.is_admitted(Scope::Global) && (self.is_admitted(Scope::Regional) || is_region_destroyed)
+        (self.view.is_spanning() || self.is_admitted(Scope::Global))
+            && (self.is_admitted(Scope::Regional) || is_region_destroyed)
     }
 
     /// Whether this replica, or the origin to which it forwards, may append updates to sealable keys.
@@ -143,7 +145,8 @@ impl Replicator {
     /// Whether this replica has announced a watermark that it has not reached, and therefore accepts no sealable update.
     pub fn is_behind_announced_watermark(&self) -> bool {
         let Some(own) = self.origin.get_stream() else { return false };
-        Scope::BOTH.into_iter().any(|scope| own.is_behind_announced_watermark(&self.view.table, scope))
+        let is_behind = |scope| own.is_behind_announced_watermark(&self.view.table, scope);
+        is_behind(Scope::Regional) || (is_behind(Scope::Global) && !self.view.is_spanning())
     }
 
     /// Returns the stream to which `append_batch` appends.

@@ -29,8 +29,8 @@ impl Replicator {
         let (now, clock) = (self.view.now, &mut self.origin.clock);
         let is_serving = status.role.accepts_updates || status.readiness.offered_level != ServiceLevel::Unavailable;
         if is_serving {
-            let region = self.view.membership.get_region(peer);
-            clock.synchronize_with_peer(now, region, reading, now.saturating_sub(sent_at));
+            let site = self.view.membership.get_site(peer);
+            clock.synchronize_with_peer(now, site, reading, now.saturating_sub(sent_at));
         } else {
             clock.record_wall_clock(now, peer, reading);
         }

@@ -169,7 +169,7 @@ impl Replicator {
     fn receive_broadcast(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
         self.receive_entry(source, entry);
-        self.repairer.record_broadcast(self.view.now, stream, sequence, !self.view.is_local(source));
+        self.repairer.record_broadcast(self.view.now, stream, sequence, !self.view.is_same_site(source));
     }
 
     pub(super) fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {

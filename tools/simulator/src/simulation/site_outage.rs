@@ -111,6 +111,8 @@ impl Simulation {
         self.remove_nodes(&victims, true)?;
         self.end_fault_phase()?;
         self.recover_from_loss()?;
+        let members = Vec::from_iter(victims.into_iter().filter(|&node| self.cluster.is_spanning(node)));
+        self.replace_nodes(&members)?;
         self.finish_loss_round()
     }
 }
