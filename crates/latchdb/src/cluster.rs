@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use latchdb_cluster::{
-    Cluster, ClusterError, ClusterOptions, LinkConditions, RegionLink, WAIT_TIMEOUT, run_supervisor,
+    Cluster, ClusterError, ClusterOptions, Direction, FlapSchedule, LinkConditions, RegionLink, WAIT_TIMEOUT,
+    run_supervisor,
 };
 
 use crate::input_file::InputFile;
@@ -37,6 +38,8 @@ enum Action {
     },
     /// Send SIGKILL to replicas.
     Kill(Selection),
+    /// Send SIGKILL to replicas, and delete their data.
+    Destroy(Selection),
     /// Start replicas again on the same addresses, first stopping those that run.
     Restart {
         /// Replica or region names. The default is the whole cluster.
@@ -55,6 +58,10 @@ enum Action {
         #[arg(long)]
         one_way: bool,
     },
+    /// Partition replicas, such as a whole region, from all others.
+    Isolate(Isolation),
+    /// Isolate replicas and heal the network repeatedly. It returns after the last heal.
+    Flap(FlapArguments),
     /// End the partition.
     Heal,
     /// Replace the delay and loss between regions.
@@ -74,6 +81,31 @@ struct Selection {
     /// Replica or region names.
     #[arg(required = true)]
     names: Vec<String>,
+}
+
+#[derive(Args)]
+struct Isolation {
+    /// Replica or region names.
+    #[arg(required = true)]
+    names: Vec<String>,
+    /// Which of their messages are blocked: both, inbound or outbound.
+    #[arg(long, default_value = "both", value_parser = parse_direction)]
+    direction: Direction,
+}
+
+#[derive(Args)]
+struct FlapArguments {
+    #[command(flatten)]
+    isolation: Isolation,
+    /// The length of each cut.
+    #[arg(long, default_value_t = 1_000)]
+    cut_ms: u32,
+    /// The time between two cuts.
+    #[arg(long, default_value_t = 1_000)]
+    healed_ms: u32,
+    /// The number of cuts.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    count: u32,
 }
 
 #[derive(Args)]
@@ -119,6 +151,15 @@ struct NetworkArguments {
     loss_percent: f64,
 }
 
+fn parse_direction(text: &str) -> Result<Direction, &'static str> {
+    match text {
+        "both" => Ok(Direction::Both),
+        "inbound" => Ok(Direction::Inbound),
+        "outbound" => Ok(Direction::Outbound),
+        _ => Err("expected both, inbound or outbound"),
+    }
+}
+
 fn parse_link(text: &str) -> Result<RegionLink, &'static str> {
     let parse_parts = || {
         let (regions, round_trip_ms) = text.split_once('=')?;
@@ -147,11 +188,18 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
         Action::Stop { names } if names.is_empty() => open_cluster()?.stop_all()?,
         Action::Stop { names } => open_cluster()?.stop_replicas(&names).await?,
         Action::Kill(selection) => open_cluster()?.kill_replicas(&selection.names)?,
+        Action::Destroy(selection) => open_cluster()?.destroy_replicas(&selection.names)?,
         Action::Restart { names } => restart_replicas(&open_cluster()?, names).await?,
         Action::Pause(selection) => open_cluster()?.pause_replicas(&selection.names)?,
         Action::Resume(selection) => open_cluster()?.resume_replicas(&selection.names)?,
         Action::Partition { sides, one_way: false } => open_cluster()?.partition_network(&sides).await?,
         Action::Partition { sides, one_way: true } => open_cluster()?.partition_network_one_way(&sides).await?,
+        Action::Isolate(Isolation { names, direction }) => open_cluster()?.isolate_replicas(&names, direction).await?,
+        Action::Flap(FlapArguments { isolation, cut_ms, healed_ms, count }) => {
+            let [cut_duration, healed_duration] = [cut_ms, healed_ms].map(|ms| Duration::from_millis(ms.into()));
+            let schedule = FlapSchedule { cut_duration, healed_duration, cut_count: count };
+            open_cluster()?.flap_replicas(&isolation.names, isolation.direction, schedule).await?;
+        }
         Action::Heal => open_cluster()?.heal_network().await?,
         Action::Network(arguments) => open_cluster()?.set_conditions(arguments.into()).await?,
         Action::List => print_replicas(&open_cluster()?)?,

@@ -101,6 +101,30 @@ async fn delivers_updates_in_only_one_direction_of_a_one_way_partition() {
 }
 
 #[tokio::test]
+async fn isolates_flaps_and_destroys_a_region() {
+    let cluster = start_cluster(&["eu", "us"]).await;
+    let run_action = |action: &str| run_latchdb(cluster.get_directory(), &format!("cluster {action} --directory ."));
+    assert_contains(&run_action("isolate eu us").unwrap_err(), "every replica");
+    run_action("isolate us --direction inbound").unwrap();
+    let (eu, us) = (RespConnection::open(&cluster, "eu-1").await, RespConnection::open(&cluster, "us-1").await);
+    eu.retry_update("MAX best:eu 1").await;
+    us.retry_update("MAX best:us 1").await;
+    assert_eq!(eu.run_command::<i64>(&format!("ATLEAST best:us 1 WAIT {WAIT_MS}")).await, 1);
+    assert_eq!(us.run_command::<Option<i64>>("ATLEAST best:eu 1 WAIT 1000").await, None);
+
+    let start = std::time::Instant::now();
+    run_action("flap us --cut-ms 200 --healed-ms 100 --count 2").unwrap();
+    assert!(start.elapsed().as_millis() >= 500);
+    assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 2);
+
+    run_action("destroy us").unwrap();
+    for replica in cluster.load_manifest().unwrap().replicas {
+        let is_intact = replica.region == "eu";
+        assert_eq!((cluster.is_running(&replica.name), replica.data_directory.exists()), (is_intact, is_intact));
+    }
+}
+
+#[tokio::test]
 async fn gives_a_joining_replica_a_proxy_listener() {
     let cluster = start_cluster(&["eu"]).await;
     let placement = Placement { name: "eu-4".into(), region: "eu".into(), failure_group: "eu-a".into() };

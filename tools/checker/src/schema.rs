@@ -77,6 +77,9 @@ struct KeyspaceTable {
     /// A home region changes where updates are accepted, and none of the guarantees.
     #[serde(default, rename = "home_region")]
     _home_region: Option<String>,
+    /// It changes which faults are survived, and no answer.
+    #[serde(default, rename = "survives")]
+    _survives: Option<String>,
     /// An update above it is rejected, and the history says so.
     #[serde(default, rename = "max_amount")]
     _max_amount: Option<u64>,
