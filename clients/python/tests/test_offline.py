@@ -19,6 +19,7 @@ from latchdb._core.session import Session, SessionToken, parse_token
 from latchdb._core.update_flow import UpdateItem
 from latchdb._core.writers import DotAllocator
 from latchdb._io.coalescer import _split_into_batches
+from latchdb.errors import parse_error
 
 
 def test_not_yet_known_raises_in_every_boolean_context() -> None:
@@ -60,8 +61,14 @@ def test_both_clients_have_the_same_methods() -> None:
 @pytest.mark.parametrize(
     ("error", "is_retired"),
     [
-        (latchdb.RefusedError('key "shots:a" is in a keyspace that is being sealed'), False),
-        (latchdb.UnknownOutcomeError("the key is closed and not yet final"), False),
+        (parse_error("REFUSED any message [reason=keyspace_unavailable]"), False),
+        (parse_error("REFUSED key of any message [reason=of_a_later_release]"), True),
+        (
+            parse_error(
+                "UNKNOWN the key is closed and not yet final, or not yet read from disk; retry the same update"
+            ),
+            False,
+        ),
         (latchdb.RefusedError('the writer belongs to a stream of replica "eu-1" that is unavailable'), True),
         (latchdb.ExpiredError("the writer_id was never issued, or has been forgotten"), True),
     ],

@@ -20,7 +20,7 @@ pub use feed::{FeedConsumer, FeedOptions};
 pub use latchdb_command::admin::{AdminRequest, AdminResponse};
 pub use latchdb_command::{
     Answer, CommandError, Condition, Dot, ErrorCode, FeedEvent, FinalValue, Operation, PackedQueries, PackedUpdates,
-    Path, Query, QueryPacker, Ruling, StandingsQuery, Threshold, Update, WriterId,
+    Path, Query, QueryPacker, ReasonCode, Ruling, StandingsQuery, Threshold, Update, WriterId,
 };
 pub use options::{ClientOptions, TlsOptions};
 pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, ReachedPage, Verdict};

@@ -1,9 +1,12 @@
 //! Errors that a command returns to a client.
 
 use std::borrow::Cow;
+use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use strum::{EnumString, IntoStaticStr};
+
+use crate::ReasonCode;
 
 /// An access token is this text and 64 hexadecimal digits.
 pub const ACCESS_TOKEN_PREFIX: &str = "latchdb_";
@@ -56,26 +59,108 @@ impl ErrorCode {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{} {message}", code.as_str())]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{} {}", code.as_str(), self.get_wire_text())]
 pub struct CommandError {
     pub code: ErrorCode,
+    /// `None` if `code` says everything, or if the replica is of a release that sends no reason or an unknown one.
+    pub reason: Option<ReasonCode>,
+    /// For people. Its wording may change.
     pub message: Cow<'static, str>,
 }
 
-// The client libraries recognize these two by their messages.
-pub const NOT_FINAL: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the key is closed and not yet final, or not yet read from disk; retry the same update"),
-};
-pub const NO_RULING_HAS_WON: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("no ruling on the key has won yet, because seals are waiting; retry the same ruling"),
-};
+// The Rust library of 0.3.0 compares the whole wire text of these two. It therefore never changes and has no suffix.
+pub const NOT_FINAL: CommandError = CommandError::new_static(
+    ErrorCode::Unknown,
+    "the key is closed and not yet final, or not yet read from disk; retry the same update",
+)
+.with_reason(ReasonCode::AwaitingFinality);
+pub const NO_RULING_HAS_WON: CommandError = CommandError::new_static(
+    ErrorCode::Unknown,
+    "no ruling on the key has won yet, because seals are waiting; retry the same ruling",
+)
+.with_reason(ReasonCode::AwaitingFinality);
+
+/// The reason follows the message, because the libraries of 0.3.0 match the start of some messages: `key `, `keyspace `,
+/// `home region `, `this replica is behind, and` and `this replica does not yet accept`.
+const REASON_PREFIX: &str = " [reason=";
+const REASON_SUFFIX: &str = "]";
+
+fn is_finality_message(message: &str) -> bool {
+    message == NOT_FINAL.message || message == NO_RULING_HAS_WON.message
+}
+
+/// The parts of the text that follows an error's code in RESP, in a `BATCH` reply and between replicas.
+pub struct WireText<'a>(pub [&'a str; 4]);
+
+impl fmt::Display for WireText<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|part| formatter.write_str(part))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "CommandError")]
+struct EncodedError {
+    code: ErrorCode,
+    message: String,
+}
+
+impl Serialize for CommandError {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        EncodedError { code: self.code, message: self.get_wire_text().0.concat() }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for CommandError {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<CommandError, D::Error> {
+        EncodedError::deserialize(deserializer).map(|error| CommandError::from_wire_text(error.code, error.message))
+    }
+}
 
 impl CommandError {
     pub fn new(code: ErrorCode, message: impl Into<Cow<'static, str>>) -> CommandError {
-        CommandError { code, message: message.into() }
+        CommandError { code, reason: None, message: message.into() }
+    }
+
+    /// Neither this nor a clone of its result allocates, so it suits an error that many updates get.
+    pub const fn new_static(code: ErrorCode, message: &'static str) -> CommandError {
+        CommandError { code, reason: None, message: Cow::Borrowed(message) }
+    }
+
+    pub const fn new_refused(reason: ReasonCode, message: &'static str) -> CommandError {
+        CommandError::new_static(ErrorCode::Refused, message).with_reason(reason)
+    }
+
+    pub const fn new_overloaded(reason: ReasonCode, message: &'static str) -> CommandError {
+        CommandError::new_static(ErrorCode::Overloaded, message).with_reason(reason)
+    }
+
+    pub const fn with_reason(mut self, reason: ReasonCode) -> CommandError {
+        self.reason = Some(reason);
+        self
+    }
+
+    pub fn get_wire_text(&self) -> WireText<'_> {
+        WireText(match self.reason.filter(|_| !is_finality_message(&self.message)) {
+            Some(reason) => [&self.message, REASON_PREFIX, reason.get_name(), REASON_SUFFIX],
+            None => [&self.message, "", "", ""],
+        })
+    }
+
+    /// The inverse of `get_wire_text`. An unknown reason stays in the message.
+    pub fn from_wire_text(code: ErrorCode, mut text: String) -> CommandError {
+        let mut reason = is_finality_message(&text).then_some(ReasonCode::AwaitingFinality);
+        if code.is_transient()
+            && let Some((message, name)) =
+                text.strip_suffix(REASON_SUFFIX).and_then(|rest| rest.rsplit_once(REASON_PREFIX))
+            && let Ok(known_reason) = name.parse()
+            && !is_finality_message(message)
+        {
+            reason = Some(known_reason);
+            text.truncate(message.len());
+        }
+        CommandError { code, reason, message: text.into() }
     }
 
     #[cold]
@@ -85,14 +170,14 @@ impl CommandError {
 
     /// Whether it is an `UNKNOWN` that says that seals wait. Every replica of the region would reply the same.
     pub fn is_awaiting_finality(&self) -> bool {
-        *self == NOT_FINAL || *self == NO_RULING_HAS_WON
+        self.reason == Some(ReasonCode::AwaitingFinality)
     }
 
     /// The inverse of `Display`. Text that starts with no known code is `Malformed`.
     pub fn parse_text(text: &str) -> CommandError {
         let (word, message) = text.split_once(' ').unwrap_or((text, ""));
         match word.parse() {
-            Ok(code) => CommandError::new(code, message.to_owned()),
+            Ok(code) => CommandError::from_wire_text(code, message.to_owned()),
             Err(_) => CommandError::new_malformed(text.to_owned()),
         }
     }
@@ -122,4 +207,43 @@ pub fn redact_access_tokens(text: &str) -> String {
         });
     }
     redacted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_reason_survives_the_text_form() {
+        for reason in ReasonCode::ALL {
+            let error = CommandError::new_refused(reason, "key \"a [reason=log_full]\" is unavailable");
+            assert_eq!(error.to_string(), format!("REFUSED {} [reason={}]", error.message, reason.get_name()));
+            assert_eq!(CommandError::parse_text(&error.to_string()), error);
+        }
+    }
+
+    #[test]
+    fn unknown_reason_and_suffix_of_a_permanent_error_stay_in_the_message() {
+        for text in ["REFUSED later [reason=of_a_later_release]", "ERR unknown option [reason=log_full]"] {
+            let error = CommandError::parse_text(text);
+            assert_eq!((error.reason, error.to_string()), (None, text.to_owned()));
+        }
+    }
+
+    #[test]
+    fn finality_errors_keep_the_text_of_0_3_0() {
+        for (error, text) in [
+            (
+                NOT_FINAL,
+                "UNKNOWN the key is closed and not yet final, or not yet read from disk; retry the same update",
+            ),
+            (
+                NO_RULING_HAS_WON,
+                "UNKNOWN no ruling on the key has won yet, because seals are waiting; retry the same ruling",
+            ),
+        ] {
+            assert_eq!(error.to_string(), text);
+            assert!(CommandError::parse_text(text).is_awaiting_finality());
+        }
+    }
 }

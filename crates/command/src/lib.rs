@@ -21,13 +21,14 @@ mod update_order;
 mod update_tokens;
 
 pub use error::{
-    ACCESS_TOKEN_PREFIX, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, quote_bytes, redact_access_tokens,
+    ACCESS_TOKEN_PREFIX, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, WireText, quote_bytes,
+    redact_access_tokens,
 };
 pub use frontier::Frontier;
 pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, SPANNING_REGION_NAME, StreamId, Timestamp, WriterId};
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
-pub use refusal::RefusalKind;
+pub use refusal::ReasonCode;
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use ruling::Ruling;
 pub use token::SessionToken;

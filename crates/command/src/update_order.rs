@@ -1,15 +1,14 @@
 //! Which later updates of a key must not overtake the retry of an update that has had a transient error.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use crate::{CommandError, ErrorCode, Operation, Update};
+use crate::{CommandError, Operation, ReasonCode, Update};
 
 /// The error of an update that a `RetryBarrier` blocks.
-pub const EARLIER_UPDATE_FAILED: CommandError = CommandError {
-    code: ErrorCode::Refused,
-    message: Cow::Borrowed("an earlier update of the key has failed: retry that one first"),
-};
+pub const EARLIER_UPDATE_FAILED: CommandError = CommandError::new_refused(
+    ReasonCode::EarlierUpdate,
+    "an earlier update of the key has failed: retry that one first",
+);
 
 /// The later updates of its key that are refused after an update has had a transient error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -29,7 +29,8 @@ impl<'a> ReplyWriter<'a> {
     }
 
     pub fn write_error(&mut self, error: &CommandError) {
-        self.write_line(b'-', &[error.code.as_str(), " ", &error.message]);
+        let [message, prefix, reason, suffix] = error.get_wire_text().0;
+        self.write_line(b'-', &[error.code.as_str(), " ", message, prefix, reason, suffix]);
     }
 
     /// Writes the reply to an `EXEC` whose transaction ran no command.
@@ -101,7 +102,7 @@ impl<'a> ReplyWriter<'a> {
                 self.write_result(result, None);
                 self.write_bulk(token.format_text());
             }
-            Err(CommandError { code, message }) if code.reveals_state() => {
+            Err(CommandError { code, message, .. }) if code.reveals_state() => {
                 self.write_line(b'-', &[code.as_str(), " ", message, "; token ", &token.format_text()]);
             }
             Err(error) => self.write_error(error),

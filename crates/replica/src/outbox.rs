@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{CommandError, ErrorCode, Frontier, RefusalKind, ReplicaId, Response, ResponseBody};
+use latchdb_command::{CommandError, ErrorCode, Frontier, ReasonCode, ReplicaId, Response, ResponseBody};
 use latchdb_replication::{self as replication, SyncTicket};
 use latchdb_stream::Record;
 
@@ -33,7 +33,7 @@ pub(crate) struct Outbox {
     /// `Catalog::get_member_version` at the last `Output::Members`.
     announced_member_version: usize,
     peer_bytes_sent: Arc<AtomicU64>,
-    refusal_counts: [u64; RefusalKind::ALL.len()],
+    refusal_counts: [u64; ReasonCode::ALL.len()],
 }
 
 impl Outbox {
@@ -53,17 +53,23 @@ impl Outbox {
     }
 
     /// `count` is a number of updates, or 1 for a request of queries.
-    pub fn count_refusals(&mut self, kind: RefusalKind, count: u32) {
-        self.refusal_counts[kind as usize] += u64::from(count);
+    pub fn count_refusals(&mut self, error: &CommandError, count: u32) {
+        if let Some(reason) = error.reason.filter(|_| error.code != ErrorCode::Unknown) {
+            self.refusal_counts[reason as usize] += u64::from(count);
+        }
     }
 
     pub fn list_refusal_counts(&self) -> impl Iterator<Item = (String, u64)> {
-        RefusalKind::ALL.into_iter().map(|kind| kind.get_name().to_owned()).zip(self.refusal_counts)
+        let counts = ReasonCode::ALL.into_iter().zip(self.refusal_counts);
+        // Neither refuses a request.
+        let counts =
+            counts.filter(|(reason, _)| !matches!(reason, ReasonCode::ConnectionLimit | ReasonCode::AwaitingFinality));
+        counts.map(|(reason, count)| (reason.get_name().to_owned(), count))
     }
 
     pub fn send_response(&mut self, state: &mut ReplicatedState, id: RequestId, body: ResponseBody) {
         if matches!(&body, ResponseBody::Failed(error) if error.code == ErrorCode::Lagging) {
-            self.count_refusals(RefusalKind::Lagging, 1);
+            self.refusal_counts[ReasonCode::Lagging as usize] += 1;
         }
         self.push_response(id, Response { body, token: state.get_token() });
     }

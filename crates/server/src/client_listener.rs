@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -86,7 +86,8 @@ async fn reject_socket(
     limit: usize,
 ) -> std::io::Result<()> {
     let stream = accept_client_tls(socket, gateway.security.get_credentials().client_tls.clone()).await?;
-    let error = CommandError::new(ErrorCode::Overloaded, format!("the limit of {limit} connections is reached"));
+    let error = CommandError::new(ErrorCode::Overloaded, format!("the limit of {limit} connections is reached"))
+        .with_reason(ReasonCode::ConnectionLimit);
     protocol.reject_connection(stream, error).await;
     Ok(())
 }

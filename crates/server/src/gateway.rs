@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
 use latchdb_command::{
-    Answer, CommandError, ErrorCode, PackedQueries, QueryPacker, Request, Response, ResponseBody, SessionToken,
-    UpdatePacker,
+    Answer, CommandError, ErrorCode, PackedQueries, QueryPacker, ReasonCode, Request, Response, ResponseBody,
+    SessionToken, UpdatePacker,
 };
 use latchdb_protocol::{ReplicaIdentity, SessionStart};
 use latchdb_replica::RequestId;
@@ -291,12 +291,12 @@ pub(crate) fn join_tokens(after: Option<&SessionToken>, response_token: Arc<Sess
 
 /// The answer to a waiting query when its connection drains. The client retries at another replica.
 pub(crate) fn build_shutdown_error() -> CommandError {
-    CommandError::new(ErrorCode::Refused, "the replica is shutting down")
+    CommandError::new_refused(ReasonCode::ShuttingDown, "the replica is shutting down")
 }
 
 pub(crate) fn build_buffer_budget_error(reservation: &Reservation) -> CommandError {
     let message = format!("client buffers exceed {} bytes at this replica", reservation.get_budget().get_limit_bytes());
-    CommandError::new(ErrorCode::Overloaded, message)
+    CommandError::new(ErrorCode::Overloaded, message).with_reason(ReasonCode::BufferBudget)
 }
 
 /// Returns a share of `budget` for large results in `body` and their encoding. Without room, it replaces them with an error.
@@ -381,9 +381,9 @@ pub(crate) fn combine_errors<'a>(
     let error = errors.clone().min_by_key(|error| error.code != ErrorCode::Unknown)?;
     Some(match update_count - errors.count() {
         0 => error.clone(),
-        count => CommandError::new(
-            error.code,
-            format!("{}; {count} of the {update_count} updates took effect", error.message),
-        ),
+        count => CommandError {
+            message: format!("{}; {count} of the {update_count} updates took effect", error.message).into(),
+            ..*error
+        },
     })
 }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from typing import TYPE_CHECKING, ClassVar
 
 if TYPE_CHECKING:
@@ -27,12 +28,15 @@ class CommandError(LatchdbError):
     is_transient: ClassVar[bool] = False
     """Whether the same request may succeed later or at another replica. The client has already retried it."""
 
-    def __init__(self, message: str) -> None:
+    def __init__(self, message: str, reason: str | None = None) -> None:
         super().__init__(message)
         self.message = message
+        """For people. Its wording may change."""
+        self.reason = reason
+        """The reason code of a transient error, such as `memory_limit`, if it has one."""
 
     def __str__(self) -> str:
-        return f"{self.code} {self.message}"
+        return f"{self.code} {self.message}" + (f" [reason={self.reason}]" if self.reason else "")
 
 
 class RefusedError(CommandError):
@@ -180,11 +184,25 @@ ERROR_TYPES: tuple[type[CommandError], ...] = (
 )
 """Indexed by the code's number in a `BATCH` reply."""
 
+_REASON_SUFFIX = re.compile(r" \[reason=([a-z0-9_]+)\]\Z")
+# The two texts of `awaiting_finality` never change, and have no suffix.
+_FINALITY_TEXTS = (
+    "the key is closed and not yet final, or not yet read from disk; retry the same update",
+    "no ruling on the key has won yet, because seals are waiting; retry the same ruling",
+)
+
+
+def decode_error(error_type: type[CommandError], text: str) -> CommandError:
+    """Divides the `text` that follows an error's code into its message and its reason."""
+    if error_type.is_transient and (suffix := _REASON_SUFFIX.search(text)):
+        return error_type(text[: suffix.start()], suffix[1])
+    return error_type(text, "awaiting_finality" if text in _FINALITY_TEXTS else None)
+
 
 def parse_error(text: str) -> CommandError:
     """Parses the text of a RESP error. Text that starts with no known code is an `InvalidRequestError`."""
     code, _, message = text.partition(" ")
     for error_type in ERROR_TYPES:
         if error_type.code == code:
-            return error_type(message)
+            return decode_error(error_type, message)
     return InvalidRequestError(text)

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Response, ResponseBody, SessionToken, UpdatePacker,
-    UpdateTokens, get_keyspace,
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, ReasonCode, Response, ResponseBody, SessionToken,
+    UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
@@ -174,7 +174,7 @@ impl Submission {
         shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
         if !is_covered {
             let message = "not sent, because the replica lacks the earlier fills of its key";
-            let error = Arc::new(CommandError::new(ErrorCode::Refused, message));
+            let error = Arc::new(CommandError::new_refused(ReasonCode::Lagging, message));
             for index in Vec::from_iter(indexes.extract_if(.., |&mut index| self.histories[index].is_late_fill)) {
                 self.record_failure(index, &error);
             }
@@ -350,7 +350,8 @@ impl Submission {
         for index in std::mem::take(&mut self.held_indexes) {
             if self.statuses[index].is_retryable() {
                 let message = "not sent, because an update of its key before the SEAL is refused or unknown";
-                self.statuses[index] = ItemStatus::Failed(Arc::new(CommandError::new(ErrorCode::Refused, message)));
+                self.statuses[index] =
+                    ItemStatus::Failed(Arc::new(CommandError::new_refused(ReasonCode::EarlierUpdate, message)));
             }
         }
         let Submission { updates, histories, writers, statuses, token, required_token, .. } = self;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::limits::MAX_AMOUNT;
-use latchdb_command::{CommandError, ErrorCode, WriterId};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, WriterId};
 use tokio::time::Instant;
 
 use crate::admin::exchange_admin_request;
@@ -19,10 +19,8 @@ use crate::transport::{ConnectionId, LatencyClass, Pool, Route, build_unexpected
 
 /// An unknown keyspace causes at most one schema request in this interval.
 const SCHEMA_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// The prefixes of the refusals that concern a key or its keyspace. A new writer would get them too.
-const KEY_REFUSAL_PREFIXES: [&str; 5] =
-    ["key ", "keyspace ", "home region ", "this replica is behind, and", "this replica does not yet accept"];
-/// Such a refusal retires only a writer of this age, whose owner may have changed. Each new writer evicts an old one.
+/// A refusal that concerns a key retires only a writer of this age, whose owner may have changed. Each new writer evicts an
+/// old one.
 const MIN_RETIREMENT_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -47,8 +45,7 @@ impl Writer {
     /// Gives later increments another writer, if this one or its owner may be the cause of `error`. Those that may have
     /// counted keep their dots.
     pub(super) fn record_failure(&self, error: &CommandError) {
-        let is_key_failure =
-            error.is_awaiting_finality() || KEY_REFUSAL_PREFIXES.iter().any(|prefix| error.message.starts_with(prefix));
+        let is_key_failure = error.reason.is_some_and(ReasonCode::is_key_specific);
         if matches!(error.code, ErrorCode::Refused | ErrorCode::Unknown | ErrorCode::Expired)
             && (!is_key_failure || self.created_at.elapsed() >= MIN_RETIREMENT_AGE)
         {

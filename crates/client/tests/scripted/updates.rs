@@ -133,7 +133,7 @@ async fn increment_without_effect_takes_a_new_writer_of_the_next_replica() {
 #[tokio::test]
 async fn refusal_of_a_key_takes_no_new_writer() {
     let replicas = start_replicas(["eu-a-1"]).await;
-    let error = CommandError::new(ErrorCode::Refused, r#"key "shots:a" is in a keyspace that is being sealed"#);
+    let error = CommandError::new_refused(latchdb_client::ReasonCode::KeyspaceUnavailable, "any message");
     replicas[0].set_reaction(Reaction::Respond(ResponseBody::Failed(error)));
     let client = connect_client(&replicas, |options| options.request_timeout = Duration::from_millis(500)).await;
     for _ in 0..3 {

@@ -111,7 +111,10 @@ async fn sigterm_answers_waiting_queries_and_hands_over_streams() {
     connection.send_bytes("SESSION NEW\r\nMAX best:a 1\r\nATLEAST best:a 2 WAIT 3600000\r\nPING\r\n");
     wait_for_waiting_requests(&cluster, "eu-1", 1).await;
     cluster.stop_replicas(&["eu-1"]).await.unwrap();
-    assert_eq!(connection.read_until_closed(), "+OK\r\n+OK\r\n-REFUSED the replica is shutting down\r\n+PONG\r\n");
+    assert_eq!(
+        connection.read_until_closed(),
+        "+OK\r\n+OK\r\n-REFUSED the replica is shutting down [reason=shutting_down]\r\n+PONG\r\n"
+    );
     let log = fs::read_to_string(cluster.get_log_path("eu-1")).unwrap();
     assert!(log.contains("replica stopped") && !log.contains("not handed over"), "{log}");
 }

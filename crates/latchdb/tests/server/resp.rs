@@ -197,7 +197,7 @@ async fn refuses_connections_beyond_the_limit_and_stays_observable() {
         }
         assert!(connections.len() <= 8);
     };
-    assert_eq!(rejection, "-OVERLOADED the limit of 8 connections is reached");
+    assert_eq!(rejection, "-OVERLOADED the limit of 8 connections is reached [reason=connection_limit]");
     assert_eq!(HttpClient::new(&cluster, "eu-1").get_text("/health").0, 200);
 
     connections.clear();

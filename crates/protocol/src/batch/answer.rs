@@ -29,12 +29,14 @@ const MAX_VALUE_DEPTH: usize = 32;
 
 pub(super) fn put_error(output: &mut Vec<u8>, error: &CommandError) {
     output.push(error.code as u8);
-    put_bytes(output, error.message.as_bytes());
+    let parts = error.get_wire_text().0;
+    put_varint(output, parts.iter().map(|part| part.len() as u64).sum());
+    parts.iter().for_each(|part| output.extend_from_slice(part.as_bytes()));
 }
 
 pub(super) fn read_error(reader: &mut Reader<'_>) -> Option<CommandError> {
     let code = *ErrorCode::ALL.get(usize::from(reader.read_byte()?))?;
-    Some(CommandError::new(code, reader.read_text()?.to_owned()))
+    Some(CommandError::from_wire_text(code, reader.read_text()?.to_owned()))
 }
 
 fn put_list<T>(output: &mut Vec<u8>, elements: &[T], put_element: impl Fn(&mut Vec<u8>, &T)) {

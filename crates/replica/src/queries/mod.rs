@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use latchdb_command::{
-    Answer, CommandError, ErrorCode, PackedQueries, RefusalKind, Response, ResponseBody, SessionToken, StreamId,
+    Answer, CommandError, ErrorCode, PackedQueries, ReasonCode, Response, ResponseBody, SessionToken, StreamId,
 };
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{FeedWait, QueryBudget, WatchId};
@@ -163,11 +163,11 @@ impl QueryPipeline {
         let mut request = LaggingQuery::new((id, serial_number), token, false, state.get_time());
         let is_covered = request.is_covered(state);
         if self.open.len() >= self.max_waiting_requests && (wait_ms > 0 || !is_covered) {
-            let error = CommandError::new(
-                ErrorCode::Overloaded,
+            let error = CommandError::new_overloaded(
+                ReasonCode::WaitingLimit,
                 "the number of waiting queries has reached max_waiting_requests",
             );
-            outbox.count_refusals(RefusalKind::WaitingLimit, 1);
+            outbox.count_refusals(&error, 1);
             return outbox.send_response(state, id, ResponseBody::Failed(error));
         }
         let wait_until = state.get_time() + u64::from(wait_ms) * MILLISECOND;
@@ -336,8 +336,9 @@ impl QueryPipeline {
         let is_waiting = state.get_time() < request.wait_until;
         if !request.is_evaluated && !is_waiting && state.get_time() >= request.queued_at + REQUEST_TIMEOUT {
             self.open.remove(&id);
-            let error = CommandError::new(ErrorCode::Overloaded, "the query waited too long for its evaluation");
-            outbox.count_refusals(RefusalKind::WaitingLimit, 1);
+            let error =
+                CommandError::new_overloaded(ReasonCode::WaitingLimit, "the query waited too long for its evaluation");
+            outbox.count_refusals(&error, 1);
             outbox.send_response(state, id, ResponseBody::Failed(error));
             return ControlFlow::Break(());
         }

@@ -3,8 +3,6 @@
 //! The claim is in a later batch than the update. Without this wait, a crash between the two would leave an acknowledged
 //! finisher behind every key that finishes before the restart.
 
-use std::borrow::Cow;
-
 use latchdb_command::{CommandError, ErrorCode};
 
 use crate::outbox::Outbox;
@@ -12,10 +10,10 @@ use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
 
-const NOT_CLAIMED: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the key has finished a race, and its position is not logged yet; retry the same update"),
-};
+const NOT_CLAIMED: CommandError = CommandError::new_static(
+    ErrorCode::Unknown,
+    "the key has finished a race, and its position is not logged yet; retry the same update",
+);
 
 /// The offset and the key of each update of a sub-request that may still await a claim.
 type UnclaimedKeys = Vec<(u32, Vec<u8>)>;

@@ -1,9 +1,8 @@
 //! Forwards updates from a learner to an origin, to the home region of their keyspace, or to the owner of their writer.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, Operation, RegionId, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, Operation, ReasonCode, RegionId, ReplicaId};
 use latchdb_replication::Micros;
 use latchdb_stream::Membership;
 use rand::seq::SliceRandom;
@@ -18,10 +17,10 @@ use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
 const REMEMBERED_PROCESS_COUNT: usize = 32;
 
-pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the update was forwarded and has not been confirmed; retry the same update"),
-};
+pub(crate) const NOT_CONFIRMED: CommandError = CommandError::new_static(
+    ErrorCode::Unknown,
+    "the update was forwarded and has not been confirmed; retry the same update",
+);
 
 /// A sub-request that its target has answered. It is resolved once its batches are applied here too, so that the
 /// client's next query at this replica sees it.
@@ -92,7 +91,7 @@ impl Forwarder {
                 state,
                 outbox,
                 &sub_request,
-                &CommandError::new(ErrorCode::WrongRegion, message),
+                &CommandError::new(ErrorCode::WrongRegion, message).with_reason(ReasonCode::HomeRegionUnreachable),
             );
         };
         self.send_sub_request(state, outbox, open, sub_request, target);

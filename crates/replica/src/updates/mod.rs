@@ -14,12 +14,11 @@ mod token_waits;
 mod writer_issuer;
 mod writer_routing;
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use latchdb_command::{
-    CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
+    CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, ReasonCode, RegionId, ReplicaId, StreamId, Timestamp,
     UpdateTokens, get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
@@ -66,10 +65,8 @@ const QUEUE_TIMEOUT: Micros = SECOND;
 /// This much of `UpdateContext::delay` does not shorten a timeout, and no timeout gets shorter than this. A request that was
 /// held for one `REQUEST_TIMEOUT` is thus answered within 5 s.
 const MAX_UNCOUNTED_DELAY: Micros = SECOND;
-const NOT_ON_TWO_DISKS: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
-};
+const NOT_ON_TWO_DISKS: CommandError =
+    CommandError::new_static(ErrorCode::Unknown, "the update has not reached two disks yet; retry the same update");
 
 /// The sub-requests in a batch that is not yet applied.
 struct PendingBatch {
@@ -105,11 +102,6 @@ pub(crate) struct UpdatePipeline {
     max_queue_bytes: usize,
     /// Replaces `QUEUE_TIMEOUT` under sustained overload.
     overload_timeout: Micros,
-}
-
-fn describe_refusal(refusal: Refusal) -> CommandError {
-    let code = if refusal == Refusal::LogFull { ErrorCode::Overloaded } else { ErrorCode::Refused };
-    CommandError::new(code, refusal.to_string())
 }
 
 /// Returns a number that changes with everything that a deferred update can be waiting for.
@@ -223,12 +215,14 @@ impl UpdatePipeline {
 
     fn admit_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
         if self.queue_bytes + self.forwarder.get_sent_bytes() > self.max_queue_bytes {
-            outbox.count_refusals(RefusalKind::UpdateQueue, sub_request.count_updates());
             self.open.fail_sub_request(
                 state,
                 outbox,
                 &sub_request,
-                &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
+                &CommandError::new_overloaded(
+                    ReasonCode::UpdateQueue,
+                    "the update queue has reached update_queue_bytes",
+                ),
             );
         } else if state.get_replicator().is_region_backlogged() {
             self.shed_sub_request(state, outbox, sub_request);
@@ -255,9 +249,10 @@ impl UpdatePipeline {
             self.enqueue_after_tokens(state, urgent);
             offsets.into_iter().for_each(|offset| sub_request.exclude_update(offset));
         }
-        let error =
-            CommandError::new(ErrorCode::Overloaded, "this replica or its region is behind on applying updates");
-        outbox.count_refusals(RefusalKind::Backlogged, sub_request.count_updates());
+        let error = CommandError::new_overloaded(
+            ReasonCode::Backlogged,
+            "this replica or its region is behind on applying updates",
+        );
         self.open.fail_sub_request(state, outbox, &sub_request, &error);
     }
 
@@ -311,14 +306,13 @@ impl UpdatePipeline {
             return;
         }
         if let Some(refusal) = state.get_replicator().find_refusal() {
-            let error = describe_refusal(refusal);
+            let error = refusal.to_error();
             self.queue_bytes = 0;
             for sub_request in std::mem::take(&mut self.queue) {
                 // Only a catalog change can give the region a second failure group again.
                 if sub_request.is_privileged() && refusal == Refusal::SingleFailureGroup {
                     self.enqueue_sub_request(sub_request);
                 } else {
-                    outbox.count_refusals(refusal.get_kind(), sub_request.count_updates());
                     self.open.fail_sub_request(state, outbox, &sub_request, &error);
                 }
             }
@@ -340,8 +334,7 @@ impl UpdatePipeline {
             if self.open.get_hop_count(&sub_request) < MAX_HOP_COUNT {
                 self.forwarder.send_sub_request(state, outbox, &self.open, sub_request, target);
             } else {
-                outbox.count_refusals(RefusalKind::NoOrigin, sub_request.count_updates());
-                self.open.fail_sub_request(state, outbox, &sub_request, &describe_refusal(Refusal::NoOrigin));
+                self.open.fail_sub_request(state, outbox, &sub_request, &Refusal::NoOrigin.to_error());
             }
         }
     }
@@ -351,8 +344,8 @@ impl UpdatePipeline {
             if state.get_time() < sub_request.received_at + REQUEST_TIMEOUT {
                 self.enqueue_sub_request(sub_request);
             } else {
-                let error = CommandError::new(ErrorCode::Refused, "an earlier update to the key took too long");
-                outbox.count_refusals(RefusalKind::UpdateQueue, sub_request.count_updates());
+                let error =
+                    CommandError::new_refused(ReasonCode::EarlierUpdate, "an earlier update to the key took too long");
                 self.open.fail_sub_request(state, outbox, &sub_request, &error);
             }
         }
@@ -488,11 +481,7 @@ impl UpdatePipeline {
             }
             match exception {
                 ValidationOutcome::Rejected(error) => {
-                    match error.code {
-                        ErrorCode::Overloaded => outbox.count_refusals(RefusalKind::MemoryLimit, 1),
-                        ErrorCode::Refused => outbox.count_refusals(RefusalKind::KeyspaceUnavailable, 1),
-                        _ => {}
-                    }
+                    outbox.count_refusals(&error, 1);
                     self.open.reject_update(sub_request, offset, error)
                 }
                 ValidationOutcome::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
@@ -577,8 +566,8 @@ impl UpdatePipeline {
         {
             (
                 0,
-                CommandError::new(
-                    ErrorCode::Refused,
+                CommandError::new_refused(
+                    ReasonCode::NotAdmitted,
                     "this replica is behind, and accepts no updates to sealable keys",
                 ),
             )
@@ -590,16 +579,13 @@ impl UpdatePipeline {
         } else {
             (
                 ADMISSION_TIMEOUT,
-                CommandError::new(
-                    ErrorCode::Refused,
+                CommandError::new_refused(
+                    ReasonCode::NotAdmitted,
                     "this replica does not yet accept updates to sealable keys, or one that finishes a race",
                 ),
             )
         };
         for sub_request in self.deferred.take_expired_polled_sub_requests(now, timeout) {
-            if error.code == ErrorCode::Refused {
-                outbox.count_refusals(RefusalKind::NotAdmitted, sub_request.count_updates());
-            }
             self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
         while let Some(sub_request) = self.deferred.pop_expired_late_sub_request(now, REQUEST_TIMEOUT) {
@@ -630,7 +616,6 @@ impl UpdatePipeline {
         for (sub_request, error) in
             self.undecided.extract_if(.., |(sub_request, _)| now >= sub_request.received_at + OWNER_TIMEOUT)
         {
-            outbox.count_refusals(RefusalKind::WriterUnavailable, sub_request.count_updates());
             self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
     }
@@ -638,7 +623,7 @@ impl UpdatePipeline {
     fn shed_queued_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
         let timeout = if self.overload.is_queue_saturated(now) { self.overload_timeout } else { QUEUE_TIMEOUT };
-        let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
+        let error = CommandError::new_overloaded(ReasonCode::UpdateQueue, "the update waited too long for a batch");
         let is_expired = |sub_request: &mut SubRequest| {
             now >= sub_request.received_at
                 + if sub_request.is_original() && !sub_request.is_privileged() && !sub_request.is_backdated {
@@ -648,7 +633,6 @@ impl UpdatePipeline {
                 }
         };
         while let Some(sub_request) = self.dequeue_sub_request(is_expired) {
-            outbox.count_refusals(RefusalKind::UpdateQueue, sub_request.count_updates());
             self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
-    CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, PackedUpdates, RefusalKind, ReplicaId, Response,
+    CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, PackedUpdates, ReasonCode, ReplicaId, Response,
     ResponseBody, RetryBarrier, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
@@ -273,9 +273,10 @@ impl OpenRequests {
             result = result.and_then(|()| packer.push(&update));
             match result.clone() {
                 Ok(()) => indexes.push(sub_request.get_index(offset)),
-                Err(error) => request
-                    .failures
-                    .push((sub_request.get_index(offset), CommandError { code: ErrorCode::Refused, ..error })),
+                Err(error) => request.failures.push((
+                    sub_request.get_index(offset),
+                    CommandError::new(ErrorCode::Refused, error.message).with_reason(ReasonCode::RequestBudget),
+                )),
             }
         }
         SubRequest {
@@ -371,7 +372,7 @@ impl OpenRequests {
         let offsets =
             Vec::from_iter(sub_request.list_offsets().filter(|offset| blocked_offsets.binary_search(offset).is_err()));
         let failures = blocked_offsets.into_iter().map(|offset| (offset, EARLIER_UPDATE_FAILED));
-        outbox.count_refusals(RefusalKind::UpdateQueue, failures.len() as _);
+        outbox.count_refusals(&EARLIER_UPDATE_FAILED, failures.len() as _);
         if !offsets.is_empty() {
             let remaining = self.select_updates(&sub_request, &offsets);
             self.unblocked_sub_requests.push(remaining);
@@ -422,9 +423,7 @@ impl OpenRequests {
         sub_request: &SubRequest,
         error: &CommandError,
     ) {
-        if error.code == ErrorCode::WrongRegion {
-            outbox.count_refusals(RefusalKind::HomeRegionUnreachable, sub_request.count_updates());
-        }
+        outbox.count_refusals(error, sub_request.count_updates());
         // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
         let update_count = sub_request.updates.get_count();
         if let Requester::Client(id) | Requester::OverdueClient(id) = self.get_request(sub_request).requester

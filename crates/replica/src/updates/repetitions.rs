@@ -2,7 +2,6 @@
 //!
 //! Any other repeated update is logged again. A second record of an increment would count twice.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use latchdb_command::{CommandError, ErrorCode};
@@ -12,10 +11,10 @@ use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::open_requests::SubRequest;
 
-pub(super) const COPIES_NOT_CONFIRMED: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("an increment with this dot is not confirmed to be on two disks yet; retry the same update"),
-};
+pub(super) const COPIES_NOT_CONFIRMED: CommandError = CommandError::new_static(
+    ErrorCode::Unknown,
+    "an increment with this dot is not confirmed to be on two disks yet; retry the same update",
+);
 
 #[derive(Default)]
 pub(super) struct RepeatedIncrements {

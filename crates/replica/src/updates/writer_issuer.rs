@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{CommandError, ErrorCode, ReplicaId, StreamId, WriterId};
+use latchdb_command::{CommandError, ReasonCode, ReplicaId, StreamId, WriterId};
 use latchdb_replication::{Micros, Refusal};
 use latchdb_stream::BatchOutcome;
 use rand::RngExt;
@@ -129,9 +129,9 @@ impl WriterIssuer {
         }
         let refusal = replicator.find_refusal();
         while let Some((requester, _)) = self.requests.pop_front_if(|request| refusal.is_some() || now >= request.1) {
-            let reason =
-                refusal.map_or("no new writer has reached two disks".to_owned(), |refusal| refusal.to_string());
-            send_result(state, outbox, requester, Err(CommandError::new(ErrorCode::Refused, reason)));
+            let timeout_error =
+                CommandError::new_refused(ReasonCode::WriterUnavailable, "no new writer has reached two disks");
+            send_result(state, outbox, requester, Err(refusal.map_or(timeout_error, |refusal| refusal.to_error())));
         }
         if let Some(target) = target {
             self.forward_requests(state, outbox, target);
@@ -145,7 +145,7 @@ impl WriterIssuer {
                 self.forwarded.insert(id, ForwardedRequest { client_id, deadline, target });
                 outbox.send_message(state, target, PeerMessage::RequestWriter { id });
             } else {
-                send_result(state, outbox, requester, Err(super::describe_refusal(Refusal::NoOrigin)));
+                send_result(state, outbox, requester, Err(Refusal::NoOrigin.to_error()));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Routes the increments whose dots this replica cannot decide about: only the origin that owns a writer can.
 
-use latchdb_command::{CommandError, ErrorCode, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, ReplicaId};
 use latchdb_replication::Micros;
 use latchdb_store::WriterOwner;
 
@@ -43,7 +43,9 @@ pub(crate) fn route_increments(
                 return IncrementRoute::Forward(target);
             }
             let message = "the writer_id is not known here yet: retry this increment in the region that issued it";
-            return IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message));
+            return IncrementRoute::Wait(
+                CommandError::new(ErrorCode::Refused, message).with_reason(ReasonCode::WriterUnavailable),
+            );
         }
         WriterOwner::Unknown { issuer } => {
             let message = "the writer_id was never issued, or has been forgotten: this attempt did nothing, and an \
@@ -69,7 +71,7 @@ pub(crate) fn route_increments(
          WRITER here for new ones",
         state.get_catalog().get_member(target).name
     );
-    IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message))
+    IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message).with_reason(ReasonCode::WriterUnavailable))
 }
 
 /// Returns a reachable member of the region of `issuer`, unless `source` is in that region and has thus found the writer.

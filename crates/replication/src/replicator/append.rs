@@ -8,30 +8,30 @@ use super::Replicator;
 use crate::clock::Micros;
 
 /// Why a replica accepts no updates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::IntoStaticStr)]
 pub enum Refusal {
-    #[error("the log of this replica cannot be written")]
+    #[strum(to_string = "the log of this replica cannot be written")]
     LogFailed,
-    #[error("this replica is shutting down")]
+    #[strum(to_string = "this replica is shutting down")]
     Leaving,
-    #[error("this region is being removed; use another region")]
+    #[strum(to_string = "this region is being removed; use another region")]
     Draining,
-    #[error("this replica is catching up")]
+    #[strum(to_string = "this replica is catching up")]
     CatchingUp,
-    #[error(
-        "this region has not started. If it is new, run `latchdb bootstrap --cluster-directory DIRECTORY` with the \
+    #[strum(
+        to_string = "this region has not started. If it is new, run `latchdb bootstrap --cluster-directory DIRECTORY` with the \
          output directory of `init` or `restore`. If it has lost every data directory, use `latchdb restore`"
     )]
     RegionNotStarted,
-    #[error("no replica in another failure group of this region is reachable")]
+    #[strum(to_string = "no replica in another failure group of this region is reachable")]
     NoMirror,
-    #[error("no origin of this region is available, and this replica has not become one yet")]
+    #[strum(to_string = "no origin of this region is available, and this replica has not become one yet")]
     NoOrigin,
-    #[error("this region has only one failure group left; add replicas in other failure groups")]
+    #[strum(to_string = "this region has only one failure group left; add replicas in other failure groups")]
     SingleFailureGroup,
-    #[error("this replica reaches only a minority of its region, which has written minority_backlog_bytes")]
+    #[strum(to_string = "this replica reaches only a minority of its region, which has written minority_backlog_bytes")]
     MinorityBacklog,
-    #[error("the untruncated log has reached log_limit_bytes")]
+    #[strum(to_string = "the untruncated log has reached log_limit_bytes")]
     LogFull,
 }
 

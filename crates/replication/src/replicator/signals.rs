@@ -1,6 +1,6 @@
 //! What this replica tells load balancers and operators about itself and its peers.
 
-use latchdb_command::{RefusalKind, ReplicaId, Timestamp};
+use latchdb_command::{CommandError, ReasonCode, ReplicaId, Timestamp};
 use latchdb_stream::Scope;
 
 use super::{Refusal, Replicator};
@@ -33,27 +33,34 @@ impl Impairment {
             Impairment::Refusing(refusal) => refusal.get_kind().get_name(),
             Impairment::SlowDisk => "slow_disk",
             Impairment::Minority => "minority",
-            Impairment::Lagging => RefusalKind::Lagging.get_name(),
-            Impairment::Backlogged => RefusalKind::Backlogged.get_name(),
-            Impairment::MemoryLimit => RefusalKind::MemoryLimit.get_name(),
+            Impairment::Lagging => ReasonCode::Lagging.get_name(),
+            Impairment::Backlogged => ReasonCode::Backlogged.get_name(),
+            Impairment::MemoryLimit => ReasonCode::MemoryLimit.get_name(),
             Impairment::ConnectionLimit => "connection_limit",
-            Impairment::NotAdmitted => RefusalKind::NotAdmitted.get_name(),
+            Impairment::NotAdmitted => ReasonCode::NotAdmitted.get_name(),
         }
     }
 }
 
 impl Refusal {
-    pub fn get_kind(self) -> RefusalKind {
+    pub fn to_error(self) -> CommandError {
         match self {
-            Refusal::LogFailed => RefusalKind::LogFailed,
-            Refusal::Leaving | Refusal::Draining => RefusalKind::ShuttingDown,
-            Refusal::CatchingUp => RefusalKind::CatchingUp,
-            Refusal::RegionNotStarted => RefusalKind::RegionNotStarted,
-            Refusal::NoMirror => RefusalKind::NoMirror,
-            Refusal::NoOrigin => RefusalKind::NoOrigin,
-            Refusal::SingleFailureGroup => RefusalKind::SingleFailureGroup,
-            Refusal::MinorityBacklog => RefusalKind::MinorityBacklog,
-            Refusal::LogFull => RefusalKind::LogFull,
+            Refusal::LogFull => CommandError::new_overloaded(self.get_kind(), self.into()),
+            _ => CommandError::new_refused(self.get_kind(), self.into()),
+        }
+    }
+
+    pub fn get_kind(self) -> ReasonCode {
+        match self {
+            Refusal::LogFailed => ReasonCode::LogFailed,
+            Refusal::Leaving | Refusal::Draining => ReasonCode::ShuttingDown,
+            Refusal::CatchingUp => ReasonCode::CatchingUp,
+            Refusal::RegionNotStarted => ReasonCode::RegionNotStarted,
+            Refusal::NoMirror => ReasonCode::NoMirror,
+            Refusal::NoOrigin => ReasonCode::NoOrigin,
+            Refusal::SingleFailureGroup => ReasonCode::SingleFailureGroup,
+            Refusal::MinorityBacklog => ReasonCode::MinorityBacklog,
+            Refusal::LogFull => ReasonCode::LogFull,
         }
     }
 }

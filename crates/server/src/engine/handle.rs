@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::limits::MAX_CONDITION_THRESHOLDS;
-use latchdb_command::{CommandError, ErrorCode, Request, Response};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, Request, Response};
 use latchdb_replica::{FrameRouter, Input, Micros, RequestId, StartError, UpdateContext};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
@@ -252,7 +252,7 @@ impl EngineHandle {
         if !self.budgets[kind as usize].try_acquire(charged_bytes) {
             let (name, limit) = (kind.get_name(), self.budgets[kind as usize].get_limit_bytes());
             let message = format!("unanswered requests of kind {name} exceed {limit} bytes at this replica");
-            return Err(CommandError::new(ErrorCode::Overloaded, message));
+            return Err(CommandError::new(ErrorCode::Overloaded, message).with_reason(ReasonCode::RequestBudget));
         }
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, can_move_wait) = (sender.clone(), can_fail_over && kind == RequestKind::WaitingQueries);

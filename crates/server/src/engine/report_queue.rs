@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode};
 use latchdb_replica::RequestId;
 
 /// A turn starts no further report after this time.
@@ -57,7 +57,10 @@ impl ReportQueue {
         while let Some((id, request, deadline)) = self.requests.pop_front() {
             if deadline < start {
                 let message = format!("the request has waited {QUEUE_TIMEOUT:?} behind other admin requests");
-                handle_request(id, Err(CommandError::new(ErrorCode::Overloaded, message)));
+                handle_request(
+                    id,
+                    Err(CommandError::new(ErrorCode::Overloaded, message).with_reason(ReasonCode::WaitingLimit)),
+                );
                 continue;
             }
             handle_request(id, Ok(request));

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -12,6 +12,10 @@ pub(super) struct ErrorDetail {
     /// The same code as in RESP. For an update, every code except `UNKNOWN` means that this attempt has no effect.
     #[schema(example = "LAGGING")]
     code: &'static str,
+    /// The cause of a transient error, if `code` has several. A later release may add values.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(example = "catching_up")]
+    reason: Option<&'static str>,
     message: String,
 }
 
@@ -22,7 +26,11 @@ pub(super) struct ErrorReply {
 
 impl From<&CommandError> for ErrorDetail {
     fn from(error: &CommandError) -> ErrorDetail {
-        ErrorDetail { code: error.code.as_str(), message: error.message.to_string() }
+        ErrorDetail {
+            code: error.code.as_str(),
+            reason: error.reason.map(ReasonCode::get_name),
+            message: error.message.to_string(),
+        }
     }
 }
 
@@ -62,7 +70,7 @@ impl IntoResponse for ApiError {
 
 /// Names the item of the array `field` that `error` is about.
 pub(super) fn add_item_context(field: &str, index: usize, error: CommandError) -> CommandError {
-    CommandError::new(error.code, format!("{field}[{index}]: {}", error.message))
+    CommandError { message: format!("{field}[{index}]: {}", error.message).into(), ..error }
 }
 
 pub(super) fn get_status_code(code: ErrorCode) -> StatusCode {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, ErrorCode, Request, ResponseBody, UpdateTokens};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, Request, ResponseBody, UpdateTokens};
 use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec, SessionStart};
 use latchdb_replica::RequestId;
 
@@ -110,7 +110,9 @@ impl Batches {
                 // The requests that are in flight when the output fills up can still ask for gigabytes.
                 if context.output.len() >= 2 * MAX_OUTPUT_BYTES && matches!(response.body, ResponseBody::Queries(_)) {
                     let message = "the client has not read the earlier replies on this connection";
-                    response.body = ResponseBody::Failed(CommandError::new(ErrorCode::Overloaded, message));
+                    response.body = ResponseBody::Failed(
+                        CommandError::new(ErrorCode::Overloaded, message).with_reason(ReasonCode::BufferBudget),
+                    );
                 }
                 encoder.write_response(&mut context.output, batch_id, &response);
             }

@@ -6,7 +6,7 @@ use std::task::{self, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::{CommandError, ReasonCode};
 use tokio::io::{AsyncWrite, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -146,7 +146,7 @@ impl Connection<'_> {
                 self.handler.cancel_waiting_queries(&if gateway.draining.is_cancelled() {
                     build_shutdown_error()
                 } else {
-                    CommandError::new(ErrorCode::Refused, "the connection is closing")
+                    CommandError::new_refused(ReasonCode::ShuttingDown, "the connection is closing")
                 });
             }
             // A query that was just cancelled may have blocked the next command.

@@ -3,9 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{
-    Answer, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, Response, ResponseBody, SessionToken,
-};
+use latchdb_command::{Answer, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{ReplyWriter, SessionStart};
 
 use super::context::{Context, Submission};
@@ -89,7 +87,7 @@ impl Group {
 
     /// Whether an update has waited for seals until its timeout.
     pub fn has_finality_timeout(&self) -> bool {
-        let is_timeout = |error: &CommandError| *error == NOT_FINAL || *error == NO_RULING_HAS_WON;
+        let is_timeout = CommandError::is_awaiting_finality;
         match &self.state {
             _ if self.is_overdue => false,
             GroupState::Answered(ResponseBody::Failed(error), _) => is_timeout(error),

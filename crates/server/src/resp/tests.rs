@@ -295,7 +295,7 @@ fn seal_is_refused_once_after_a_transient_error_of_its_key() {
         harness.send_input("MIN a 1\r\nMAX b -1\r\n");
         harness.send_input(&format!("{separator}SEAL a\r\nSEAL b\r\n"));
         let replies = harness.take_replies();
-        assert!(replies.ends_with("retry that one first\r\n+OK\r\n"), "{replies:?}");
+        assert!(replies.ends_with("retry that one first [reason=earlier_update]\r\n+OK\r\n"), "{replies:?}");
         assert!(!harness.sealed_keys.contains(&b"a"[..]));
         harness.send_input("SEAL a\r\n");
         assert_eq!(harness.take_replies(), "+OK\r\n");

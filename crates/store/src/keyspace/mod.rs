@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces};
 pub use join::Observers;
-use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
 use latchdb_schema::{Keyspace as Definition, Trigger};
 pub use lookup::Access;
@@ -161,7 +161,7 @@ impl Keyspace {
     #[cold]
     pub fn build_moving_error(&self) -> CommandError {
         let message = format!("keyspace {:?} is part of a move that has not finished here", self.definition.name);
-        CommandError::new(ErrorCode::Refused, message)
+        CommandError::new(ErrorCode::Refused, message).with_reason(ReasonCode::KeyspaceUnavailable)
     }
 
     /// Returns `keyspace:name`.

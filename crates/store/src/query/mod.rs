@@ -13,7 +13,7 @@ pub(crate) mod watch;
 
 use arrayvec::ArrayVec;
 pub use feed_wait::FeedWait;
-use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold};
+use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, ReasonCode, Threshold};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
 pub use standings::UnindexedKeys;
@@ -223,6 +223,6 @@ impl Evaluation<'_> {
             return Ok(());
         }
         let message = format!("the reply exceeds {MAX_REPLY_BYTES} bytes: send this query in another request");
-        Err(CommandError::new(ErrorCode::Overloaded, message))
+        Err(CommandError::new(ErrorCode::Overloaded, message).with_reason(ReasonCode::BufferBudget))
     }
 }

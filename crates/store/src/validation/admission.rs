@@ -1,10 +1,10 @@
 //! Decides whether a valid update may enter the batch now, under the rules of sealing, memory and race order.
 
-use latchdb_command::{ErrorCode, Operation, Timestamp, Update};
+use latchdb_command::{CommandError, ErrorCode, Operation, ReasonCode, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use latchdb_schema::SealState;
 
-use super::outcome::{ValidationOutcome, reject_update};
+use super::outcome::{ValidationOutcome, refuse_update, reject_update};
 use super::{MemoryPressure, Preparation};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Target};
@@ -71,7 +71,7 @@ impl Preparation<'_> {
         if keyspace.definition.seal_state == SealState::Sealing
             && !(context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
         {
-            return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being sealed"));
+            return Err(refuse_update(ReasonCode::KeyspaceUnavailable, "key is in a keyspace that is being sealed"));
         }
         let is_admitted = self.is_admitted(keyspace);
         // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
@@ -87,7 +87,7 @@ impl Preparation<'_> {
             });
         }
         if self.is_growth_refused(keyspace) && is_allocating(update, keyspace.get_type(), cell) {
-            return Err(self.reject_growth(update));
+            return Err(self.reject_growth());
         }
         if keyspace.definition.is_sealable {
             self.builder.mark_sealable();
@@ -116,10 +116,9 @@ impl Preparation<'_> {
         }
         let gains = self.builder.get_unapplied_gains();
         match self.store.admit_race_update(target, (update.path, lattice_update), can_order, gains) {
-            Err(ValidationOutcome::Deferred) if is_behind_token => Err(reject_update(
-                ErrorCode::Refused,
-                update.key,
-                "would finish a race, and this replica is behind the session token: retry, or try another replica",
+            Err(ValidationOutcome::Deferred) if is_behind_token => Err(refuse_update(
+                ReasonCode::Lagging,
+                "key would finish a race, and this replica is behind the session token: retry, or try another replica",
             )),
             result => result,
         }
@@ -127,13 +126,9 @@ impl Preparation<'_> {
 
     /// The rows of a baseline and their acknowledgements are refused together, although only some of them allocate.
     #[inline(always)]
-    pub(super) fn check_baseline_memory(
-        &self,
-        update: &Update<'_>,
-        keyspace: &Keyspace,
-    ) -> Result<(), ValidationOutcome> {
+    pub(super) fn check_baseline_memory(&self, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
         if self.context.is_baseline && !keyspace.triggers.is_empty() && self.is_growth_refused(keyspace) {
-            return Err(self.reject_growth(update));
+            return Err(self.reject_growth());
         }
         Ok(())
     }
@@ -147,25 +142,34 @@ impl Preparation<'_> {
             }
     }
 
-    #[cold]
-    pub(super) fn reject_growth(&self, update: &Update<'_>) -> ValidationOutcome {
-        let cause = self.store.get_eviction_error().map(|error| format!(", and nothing can move to disk: {error}"));
-        let problem = format!("cannot grow: the memory limit is reached{}", cause.unwrap_or_default());
-        reject_update(ErrorCode::Overloaded, update.key, &problem)
+    pub(super) fn reject_growth(&self) -> ValidationOutcome {
+        let message = match self.store.get_eviction_error() {
+            None => "key cannot grow: the memory limit is reached",
+            Some(error) if error.kind() == std::io::ErrorKind::StorageFull => {
+                "key cannot grow: the memory limit is reached, and the disk has less free space than eviction needs"
+            }
+            Some(_) => {
+                "key cannot grow: the memory limit is reached, and nothing can move to disk: see the alarm cold_disk"
+            }
+        };
+        CommandError::new_overloaded(ReasonCode::MemoryLimit, message).into()
     }
 }
 
 #[inline]
 pub(super) fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
     if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
-        let problem = "can no longer change: its home region was declared destroyed";
-        return Err(reject_update(ErrorCode::Refused, update.key, problem));
+        let message = "key can no longer change: its home region was declared destroyed";
+        return Err(refuse_update(ReasonCode::KeyspaceUnavailable, message));
     }
     if keyspace.definition.is_retiring {
-        return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
+        return Err(refuse_update(ReasonCode::KeyspaceUnavailable, "key is in a keyspace that is being retired"));
     }
     if keyspace.is_seal_requested && !matches!(update.operation, Operation::Rule(_)) {
-        return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace whose seal has been requested"));
+        return Err(refuse_update(
+            ReasonCode::KeyspaceUnavailable,
+            "key is in a keyspace whose seal has been requested",
+        ));
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Decides which region validates an update.
 
-use latchdb_command::{CommandError, ErrorCode, Operation, Update};
+use latchdb_command::{CommandError, Operation, ReasonCode, Update};
 
 use super::{Preparation, ValidationOutcome};
 use crate::deduplication::writers::compute_fingerprint;
@@ -23,9 +23,11 @@ impl Preparation<'_> {
                 Err(CommandError::new_malformed(message).into())
             }
             (_, Some(region)) => Err(ValidationOutcome::Forward(region)),
-            (Some(name), None) => {
-                Err(CommandError::new(ErrorCode::Refused, format!("home region {name:?} has no replicas")).into())
-            }
+            (Some(_), None) => Err(CommandError::new_refused(
+                ReasonCode::KeyspaceUnavailable,
+                "home region of the keyspace has no replicas",
+            )
+            .into()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Validation in the source and the destination of a move.
 
-use latchdb_command::{Operation, Path, Update};
+use latchdb_command::{CommandError, Operation, Path, ReasonCode, Update};
 use latchdb_encoding::Reader;
 
 use super::{Preparation, ValidationOutcome};
@@ -39,7 +39,10 @@ impl Preparation<'_> {
                 .map(|group| Change::FeedAck { group_index: group.index }),
             _ => None,
         };
-        let change = change.ok_or_else(|| keyspace.build_moving_error())?;
+        let change = change.ok_or(CommandError::new_refused(
+            ReasonCode::KeyspaceUnavailable,
+            "keyspace is part of a move that has not finished here",
+        ))?;
         self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
         Ok(())
     }

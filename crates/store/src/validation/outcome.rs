@@ -1,6 +1,6 @@
 //! The results of validation other than an acknowledgement.
 
-use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, RegionId, Timestamp};
 
 use crate::deduplication::writers::WriterOwner;
 use crate::store::build_key_error;
@@ -41,4 +41,9 @@ impl From<CommandError> for ValidationOutcome {
 #[cold]
 pub(super) fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> ValidationOutcome {
     build_key_error(code, key, problem).into()
+}
+
+/// Every update of a keyspace may get this refusal, so `message` does not name the key: formatting costs more than an update.
+pub(super) fn refuse_update(reason: ReasonCode, message: &'static str) -> ValidationOutcome {
+    CommandError::new_refused(reason, message).into()
 }

@@ -36,7 +36,7 @@ impl Preparation<'_> {
             None => {
                 check_keyspace_writable(update, keyspace)?;
                 if self.is_growth_refused(keyspace) && ruling.as_bytes().len() > MAX_SMALL_RULING_BYTES {
-                    return Err(self.reject_growth(update));
+                    return Err(self.reject_growth());
                 }
                 ValidationOutcome::AwaitsRuling
             }

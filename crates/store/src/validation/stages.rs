@@ -1,11 +1,11 @@
 //! The stages that validate one update, and their order.
 
-use latchdb_command::{Dot, ErrorCode, Operation, Ruling, Update};
+use latchdb_command::{Dot, ErrorCode, Operation, ReasonCode, Ruling, Update};
 use latchdb_lattice as lattice;
 use latchdb_schema::SealState;
 
 use super::Preparation;
-use super::outcome::{ValidationOutcome, reject_update};
+use super::outcome::{ValidationOutcome, refuse_update, reject_update};
 use crate::deduplication::writers::compute_fingerprint;
 use crate::keyspace::{Keyspace, Layout, Target, get_inline_number};
 use crate::store::convert_type_error;
@@ -53,7 +53,7 @@ impl<'a> Preparation<'a> {
         if self.is_closed_by_move(keyspace) {
             return self.prepare_copy(update, keyspace, target);
         }
-        self.check_baseline_memory(update, keyspace)?;
+        self.check_baseline_memory(keyspace)?;
         let lattice_update = match self.convert_operation(update, keyspace)? {
             ConvertedOperation::Lattice(lattice_update) => lattice_update,
             ConvertedOperation::Seal => return self.prepare_seal(update, keyspace, target),
@@ -78,8 +78,8 @@ impl<'a> Preparation<'a> {
         } else {
             self.admit_new_update(update, &lattice_update, keyspace, target)?;
             if self.context.may_lack_race.is_some_and(|test| test(self.update_index, &keyspace.definition.name)) {
-                let problem = "may finish a new race, and this replica is behind the session token: retry, or try another replica";
-                return Err(reject_update(ErrorCode::Refused, update.key, problem));
+                let message = "key may finish a new race, and this replica is behind the session token: retry, or try another replica";
+                return Err(refuse_update(ReasonCode::Lagging, message));
             }
             if !keyspace.triggers.is_empty() {
                 self.check_race_order(update, &lattice_update, keyspace, target)?;

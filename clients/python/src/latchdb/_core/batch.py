@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from ..answers import NOT_YET_KNOWN, YES, DisputedSlot, FeedEvent, FeedPage, FinalValue, Page, Rank, ReachedPage, Sealed
-from ..errors import ERROR_TYPES, CommandError, ProtocolError
+from ..errors import ERROR_TYPES, CommandError, ProtocolError, decode_error
 from ..updates import Dot
 from .encoding import MAX_UINT64, Reader, pack_fixed, pack_varint
 from .session import SessionToken, read_token
@@ -200,7 +200,7 @@ def _read_json(reader: Reader) -> object:
 def _read_error(reader: Reader) -> CommandError:
     if (number := reader.read_byte()) >= len(ERROR_TYPES):
         raise ProtocolError(f"error code number {number} is unknown")
-    return ERROR_TYPES[number](reader.read_text())
+    return decode_error(ERROR_TYPES[number], reader.read_text())
 
 
 def _read_update_results(reader: Reader, item_count: int) -> list[CommandError | None]:

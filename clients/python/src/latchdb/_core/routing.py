@@ -34,7 +34,6 @@ _ORIGIN_REFRESH_SECONDS = 1.0
 _STALL_SECONDS = 0.05
 # A region of at most this size has no learners, and its addresses are tried in their order.
 _MAX_SMALL_REGION_SIZE = 6
-_FINALITY_MESSAGE_PREFIXES = ("the key is closed and not yet final", "no ruling on the key has won yet")
 _LIST_ORIGINS_REQUEST = AdminRequest({"request": "list_origins"})
 
 
@@ -259,7 +258,7 @@ def _compute_backoff(endpoint_attempt_count: int, retry_count: int) -> float:
 
 def is_awaiting_finality(result: object) -> bool:
     """Whether `result` says that seals wait. Every replica of the region would reply the same."""
-    return isinstance(result, UnknownOutcomeError) and result.message.startswith(_FINALITY_MESSAGE_PREFIXES)
+    return isinstance(result, UnknownOutcomeError) and result.reason == "awaiting_finality"
 
 
 def _is_replica_failure(result: object) -> bool:

@@ -38,8 +38,10 @@ from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_
 # Every command replies within this time.
 _REPLY_TIMEOUT_SECONDS = 5.0
 _UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
-_HELD_ERROR = RefusedError("not sent, because an earlier update of its key is refused or unknown")
-_LAGGING_REPLICA_ERROR = RefusedError("not sent, because the replica lacks the earlier fills or the seal of its key")
+_HELD_ERROR = RefusedError("not sent, because an earlier update of its key is refused or unknown", "earlier_update")
+_LAGGING_REPLICA_ERROR = RefusedError(
+    "not sent, because the replica lacks the earlier fills or the seal of its key", "lagging"
+)
 
 
 class UpdateItem:
@@ -129,9 +131,9 @@ class UpdateItem:
             return None
         # Once another ruling has won, no earlier attempt of this one can.
         if not self.may_have_effect or (isinstance(self.update, Rule) and isinstance(self.error, SealedError)):
-            return type(self.error)(self.error.message)
+            return type(self.error)(self.error.message, self.error.reason)
         if isinstance(self.error, UnknownOutcomeError):
-            error = UnknownOutcomeError(self.error.message)
+            error = UnknownOutcomeError(self.error.message, self.error.reason)
         else:
             error = UnknownOutcomeError(f"an earlier attempt may have taken effect; then: {self.error}")
         update = replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update

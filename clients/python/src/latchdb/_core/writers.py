@@ -13,18 +13,11 @@ from ..errors import CommandError, ExpiredError, ProtocolError, RefusedError, Un
 from ..updates import Dot, Writer
 from .batch import AdminRequest
 from .process_local import ProcessLocal
-from .routing import is_awaiting_finality
 from .transport import Address
 
 CREATE_WRITER_REQUEST = AdminRequest({"request": "create_writer"})
-# The prefixes of the refusals that concern a key or its keyspace. A new writer would get them too.
-_KEY_REFUSAL_PREFIXES = (
-    "key ",
-    "keyspace ",
-    "home region ",
-    "this replica is behind, and",
-    "this replica does not yet accept",
-)
+# The reasons that concern a key or its keyspace. A new writer would get them too.
+_KEY_SPECIFIC_REASONS = ("keyspace_unavailable", "not_admitted", "lagging", "earlier_update", "awaiting_finality")
 # Such a refusal retires only a writer of this age, whose owner may have changed. Each new writer evicts an old one.
 _MIN_RETIREMENT_AGE_SECONDS = 30.0
 
@@ -57,7 +50,7 @@ class DotAllocator:
 
     def record_failure(self, error: CommandError) -> None:
         """Retires the writer, if it or its owner may be the cause of `error`."""
-        is_key_failure = is_awaiting_finality(error) or error.message.startswith(_KEY_REFUSAL_PREFIXES)
+        is_key_failure = error.reason in _KEY_SPECIFIC_REASONS
         if isinstance(error, RefusedError | UnknownOutcomeError | ExpiredError) and (
             not is_key_failure or time.monotonic() - self._created_at >= _MIN_RETIREMENT_AGE_SECONDS
         ):

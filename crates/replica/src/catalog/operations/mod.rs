@@ -51,10 +51,8 @@ const CONFIRMATION_TIMEOUT: Micros = 2 * SECOND;
 /// While a voter change is due, a schema change starts this late, so that a series of them leaves it the catalog in between.
 const VOTER_CHANGE_DELAY: Micros = SECOND;
 const MAX_OPERATION_COUNT: usize = 16;
-const NOT_FINAL: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: std::borrow::Cow::Borrowed("the change is not final yet; repeat the request"),
-};
+const NOT_FINAL: CommandError =
+    CommandError::new_static(ErrorCode::Unknown, "the change is not final yet; repeat the request");
 
 enum Step {
     Done,

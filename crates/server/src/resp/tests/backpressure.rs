@@ -58,5 +58,8 @@ fn batches_in_flight_are_refused_once_the_output_is_full() {
     let mut harness = Harness::new(&gateway);
     harness.send_batches(40, 0);
     assert_eq!(harness.answer_with_pages(), 2 * MAX_OUTPUT_BYTES / PAGE_BYTES);
-    assert!(harness.handler.is_idle() && harness.handler.context.output.ends_with(b"on this connection\r\n"));
+    assert!(
+        harness.handler.is_idle()
+            && harness.handler.context.output.ends_with(b"on this connection [reason=buffer_budget]\r\n")
+    );
 }

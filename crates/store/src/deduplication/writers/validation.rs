@@ -7,7 +7,9 @@
 
 use std::cell::Cell;
 
-use latchdb_command::{CommandError, Dot, ErrorCode, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
+use latchdb_command::{
+    CommandError, Dot, ErrorCode, ReasonCode, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId,
+};
 
 use super::Writers;
 use super::other_regions::OtherRegions;
@@ -98,9 +100,10 @@ fn reject_foreign_dot(dot: Dot) -> ValidationOutcome {
     reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
 }
 
-fn reject_unjudged_dot(dot: Dot) -> ValidationOutcome {
-    let problem = "may have counted in the source of a move, whose updates are still queued here: retry this increment";
-    reject_dot(ErrorCode::Refused, dot, problem)
+fn reject_unjudged_dot() -> ValidationOutcome {
+    let message =
+        "the dot may have counted in the source of a move, whose updates are still queued here: retry this increment";
+    CommandError::new_refused(ReasonCode::WriterUnavailable, message).into()
 }
 
 impl<'a> DotValidator<'a> {
@@ -201,7 +204,7 @@ impl<'a> DotValidator<'a> {
                 .find_copy_timestamp()
                 .is_some_and(|timestamp| self.context.streams.has_queued_section(timestamp))
             {
-                return Err(reject_unjudged_dot(dot));
+                return Err(reject_unjudged_dot());
             }
             match self.writers.find_source_dot(self.context.region, logged_dot, issued_at) {
                 DotState::Unused { last_unused } => last_unused,
