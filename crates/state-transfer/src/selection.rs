@@ -20,6 +20,7 @@ pub(crate) const MAX_SECONDARY_SOURCE_COUNT: usize = 4;
 pub(crate) const ATTEMPTS_PER_REGION: usize = SHARED_SOURCE_COUNT + 1;
 
 /// Prefers a peer in this region that is nearly current in `region`, then the sources that the whole region shares.
+/// A spanning member first tries the ordinary replicas of its site.
 /// Returns the source, and the candidates for its secondary sources. One of `failed_sources` is the last choice.
 pub(crate) fn select_source(
     host: &impl Host,
@@ -43,10 +44,13 @@ pub(crate) fn select_source(
     let highest_bytes = ahead.iter().map(|progress| progress.get_bytes(region)).max().unwrap_or(own_bytes);
     let nearly_current =
         ahead.iter().filter(|progress| progress.get_bytes(region) >= own_bytes.midpoint(highest_bytes));
-    let local: Vec<ReplicaId> =
-        nearly_current.map(|progress| progress.peer).filter(|&peer| host.is_local(peer)).collect();
+    let (local, mut same_site): (Vec<ReplicaId>, Vec<_>) =
+        nearly_current.map(|progress| progress.peer).partition(|&peer| host.is_local(peer));
+    same_site.retain(|&peer| membership.is_spanning(host.get_id()) && membership.is_same_site(peer, host.get_id()));
     let attempt = failure_count % ATTEMPTS_PER_REGION;
-    let candidates = if !local.is_empty() && failure_count == 0 {
+    let candidates = if !same_site.is_empty() && failure_count == 0 {
+        select_fittest(host, same_site)
+    } else if !local.is_empty() && failure_count == 0 {
         return select_local_sources(host, local);
     } else if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
         local

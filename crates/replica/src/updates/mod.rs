@@ -559,7 +559,8 @@ impl UpdatePipeline {
             .take_expired_sub_requests(state)
             .into_iter()
             .for_each(|sub_request| self.enqueue_sub_request(sub_request));
-        let is_admitted = Scope::BOTH.into_iter().all(|scope| state.get_replicator().is_admitted(scope));
+        let is_admitted =
+            state.get_replicator().list_required_scopes().all(|scope| state.get_replicator().is_admitted(scope));
         self.behind_watermark_since =
             state.get_replicator().is_behind_announced_watermark().then(|| self.behind_watermark_since.unwrap_or(now));
         let (timeout, error) = if self.behind_watermark_since.is_some_and(|since| now >= since + WATERMARK_WAIT_TIMEOUT)

@@ -128,12 +128,17 @@ impl Replicator {
         self.get_own_stream().is_some_and(|stream| self.view.table.is_counted(stream, scope))
     }
 
-    /// Whether the next batch may carry updates to every sealable key that can still change. A spanning origin needs only
-    /// its own scope: it may inherit a global watermark that it cannot reach until a failed site returns.
+    /// Returns the scopes on which readiness and the timeouts of updates depend. A spanning origin needs only its own: it may
+    /// inherit a global watermark that it cannot reach until a failed site returns.
+    pub fn list_required_scopes(&self) -> impl Iterator<Item = Scope> {
+        Scope::BOTH.into_iter().filter(|&scope| scope == Scope::Regional || !self.view.is_spanning())
+    }
+
+    /// Whether the next batch may carry updates to every sealable key of the required scopes that can still change.
     pub(super) fn is_fully_admitted(&self) -> bool {
         let is_region_destroyed = self.view.get_watermark(Scope::Regional) == Timestamp::MAX;
-        (self.view.is_spanning() || self.is_admitted(Scope::Global))
-            && (self.is_admitted(Scope::Regional) || is_region_destroyed)
+        self.list_required_scopes()
+            .all(|scope| self.is_admitted(scope) || (scope == Scope::Regional && is_region_destroyed))
     }
 
     /// Whether this replica, or the origin to which it forwards, may append updates to sealable keys.
@@ -145,8 +150,7 @@ impl Replicator {
     /// Whether this replica has announced a watermark that it has not reached, and therefore accepts no sealable update.
     pub fn is_behind_announced_watermark(&self) -> bool {
         let Some(own) = self.origin.get_stream() else { return false };
-        let is_behind = |scope| own.is_behind_announced_watermark(&self.view.table, scope);
-        is_behind(Scope::Regional) || (is_behind(Scope::Global) && !self.view.is_spanning())
+        self.list_required_scopes().any(|scope| own.is_behind_announced_watermark(&self.view.table, scope))
     }
 
     /// Returns the stream to which `append_batch` appends.

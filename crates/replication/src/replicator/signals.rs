@@ -4,7 +4,11 @@ use latchdb_command::{CommandError, ReasonCode, ReplicaId, Timestamp};
 use latchdb_stream::Scope;
 
 use super::{Refusal, Replicator};
+use crate::clock::{MILLISECOND, Micros};
 use crate::failure_detection::readiness::ServiceLevel;
+
+/// The round trip between two availability zones of one site is shorter than this.
+const MIN_SITE_DISTANCE: Micros = 3 * MILLISECOND;
 
 /// Why clients may be better off at another replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -137,6 +141,13 @@ impl Replicator {
     /// Returns a member of which two processes are running.
     pub fn find_cloned_member(&self) -> Option<ReplicaId> {
         self.members.find_cloned_member(self.view.now)
+    }
+
+    /// Returns the reachable spanning members of other sites that are as near to this spanning member as if they were in its own.
+    pub fn list_colocated_members(&self) -> impl Iterator<Item = ReplicaId> {
+        let view = &self.view;
+        let distant_peers = view.list_local_peers().filter(|&peer| !view.is_same_site(peer) && view.is_live(peer));
+        distant_peers.filter(|&peer| view.get_distance(peer) < MIN_SITE_DISTANCE)
     }
 
     /// Reads the hybrid logical clock.

@@ -135,6 +135,11 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     Ok(run.report)
 }
 
+/// Returns the one-way delays of the `peak` workload.
+pub(crate) fn build_site_delays() -> Vec<Vec<Micros>> {
+    ROUND_TRIPS_MS.map(|row| row.map(|ms| ms * MILLISECOND / 2).to_vec()).to_vec()
+}
+
 fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Violation> {
     let mut region_sizes =
         vec![options.remote_region_size.unwrap_or(options.region_size).into(); options.region_count.into()];
@@ -163,7 +168,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
         cost_spread_percent: options.cost_spread_percent.into(),
         packet_bytes: options.packet_bytes as usize,
     });
-    cluster.network.region_delays = ROUND_TRIPS_MS.map(|row| row.map(|ms| ms * MILLISECOND / 2).to_vec()).to_vec();
+    cluster.network.region_delays = build_site_delays();
     cluster.network.wide_area_loss = Some(TcpLoss {
         probability: f64::from(options.loss_per_mille) / 1000.0,
         packet_bytes: options.packet_bytes as usize,
@@ -324,7 +329,7 @@ impl LoadRun<'_> {
     }
 }
 
-fn is_success(reply: &Reply) -> bool {
+pub(crate) fn is_success(reply: &Reply) -> bool {
     let Reply::Response(response) = reply else { return false };
     match &response.body {
         ResponseBody::Updates { failures } => failures.is_empty(),

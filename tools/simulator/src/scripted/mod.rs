@@ -30,6 +30,7 @@ mod rotation;
 mod script;
 mod sections;
 mod shutdown_records;
+mod sites;
 mod survivors;
 mod tournament;
 mod two_copies;

@@ -32,25 +32,32 @@ pub struct Script {
 
 /// Runs `test` on several clusters that differ in their delays. Each has started and become idle.
 pub fn run_scripts(region_sizes: &[usize], settings: &Settings, test: impl Fn(&mut Script)) {
-    let members = define_members(region_sizes);
-    let settings =
-        Settings { log_segment_bytes: MAX_SEGMENT_BYTES.min(settings.log_segment_bytes), ..settings.clone() };
     for seed in 0..4 {
         println!("seed {seed}");
-        let genesis =
-            Genesis { cluster_id: ClusterId(1), event_seed: 1, members: members.clone(), schema: SCHEMA.to_owned() };
-        let cluster = Cluster::new(Random::new(seed), genesis, settings.clone(), false);
-        let mut script = Script { cluster, replies: BTreeMap::new(), key_count: 0 };
-        (0..members.len()).for_each(|node| script.cluster.start_process(node, 0).unwrap());
-        script.wait_until(|script| {
-            script.list_statuses().all(|status| status.is_ready && status.restart_blocker.is_none())
-        });
-        script.run_for(2 * SECOND);
+        let mut script = Script::new(seed, define_members(region_sizes), SCHEMA.to_owned(), settings);
+        script.start_processes();
         test(&mut script);
     }
 }
 
 impl Script {
+    pub fn new(seed: u64, members: Vec<MemberDefinition>, schema: String, settings: &Settings) -> Script {
+        let settings =
+            Settings { log_segment_bytes: MAX_SEGMENT_BYTES.min(settings.log_segment_bytes), ..settings.clone() };
+        let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema };
+        let cluster = Cluster::new(Random::new(seed), genesis, settings, false);
+        Script { cluster, replies: BTreeMap::new(), key_count: 0 }
+    }
+
+    /// Starts every replica, and waits until the cluster is idle.
+    pub fn start_processes(&mut self) {
+        (0..self.cluster.get_node_count()).for_each(|node| self.cluster.start_process(node, 0).unwrap());
+        self.wait_until(|script| {
+            script.list_statuses().all(|status| status.is_ready && status.restart_blocker.is_none())
+        });
+        self.run_for(2 * SECOND);
+    }
+
     pub fn run_for(&mut self, duration: Micros) {
         let end = self.cluster.get_time() + duration;
         while let Some(notice) = self.cluster.advance_to_notice(end).unwrap() {
