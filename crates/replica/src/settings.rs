@@ -16,7 +16,7 @@ pub struct Settings {
     /// A changed state is checkpointed after between one and two times this interval, which is longer by
     /// its own length for every 6 million keys in memory.
     pub checkpoint_interval_ms: u64,
-    /// A checkpoint also starts when the log has grown by this much since the last one.
+    /// A checkpoint also starts when the log has grown by this much since the last one, and by the size of that one.
     pub checkpoint_log_bytes: u64,
     pub log_segment_bytes: u64,
     /// The size of the updates that may wait for a batch. Beyond it, updates get `OVERLOADED`.

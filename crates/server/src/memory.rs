@@ -54,6 +54,11 @@ impl UsableMemory {
     pub fn fit_settings(self, mut settings: Settings) -> Settings {
         settings.memory_limit_bytes = settings.memory_limit_bytes.or(self.byte_count.map(|byte_count| byte_count / 2));
         let (replication, defaults) = (&mut settings.replication, Settings::default());
+        // The log has to last for a few checkpoints, whose duration grows with the store.
+        let min_log_bytes = self.fit_limit((settings.memory_limit_bytes.unwrap_or(0) / 4) as usize, 4);
+        if replication.log_limit_bytes == defaults.replication.log_limit_bytes {
+            replication.log_limit_bytes = replication.log_limit_bytes.max(min_log_bytes);
+        }
         for (value, default, divisor) in [
             (&mut settings.update_queue_bytes, defaults.update_queue_bytes, 64),
             (&mut replication.log_limit_bytes, defaults.replication.log_limit_bytes, 4),
@@ -113,6 +118,9 @@ mod tests {
         let memory = UsableMemory { byte_count: Some(1 << 30) };
         let fitted = memory.fit_settings(Settings::default());
         assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(512 << 20), 256 << 20));
+
+        let fitted = UsableMemory { byte_count: Some(64 << 30) }.fit_settings(Settings::default());
+        assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(32 << 30), 8 << 30));
 
         let mut configured = Settings { memory_limit_bytes: Some(900 << 20), ..Settings::default() };
         configured.replication.log_limit_bytes = 1 << 30;

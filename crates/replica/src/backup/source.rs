@@ -13,7 +13,7 @@ use super::survey::StreamSurvey;
 use crate::catalog::genesis::Genesis;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
-use crate::persistence::checkpoint::STEP_INTERVAL;
+use crate::persistence::checkpoint_pacer::STEP_INTERVAL;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::{LogMessage, PeerMessage};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{EncodedChange, check_encoded_changes};
 use crate::monitoring::alarms::Alarms;
 use crate::outbox::Outbox;
+use crate::persistence::checkpoint_pacer::{CheckpointPacer, Demand};
 use crate::persistence::disk::CheckpointAction;
 use crate::persistence::startup::build_mismatch_error;
 use crate::settings::Settings;
@@ -19,15 +20,10 @@ use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
 use crate::wire::version::WireVersions;
 
-/// Holds the scan to about a third of the engine thread.
-pub(crate) const STEP_INTERVAL: Micros = 900;
-/// A checkpoint that nothing waits for takes a third of that.
-const RELAXED_STEP_INTERVAL: Micros = 3 * STEP_INTERVAL;
-/// While received batches wait to be applied, a checkpoint takes only enough steps to finish at all.
-const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
 /// The interval between checkpoints doubles at this many keys, so that their share of the CPU stays near 1%.
 const KEYS_PER_INTERVAL: u64 = 6_000_000;
-const MAX_PENDING_COMMAND_COUNT: usize = 16;
+/// About 4 MiB of chunks, so that the scan continues while the checkpoint thread syncs.
+const MAX_PENDING_COMMAND_COUNT: usize = 64;
 /// The delay of a checkpoint that truncation or durability is waiting for.
 const URGENT_DELAY: Micros = SECOND;
 /// The number of failure groups in which one member checkpoints as soon as another region is unreachable.
@@ -87,11 +83,16 @@ struct RunningCheckpoint {
     cold_manifest: ColdManifest,
     table_version: u64,
     pending_command_count: usize,
-    next_step_at: Micros,
+    pacer: CheckpointPacer,
+    chunk_bytes: u64,
     is_failed: bool,
 }
 
 impl RunningCheckpoint {
+    fn find_runnable_scan(&self) -> Option<ScanId> {
+        self.scan.filter(|_| self.pending_command_count < MAX_PENDING_COMMAND_COUNT)
+    }
+
     fn issue_command(&mut self, outbox: &mut Outbox, action: CheckpointAction) {
         self.pending_command_count += 1;
         outbox.issue_checkpoint_command(action);
@@ -112,6 +113,9 @@ pub(crate) struct Checkpointer {
     retirement_timestamp: Timestamp,
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
+    log_fill_percent: u64,
+    /// The uncompressed size of the last complete checkpoint. The log must grow by as much to cause another.
+    checkpointed_bytes: u64,
     /// The value of `ColdStatistics::flushed_bytes` when the last checkpoint began.
     checkpointed_flush_bytes: u64,
     /// Whether truncation or durability has asked for a checkpoint since the last complete one.
@@ -138,6 +142,8 @@ impl Checkpointer {
             retirement_version: 0,
             retirement_timestamp: 0,
             log_growth: 0,
+            log_fill_percent: 0,
+            checkpointed_bytes: 0,
             checkpointed_flush_bytes: 0,
             is_awaited: false,
             has_seen_suspension: false,
@@ -195,6 +201,7 @@ impl Checkpointer {
         if deltas.has_priority(state.get_time()) {
             return self.cancel_for_state_delta(state);
         }
+        self.log_fill_percent = state.get_replicator().get_log_fill_percent();
         self.is_awaited |= state.get_replicator().is_checkpoint_urgent();
         if self.running.is_some()
             || state.get_time() < self.retry_at
@@ -226,7 +233,7 @@ impl Checkpointer {
         let flushed_bytes = state.get_store().get_cold_statistics().flushed_bytes - self.checkpointed_flush_bytes;
         let is_due = self.due_at <= Some(state.get_time())
             || flushed_bytes > state.get_store().get_statistics().memory_bytes
-            || self.log_growth >= self.checkpoint_log_bytes;
+            || self.log_growth >= self.checkpoint_log_bytes.max(self.checkpointed_bytes);
         if is_due && state.can_take_snapshot() {
             self.begin_checkpoint(state, outbox, deltas);
         }
@@ -262,7 +269,8 @@ impl Checkpointer {
             frontier: state.get_table().get_frontier(),
             table_version: state.get_table().get_version(),
             pending_command_count: 0,
-            next_step_at: state.get_time(),
+            pacer: CheckpointPacer::new(state.get_time()),
+            chunk_bytes: 0,
             is_failed: false,
         });
         running.issue_command(outbox, CheckpointAction::Begin(first_chunk));
@@ -270,8 +278,7 @@ impl Checkpointer {
 
     pub fn get_deadline(&self) -> Option<Micros> {
         let running = self.running.as_ref()?;
-        (running.scan.is_some() && running.pending_command_count < MAX_PENDING_COMMAND_COUNT)
-            .then_some(running.next_step_at)
+        running.find_runnable_scan().map(|_| running.pacer.get_deadline())
     }
 
     /// A running scan makes an installation encode the old state of each key, and use one thread. The next checkpoint
@@ -288,17 +295,19 @@ impl Checkpointer {
     }
 
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        if self.get_deadline().is_some_and(|deadline| deadline <= state.get_time())
-            && let Some(running) = &mut self.running
-            && let Some(scan) = running.scan
-            && (!state.get_replicator().has_applicable_entries()
-                || state.get_time() >= running.next_step_at + BUSY_STEP_INTERVAL)
-        {
-            let is_awaited = self.is_awaited || state.get_store().is_eviction_urgent();
-            running.next_step_at = state.get_time() + if is_awaited { STEP_INTERVAL } else { RELAXED_STEP_INTERVAL };
+        let Some(running) = self.running.as_mut().filter(|running| running.find_runnable_scan().is_some()) else {
+            return;
+        };
+        let has_backlog = state.get_replicator().has_applicable_entries();
+        let demand = Demand { is_awaited: self.is_awaited, log_fill_percent: self.log_fill_percent, has_backlog };
+        for _ in 0..running.pacer.take_due_steps(state.get_time(), demand) {
+            let Some(scan) = running.find_runnable_scan() else { return };
             match state.poll_snapshot(scan) {
                 SnapshotStep::InProgress => {}
-                SnapshotStep::Chunk(chunk) => running.issue_command(outbox, CheckpointAction::Write(chunk)),
+                SnapshotStep::Chunk(chunk) => {
+                    running.chunk_bytes += chunk.len() as u64;
+                    running.issue_command(outbox, CheckpointAction::Write(chunk));
+                }
                 SnapshotStep::Finished => {
                     running.scan = None;
                     running.issue_command(outbox, CheckpointAction::Finish);
@@ -335,7 +344,8 @@ impl Checkpointer {
         tracing::debug!("wrote a checkpoint");
         alarms.clear_alarm("checkpoint_failed");
         self.checkpoint_count += 1;
-        self.was_cancelled = false;
+        (self.was_cancelled, self.is_awaited) = (false, self.due_at.is_some());
+        self.checkpointed_bytes = finished.chunk_bytes;
         self.checkpointed_version = finished.table_version;
         state.confirm_cold_manifest(&finished.cold_manifest);
         state.handle_checkpoint(finished.frontier);

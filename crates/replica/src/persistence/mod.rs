@@ -1,6 +1,7 @@
 //! The files of a replica: how they are loaded at a start, and written while it runs.
 
 pub(crate) mod checkpoint;
+pub(crate) mod checkpoint_pacer;
 pub(crate) mod disk;
 pub(crate) mod genesis_confirmation;
 pub(crate) mod identity;

@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::Replicator;
 use crate::outbox::SyncTicket;
+use crate::truncation::compute_log_fill_percent;
 
 impl Replicator {
     /// Loads a record from the log of an earlier process. Returns `false` if it is malformed.
@@ -98,6 +99,11 @@ impl Replicator {
     /// Whether the protocol is waiting for a checkpoint of this replica.
     pub fn is_checkpoint_urgent(&self) -> bool {
         self.disk.is_checkpoint_urgent(self.view.now)
+    }
+
+    /// At 100, an origin whose batches this replica holds refuses updates.
+    pub fn get_log_fill_percent(&self) -> u64 {
+        compute_log_fill_percent(&self.view, &self.held)
     }
 
     /// Returns the contents of the log. A batch in it may have been acknowledged even if no running process knows that

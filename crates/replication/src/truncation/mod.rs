@@ -7,7 +7,7 @@ pub(crate) mod catch_up;
 pub(crate) mod disk;
 pub(crate) mod shutdown_record;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_stream::{CheckpointRound, HeldStreams, Truncation, VoterHandover};
@@ -118,6 +118,13 @@ impl Truncator {
             outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });
         }
     }
+}
+
+/// Returns how much of its limit the fullest origin has used, of those whose batches this replica holds.
+pub(crate) fn compute_log_fill_percent(view: &ClusterView, held: &HeldStreams) -> u64 {
+    let origins = BTreeSet::from_iter(held.list_streams().map(|stream| stream.get_origin()));
+    let sizes = origins.into_iter().map(|origin| held.get_byte_count(|other| other == origin));
+    sizes.max().unwrap_or(0) as u64 * 100 / (view.settings.log_limit_bytes as u64 / 3).max(1)
 }
 
 /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.

@@ -1,0 +1,99 @@
+//! Divides the engine thread between the scan of a checkpoint and the updates. See `journal/endurance.md`.
+
+use latchdb_replication::{MILLISECOND, Micros};
+
+/// Holds a scan to between a tenth and a fifth of the engine thread.
+pub(crate) const STEP_INTERVAL: Micros = 900;
+/// Between these values of `Demand::log_fill_percent`, the interval falls from `STEP_INTERVAL` to `MIN_STEP_INTERVAL`.
+const ACCELERATION_START_PERCENT: u64 = 50;
+const ACCELERATION_END_PERCENT: u64 = 75;
+const MIN_STEP_INTERVAL: Micros = 300;
+/// While received batches wait, a checkpoint that nothing awaits takes only enough steps to finish at all.
+const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
+/// A saturated engine runs few and long turns, so one turn takes up to this many overdue steps.
+const MAX_STEPS_PER_TURN: u64 = 8;
+
+/// What competes for the engine thread in one turn.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// Whether truncation or durability waits for the checkpoint.
+    pub is_awaited: bool,
+    /// The result of `Replicator::get_log_fill_percent`.
+    pub log_fill_percent: u64,
+    /// Whether received batches wait to be applied.
+    pub has_backlog: bool,
+}
+
+pub(crate) struct CheckpointPacer {
+    next_step_at: Micros,
+}
+
+impl CheckpointPacer {
+    pub fn new(now: Micros) -> CheckpointPacer {
+        CheckpointPacer { next_step_at: now }
+    }
+
+    pub fn get_deadline(&self) -> Micros {
+        self.next_step_at
+    }
+
+    /// Returns the number of steps that the scan takes in the turn at `now`.
+    pub fn take_due_steps(&mut self, now: Micros, demand: Demand) -> u64 {
+        let Some(delay) = now.checked_sub(self.next_step_at) else { return 0 };
+        let excess_percent =
+            demand.log_fill_percent.min(ACCELERATION_END_PERCENT).saturating_sub(ACCELERATION_START_PERCENT);
+        let interval = STEP_INTERVAL
+            - (STEP_INTERVAL - MIN_STEP_INTERVAL) * excess_percent
+                / (ACCELERATION_END_PERCENT - ACCELERATION_START_PERCENT);
+        if demand.is_awaited || excess_percent > 0 {
+            self.next_step_at = now - delay % interval + interval;
+            return MAX_STEPS_PER_TURN.min(1 + delay / interval);
+        }
+        if demand.has_backlog && delay < BUSY_STEP_INTERVAL {
+            return 0;
+        }
+        self.next_step_at = now + interval;
+        1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SATURATED: Demand = Demand { is_awaited: false, log_fill_percent: 0, has_backlog: true };
+
+    /// Returns the steps of 900 ms, in turns of `turn_duration` microseconds.
+    fn count_steps(turn_duration: usize, demand: Demand) -> u64 {
+        let mut pacer = CheckpointPacer::new(1);
+        (0..=900 * MILLISECOND).step_by(turn_duration).map(|now| pacer.take_due_steps(now, demand)).sum()
+    }
+
+    #[test]
+    fn awaited_checkpoint_keeps_its_rate_in_a_saturated_engine() {
+        for turn_duration in [100, 1_000, 5_000] {
+            assert_eq!(count_steps(turn_duration, Demand { is_awaited: true, ..SATURATED }), 1_000);
+        }
+    }
+
+    #[test]
+    fn other_checkpoint_yields_to_a_backlog() {
+        assert!((40..=45).contains(&count_steps(100, SATURATED)));
+        assert_eq!(count_steps(100, Demand { has_backlog: false, ..SATURATED }), 1_000);
+    }
+
+    #[test]
+    fn rate_triples_as_the_log_fills() {
+        let step_counts =
+            [60, 75, 200].map(|log_fill_percent| count_steps(1_000, Demand { log_fill_percent, ..SATURATED }));
+        assert_eq!(step_counts, [1_364, 3_000, 3_000]);
+    }
+
+    #[test]
+    fn turn_after_a_pause_is_bounded() {
+        let demand = Demand { is_awaited: true, ..SATURATED };
+        let mut pacer = CheckpointPacer::new(0);
+        assert_eq!(pacer.take_due_steps(5_000 * MILLISECOND, demand), MAX_STEPS_PER_TURN);
+        assert_eq!(pacer.take_due_steps(5_000 * MILLISECOND, demand), 0);
+    }
+}
