@@ -35,6 +35,9 @@ enum Command {
         /// Add the keyspace `home_rounds`, which seals within this region
         #[arg(long)]
         home_region: Option<String>,
+        /// The failure that `wins` and `rounds` survive
+        #[arg(long, default_value = "failure_group", value_parser = ["failure_group", "region"])]
+        survives: String,
     },
     /// Create the keys of the workload
     Preload(PreloadOptions),
@@ -78,8 +81,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// Returns whether the benchmark passed its verification.
 async fn run_benchmark(Arguments { json, command }: Arguments) -> anyhow::Result<bool> {
     match command {
-        Command::Schema { home_region } => {
-            print!("{}", format_schema(home_region.as_deref()));
+        Command::Schema { home_region, survives } => {
+            print!("{}", format_schema(home_region.as_deref(), &survives));
             Ok(true)
         }
         Command::Preload(options) => print_report(&preload_dataset(&options).await?, json).map(|()| true),

@@ -116,6 +116,9 @@ struct StartArguments {
     /// At least 3. They are spread over three failure groups.
     #[arg(long, default_value_t = 3)]
     replicas_per_region: usize,
+    /// Add a spanning member to each region, for keyspaces with survives = "region". Needs at least 3 regions.
+    #[arg(long)]
+    spanning: bool,
     /// The schema file.
     #[arg(long, required_unless_present = "restore")]
     schema: Option<PathBuf>,
@@ -215,6 +218,7 @@ async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArgument
         backup_file: backup.as_ref().map(|backup| backup.path.clone()),
         regions: arguments.regions,
         replicas_per_region: arguments.replicas_per_region,
+        has_spanning_members: arguments.spanning,
         base_port: arguments.base_port,
         conditions: arguments.network.into(),
         is_secure: arguments.tls,

@@ -23,7 +23,9 @@ struct Fixture {
 
 impl Fixture {
     async fn start(regions: &[&str]) -> Fixture {
-        let cluster = TestCluster::start(BINARY, &ClusterOptions::new(regions, &format_schema(Some("eu")))).await;
+        let cluster =
+            TestCluster::start(BINARY, &ClusterOptions::new(regions, &format_schema(Some("eu"), "failure_group")))
+                .await;
         let directory = tempfile::tempdir().unwrap();
         let manifest = serde_json::to_vec(&cluster.load_manifest().unwrap()).unwrap();
         std::fs::write(directory.path().join("cluster.json"), manifest).unwrap();

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::string_literal::find_character_offset;
+use crate::survival::Survives;
 use crate::{
     Keyspace, KeyspaceDefinition, Schema, SchemaError, SealState, Trigger, TriggerCondition, TriggerDefinition,
 };
@@ -34,6 +35,7 @@ pub struct KeyspaceTable {
     pub requires_seal: bool,
     pub max_amount: Option<u64>,
     pub home_region: Option<String>,
+    pub(crate) survives: Option<Survives>,
     pub progress_cap: Option<u64>,
     pub progress_top: Option<u32>,
     #[serde(default)]
@@ -86,11 +88,11 @@ impl SchemaFile {
 }
 
 impl KeyspaceTable {
-    pub fn build_definition(&self) -> KeyspaceDefinition {
+    pub fn build_definition(&self, home_region: Option<String>) -> KeyspaceDefinition {
         KeyspaceDefinition {
             lattice_type: self.lattice_type.get_ref().clone(),
             is_sealable: self.sealable == Some(true),
-            home_region: self.home_region.clone(),
+            home_region,
             progress_cap: self.progress_cap,
         }
     }
@@ -165,14 +167,16 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 7] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 8] {
+        let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         [
             ("type", Some(quote_string(&self.get_declared_type().to_string()).to_string())),
             ("requires_seal", self.requires_seal.then(|| true.to_string())),
             ("max_amount", self.max_amount.map(|amount| amount.to_string())),
             ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
-            ("home_region", self.home_region.as_deref().map(|region| quote_string(region).to_string())),
+            ("survives", self.is_spanning().then(|| quote_string("region").to_string())),
+            ("home_region", home_region.map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
             ("progress_top", self.progress_top.map(|count| count.to_string())),
         ]
@@ -182,10 +186,15 @@ impl Keyspace {
 impl Schema {
     /// Returns a schema file with every definition. A retired keyspace appears only as a comment.
     pub fn format_toml(&self) -> String {
-        self.get_keyspaces().iter().map(|keyspace| self.format_keyspace(keyspace)).collect::<Vec<_>>().join("\n")
+        let has_spanning_keyspace = self.get_keyspaces().iter().any(Keyspace::is_spanning);
+        self.get_keyspaces()
+            .iter()
+            .map(|keyspace| self.format_keyspace(keyspace, has_spanning_keyspace))
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 
-    fn format_keyspace(&self, keyspace: &Keyspace) -> String {
+    fn format_keyspace(&self, keyspace: &Keyspace, has_spanning_keyspace: bool) -> String {
         if keyspace.is_retired {
             return format!("# retired: {}\n", keyspace.name);
         }
@@ -201,6 +210,8 @@ impl Schema {
         let settings =
             keyspace.list_settings().into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
         let triggers = self.iter_triggers(keyspace).map(|trigger| self.format_trigger(trigger));
+        let is_override = keyspace.overrides_spanning_default() && has_spanning_keyspace;
+        let settings = settings.chain(is_override.then(|| "survives = \"failure_group\"\n".to_owned()));
         std::iter::once(header).chain(settings).chain(triggers).collect()
     }
 

@@ -33,6 +33,7 @@ mod progress;
 mod schema;
 mod sealing;
 mod string_literal;
+mod survival;
 mod validate;
 
 pub use change::{KeyspaceDefinition, SchemaChange, TriggerCondition, TriggerDefinition};

@@ -1,20 +1,23 @@
 //! The changes that add a schema file to a schema.
 
+use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_lattice::LatticeType;
 
 use crate::file::{KeyspaceTable, SchemaFile, TriggerTable, format_condition};
+use crate::survival::HomeRegions;
 use crate::validate::{check_name, check_race_has_group, resolve_keyspace};
 use crate::{Keyspace, Schema, SchemaChange, SchemaError};
 
 impl Schema {
-    /// Returns the schema that the TOML `text` defines. `regions` lists the valid values of `home_region`.
+    /// Returns the schema that the TOML `text` defines. `regions` lists the valid values of `home_region`, and the
+    /// spanning region if the cluster has one.
     pub fn parse(text: &str, regions: &[String]) -> Result<Schema, SchemaError> {
-        Schema::default().build_plan(text, regions, None).map(|planner| planner.planned)
+        Schema::default().build_plan(text, HomeRegions::new(regions), None).map(|planner| planner.planned)
     }
 
     /// Parses the output of `format_toml`, whose home regions are known to be valid. Indexes are not preserved.
     pub fn parse_formatted(text: &str) -> Result<Schema, SchemaError> {
-        Schema::build_accepted_plan(text).map(|planner| planner.planned)
+        Schema::build_accepted_plan(text, false).map(|planner| planner.planned)
     }
 
     /// Returns the changes that add the definitions in the TOML `text` to this schema. A definition that the schema
@@ -28,20 +31,23 @@ impl Schema {
         regions: &[String],
         backfill: Option<bool>,
     ) -> Result<Vec<SchemaChange>, SchemaError> {
-        let planner = self.build_plan(text, regions, backfill)?;
+        let planner = self.build_plan(text, HomeRegions::new(regions), backfill)?;
         planner.planned.get_triggers()[self.get_triggers().len()..].iter().try_for_each(check_race_has_group)?;
         Ok(planner.changes)
     }
 
     /// Returns the changes that create the schema `text` of an existing cluster's genesis. It may have what
     /// `plan_changes` rejects: a home region that a restored cluster lacks, or a trigger with `first` and no group.
-    pub fn plan_genesis(text: &str) -> Result<Vec<SchemaChange>, SchemaError> {
-        Schema::build_accepted_plan(text).map(|planner| planner.changes)
+    /// `has_spanning_default` is whether the cluster for which `text` was written had spanning members from the start.
+    pub fn plan_genesis(text: &str, has_spanning_default: bool) -> Result<Vec<SchemaChange>, SchemaError> {
+        Schema::build_accepted_plan(text, has_spanning_default).map(|planner| planner.changes)
     }
 
-    fn build_accepted_plan(text: &str) -> Result<Planner, SchemaError> {
+    fn build_accepted_plan(text: &str, has_spanning_default: bool) -> Result<Planner, SchemaError> {
         let tables = SchemaFile::parse(text)?.keyspaces.into_values();
-        Schema::default().build_plan(text, &tables.filter_map(|table| table.home_region).collect::<Vec<_>>(), None)
+        let names =
+            Vec::from_iter(tables.filter_map(|table| table.home_region).chain([SPANNING_REGION_NAME.to_owned()]));
+        Schema::default().build_plan(text, HomeRegions { names: &names, has_spanning_default }, None)
     }
 
     /// Returns the changes that begin the move of `source` to `destination`, which the TOML `text` defines, or none if
@@ -67,11 +73,14 @@ impl Schema {
             return reject(format!("group {:?} is not active yet: repeat its `schema apply`", group.name));
         }
         let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
+        let regions = HomeRegions::new(regions);
         if !has_begun {
+            let inherits_trigger = !self.require_keyspace(source)?.trigger_indexes.is_empty();
+            let home_region = regions.resolve_home_region(destination, &table, None, inherits_trigger)?;
             planner.add_change(SchemaChange::BeginMove {
                 source: source.to_owned(),
                 destination: destination.to_owned(),
-                definition: table.build_definition(),
+                definition: table.build_definition(home_region),
             })?;
             planner.plan_amount_limit(destination, &table)?;
         }
@@ -93,7 +102,7 @@ impl Schema {
         Ok(changes)
     }
 
-    fn build_plan(&self, text: &str, regions: &[String], backfill: Option<bool>) -> Result<Planner, SchemaError> {
+    fn build_plan(&self, text: &str, regions: HomeRegions<'_>, backfill: Option<bool>) -> Result<Planner, SchemaError> {
         let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
         for (name, table) in &SchemaFile::parse(text)?.keyspaces {
             let is_new = self.find_keyspace(name.as_bytes()).is_none();
@@ -140,10 +149,17 @@ impl Planner {
         Ok(())
     }
 
-    fn plan_keyspace(&mut self, name: &str, table: &KeyspaceTable, regions: &[String]) -> Result<(), SchemaError> {
+    fn plan_keyspace(
+        &mut self,
+        name: &str,
+        table: &KeyspaceTable,
+        regions: HomeRegions<'_>,
+    ) -> Result<(), SchemaError> {
         check_name("keyspace", name)?;
         let reject = |reason| Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason });
-        let definition = table.build_definition();
+        let home_region =
+            regions.resolve_home_region(name, table, self.planned.find_keyspace(name.as_bytes()), false)?;
+        let definition = table.build_definition(home_region);
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
         requested.max_amount = table.max_amount;
         if table.requires_seal {
@@ -151,9 +167,6 @@ impl Planner {
         }
         if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
             return reject("sealable = false does not apply to slots, which always seal when full".to_owned());
-        }
-        if let Some(region) = table.home_region.as_ref().filter(|region| !regions.contains(region)) {
-            return reject(format!("home_region {region:?} is not a region: expected one of {regions:?}"));
         }
         if self.planned.find_keyspace(name.as_bytes()).is_none() {
             self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition })?;

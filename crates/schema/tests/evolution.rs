@@ -181,7 +181,7 @@ fn inactive_group_prevents_the_plan_of_a_move_but_not_its_replay() {
 fn existing_race_without_a_group_still_loads_and_can_be_applied_again() {
     let text = "keyspaces.wins = { type = 'tally', triggers.race = { at_least = 1, first = 3 } }";
     let mut schema = Schema::default();
-    Schema::plan_genesis(text).unwrap().iter().for_each(|change| schema.apply_change(change).unwrap());
+    Schema::plan_genesis(text, false).unwrap().iter().for_each(|change| schema.apply_change(change).unwrap());
     assert_eq!(schema.find_trigger("race").unwrap().winner_count, Some(3));
     assert_eq!(schema.plan_changes(text, &[], None), Ok(Vec::new()));
 }

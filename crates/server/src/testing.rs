@@ -27,6 +27,7 @@ impl TestDeployment {
             peer_address: format!("localhost:1{index}"),
             resp_address: format!("localhost:2{index}"),
             http_address: format!("localhost:3{index}"),
+            is_spanning: false,
             listen: None,
         };
         let topology = Topology { replicas: (0..3).map(build_replica).collect(), ..Topology::default() };

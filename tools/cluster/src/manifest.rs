@@ -52,6 +52,9 @@ pub struct LocalReplica {
     pub name: String,
     pub region: String,
     pub failure_group: String,
+    /// Whether it is a spanning member. For delays and faults, it belongs to `region` like any other.
+    #[serde(default, rename = "spanning")]
+    pub is_spanning: bool,
     pub resp_address: SocketAddr,
     pub http_address: SocketAddr,
     /// What other replicas connect to: the proxy, or `peer_listen_address` in a cluster without one.
@@ -73,6 +76,7 @@ impl LocalReplica {
             name: self.name.clone(),
             region: self.region.clone(),
             failure_group: self.failure_group.clone(),
+            is_spanning: self.is_spanning,
             peer_address: self.peer_address.to_string(),
             resp_address: self.resp_address.to_string(),
             http_address: self.http_address.to_string(),

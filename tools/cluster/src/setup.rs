@@ -22,6 +22,8 @@ pub struct ClusterOptions {
     pub regions: Vec<String>,
     /// Replica `N` of a region is named `REGION-N`, from 1. The failure groups `REGION-a` to `REGION-c` alternate.
     pub replicas_per_region: usize,
+    /// Whether each region also has a spanning member, named `REGION-spanning`. These follow all other replicas.
+    pub has_spanning_members: bool,
     /// The schema as TOML.
     pub schema: String,
     /// The first of consecutive ports, RESP ports first. `None` uses free ports.
@@ -43,6 +45,7 @@ impl ClusterOptions {
         ClusterOptions {
             regions: regions.iter().map(|region| region.as_ref().to_owned()).collect(),
             replicas_per_region: FAILURE_GROUPS.len(),
+            has_spanning_members: false,
             schema: schema.to_owned(),
             base_port: None,
             conditions: LinkConditions::default(),
@@ -73,8 +76,11 @@ impl ClusterOptions {
             }
             placements.extend((1..=*replicas_per_region).zip(FAILURE_GROUPS.iter().cycle()).map(|(number, group)| {
                 let (name, failure_group) = (format!("{region}-{number}"), format!("{region}-{group}"));
-                Placement { name, region: region.clone(), failure_group }
+                Placement { name, region: region.clone(), failure_group, is_spanning: false }
             }));
+        }
+        if self.has_spanning_members {
+            placements.extend(regions.iter().map(|region| Placement::new_spanning(region)));
         }
         match placements.iter().find(|placement| regions.contains(&placement.name)) {
             Some(placement) => {
@@ -91,6 +97,15 @@ pub struct Placement {
     pub name: String,
     pub region: String,
     pub failure_group: String,
+    pub is_spanning: bool,
+}
+
+impl Placement {
+    /// Returns the spanning member of `region`.
+    pub fn new_spanning(region: &str) -> Placement {
+        let name = format!("{region}-spanning");
+        Placement { region: region.to_owned(), failure_group: name.clone(), name, is_spanning: true }
+    }
 }
 
 pub(crate) fn get_deployment_path(directory: &Path) -> PathBuf {
@@ -110,6 +125,7 @@ pub(crate) fn allocate_replicas(
         name: placement.name,
         region: placement.region,
         failure_group: placement.failure_group,
+        is_spanning: placement.is_spanning,
         resp_address: resp[index],
         http_address: http[index],
         peer_address: peer[index],
@@ -171,6 +187,7 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
     Manifest::update(directory, |manifest| {
         let first_port = manifest.replicas.first().map(|replica| replica.resp_address.port());
         let comparisons = [
+            ("spanning", manifest.replicas.iter().any(|replica| replica.is_spanning) == options.has_spanning_members),
             (
                 "regions or replicas_per_region",
                 genesis.members.iter().map(|replica| &replica.name).eq(placements.iter().map(|replica| &replica.name)),

@@ -165,7 +165,10 @@ fn parse_writer(response: AdminResponse, route: &Route, home_region: Option<Stri
 
 fn parse_home_regions(schema: &str) -> Option<HashMap<Vec<u8>, Option<String>>> {
     let schema: toml::Table = schema.parse().ok()?;
-    let get_home_region = |keyspace: &toml::Value| Some(keyspace.get("home_region")?.as_str()?.to_owned());
+    let get_home_region = |keyspace: &toml::Value| match keyspace.get("survives").and_then(toml::Value::as_str) {
+        Some("region") => Some(latchdb_command::SPANNING_REGION_NAME.to_owned()),
+        _ => Some(keyspace.get("home_region")?.as_str()?.to_owned()),
+    };
     let keyspaces = schema.get("keyspaces")?.as_table()?;
     Some(keyspaces.iter().map(|(name, keyspace)| (name.clone().into_bytes(), get_home_region(keyspace))).collect())
 }

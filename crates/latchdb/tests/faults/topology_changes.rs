@@ -20,7 +20,16 @@ async fn change_topology(run: &Run, action: &str, replica: &TopologyReplica) -> 
 fn define_rejected_replica(region: &str) -> TopologyReplica {
     let [peer_address, resp_address, http_address] = [1, 2, 3].map(|port| format!("new.invalid:{port}"));
     let [name, region, failure_group] = ["new", region, "a"].map(str::to_owned);
-    TopologyReplica { name, region, failure_group, peer_address, resp_address, http_address, listen: None }
+    TopologyReplica {
+        name,
+        region,
+        failure_group,
+        peer_address,
+        resp_address,
+        http_address,
+        is_spanning: false,
+        listen: None,
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 //! What initialization fixes for a cluster.
 
 use latchdb_command::admin::MemberDefinition;
-use latchdb_command::{ClusterId, StreamId};
+use latchdb_command::{ClusterId, SPANNING_REGION_NAME, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
@@ -23,7 +23,24 @@ pub struct Genesis {
     pub schema: String,
 }
 
+/// Ends the schema of a cluster that was created with spanning members. A restore keeps the schema and replaces the members,
+/// so the default of `survives` cannot be derived from those.
+const SPANNING_DEFAULT_LINE: &str = "\n# latchdb: created with spanning members\n";
+
 impl Genesis {
+    /// Call it once, for a new cluster.
+    pub fn record_spanning_default(&mut self) {
+        if self.members.iter().any(|member| member.region == SPANNING_REGION_NAME) {
+            self.schema.push_str(SPANNING_DEFAULT_LINE);
+        } else if self.has_spanning_default() {
+            self.schema.push('\n');
+        }
+    }
+
+    pub(crate) fn has_spanning_default(&self) -> bool {
+        self.schema.ends_with(SPANNING_DEFAULT_LINE)
+    }
+
     /// Call it once, for a new cluster.
     pub fn enable_keyed_event_hash(&mut self) {
         self.schema.insert_str(0, KEYED_EVENT_HASH_LINE);
@@ -35,7 +52,8 @@ impl Genesis {
 
     /// Returns the schema file from which the cluster was initialized.
     pub fn get_schema_text(&self) -> &str {
-        self.schema.strip_prefix(KEYED_EVENT_HASH_LINE).unwrap_or(&self.schema)
+        let text = self.schema.strip_prefix(KEYED_EVENT_HASH_LINE).unwrap_or(&self.schema);
+        text.strip_suffix(SPANNING_DEFAULT_LINE).unwrap_or(text)
     }
 
     /// Returns the name and the genesis stream of each initial region, indexed by `RegionId`.

@@ -6,6 +6,7 @@
 pub(crate) mod genesis;
 pub(crate) mod join_catalog;
 pub(crate) mod operations;
+mod spanning_members;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -151,6 +152,8 @@ pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
 
 /// Checks the members and the schema of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
+    spanning_members::check_spanning_members([].iter(), &genesis.members, WireVersions::SUPPORTED.newest)
+        .map_err(StartError::Failed)?;
     let (catalog, _, _) = Catalog::load_genesis(&Genesis { schema: String::new(), ..genesis.clone() })?;
     Schema::default()
         .plan_changes(genesis.get_schema_text(), &catalog.regions, None)
@@ -201,7 +204,9 @@ impl Catalog {
         if genesis.has_keyed_event_hash() {
             store.enable_keyed_event_hash();
         }
-        for change in Schema::plan_genesis(genesis.get_schema_text()).map_err(describe_schema_error)? {
+        for change in Schema::plan_genesis(genesis.get_schema_text(), genesis.has_spanning_default())
+            .map_err(describe_schema_error)?
+        {
             store.apply_schema_change(&change).map_err(describe_schema_error)?;
         }
         Ok((catalog, membership, store))

@@ -100,6 +100,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
         }
         None => {
             genesis.enable_keyed_event_hash();
+            genesis.record_spanning_default();
             validate_genesis(&genesis)?;
             encode_initial_catalog()
         }
@@ -315,17 +316,19 @@ impl ClusterDirectory {
         permits.retain(|permit| !member_names.contains(&permit.name.as_str()));
         successors.retain(|replica| {
             initial_member_names.contains(&replica.name)
-                && permits.iter().filter(|permit| permit.region == replica.region).count() >= INITIAL_MEMBERS_PER_REGION
+                && permits.iter().filter(|permit| permit.region == replica.to_member().region).count()
+                    >= INITIAL_MEMBERS_PER_REGION
         });
         for replica in successors.iter().filter(|replica| !self.path.join(get_permit_path(&replica.name)).exists()) {
             self.create_permit(replica)?;
         }
-        permits.retain(|permit| successors.iter().any(|replica| replica.region == permit.region));
+        permits.retain(|permit| successors.iter().any(|replica| replica.to_member().region == permit.region));
         permits.iter().try_for_each(Permit::remove_file)
     }
 
     fn create_permit(&self, replica: &TopologyReplica) -> Result<(), ServerError> {
-        let TopologyReplica { name, region, resp_address, .. } = replica.clone();
+        let (name, region, resp_address) =
+            (replica.name.clone(), replica.to_member().region, replica.resp_address.clone());
         let (path, cluster_id) = (self.path.join(get_permit_path(&name)), self.genesis.cluster_id.to_string());
         let (permit, directory) =
             (Permit { path, cluster_id, name, region, resp_address }, self.path.join(PERMITS_DIRECTORY));

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
+use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_replica::Settings;
 use rustls::pki_types::ServerName;
@@ -34,7 +35,12 @@ pub struct Topology {
 pub struct TopologyReplica {
     pub name: String,
     pub region: String,
+    /// A spanning member needs none, since its whole region counts as one.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub failure_group: String,
+    /// Whether it is a member of the spanning region. `region` then says where it stands.
+    #[serde(default, rename = "spanning", skip_serializing_if = "is_default")]
+    pub is_spanning: bool,
     pub peer_address: String,
     pub resp_address: String,
     pub http_address: String,
@@ -81,12 +87,11 @@ impl Topology {
 
 impl TopologyReplica {
     pub fn to_member(&self) -> MemberDefinition {
-        MemberDefinition {
-            name: self.name.clone(),
-            region: self.region.clone(),
-            failure_group: self.failure_group.clone(),
-            peer_address: self.peer_address.clone(),
-        }
+        let (region, failure_group) = match self.is_spanning {
+            true => (SPANNING_REGION_NAME.to_owned(), self.region.clone()),
+            false => (self.region.clone(), self.failure_group.clone()),
+        };
+        MemberDefinition { name: self.name.clone(), region, failure_group, peer_address: self.peer_address.clone() }
     }
 
     /// Checks the addresses, and that `name` is usable as a directory name and as a DNS label in a certificate.
@@ -101,6 +106,12 @@ impl TopologyReplica {
             let expected =
                 "name must have 1 to 63 characters from a-z, 0-9, '_' and '-', and not start or end with '-'";
             return Err(self.build_error(expected.to_owned()));
+        }
+        if self.region == SPANNING_REGION_NAME {
+            return Err(self.build_error(format!("region {SPANNING_REGION_NAME:?} is reserved: use spanning = true")));
+        }
+        if self.failure_group.is_empty() && !self.is_spanning {
+            return Err(self.build_error("failure_group is missing or empty".to_owned()));
         }
         self.parse_addresses().map(drop)
     }

@@ -21,10 +21,12 @@ pub const FEEDS: [Feed; 3] = [
 ];
 
 /// Returns the schema as TOML. With `home_region`, it has a keyspace for rounds that seal within that region.
-pub fn format_schema(home_region: Option<&str>) -> String {
+/// `survives` is the setting of `wins` and `rounds`.
+pub fn format_schema(home_region: Option<&str>, survives: &str) -> String {
     let mut schema = format!(
         r#"[keyspaces.wins]
 type = "tally({TALLY_CAP})"
+survives = "{survives}"
 triggers.prize = {{ at_least = {TALLY_CAP}, groups = ["payer"] }}
 
 [keyspaces.shots]
@@ -38,12 +40,14 @@ type = "map(max)"
 
 [keyspaces.rounds]
 type = "slots({SLOT_COUNT})"
+survives = "{survives}"
 triggers.round_sealed = {{ outcome = "sealed", groups = ["brackets"] }}
 triggers.round_disputed = {{ outcome = "conflict", groups = ["referee"] }}
 
 # One key for each preload and run, so that a later run can model what they wrote.
 [keyspaces.runs]
 type = "slots(1)"
+survives = "failure_group"
 
 # Only `bench commands` uses these.
 [keyspaces.fastest]
@@ -55,9 +59,11 @@ type = "set"
 [keyspaces.podium]
 type = "top(10)"
 sealable = true
+survives = "failure_group"
 
 [keyspaces.duels]
 type = "slots(1)"
+survives = "failure_group"
 triggers.duel_sealed = {{ outcome = "sealed", groups = ["judge"] }}
 "#
     );

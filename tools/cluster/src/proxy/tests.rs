@@ -21,6 +21,7 @@ impl Fixture {
         let destination = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (proxy_address, address) = (listener.local_addr().unwrap(), destination.local_addr().unwrap());
         let replicas = ["eu", "us"].map(|region| LocalReplica {
+            is_spanning: false,
             name: format!("{region}-1"),
             region: region.into(),
             failure_group: "a".into(),

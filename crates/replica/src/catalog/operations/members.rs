@@ -8,6 +8,7 @@ use latchdb_replication::VoterChange;
 
 use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Step};
+use crate::catalog::spanning_members::check_spanning_members;
 use crate::catalog::{CatalogChange, TIE_LOSER_WIRE_VERSION};
 use crate::membership::region_departure::find_other_region;
 use crate::outbox::Outbox;
@@ -43,6 +44,11 @@ pub(super) fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefiniti
     if added.is_empty() {
         return Ok(Step::Done);
     }
+    check_spanning_members(
+        membership.list_members().map(|id| catalog.get_member(id)),
+        &added,
+        state.get_wire_version(),
+    )?;
     catalog.validate_members(&added)?;
     for (region, name) in membership.list_regions().zip(catalog.get_regions()) {
         let joining = added.iter().filter(|replica| replica.region == *name);
