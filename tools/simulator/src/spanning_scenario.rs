@@ -16,7 +16,7 @@ pub const FIRST_SPANNING_SEED: u64 = 1_000_000_000;
 /// `KEYSPACES`, each with a home region if it can seal or has a trigger.
 static HOME_KEYSPACES: LazyLock<Vec<Keyspace>> = LazyLock::new(|| {
     let add_home = |&(keyspace, _): &(&Keyspace, u32)| Keyspace {
-        has_home_region: keyspace.is_closable() || keyspace.has_race(),
+        has_home_region: keyspace.is_closable() || !keyspace.triggers.is_empty(),
         ..*keyspace
     };
     KEYSPACES.iter().map(add_home).collect()

@@ -151,7 +151,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
             members.push(define_spanning_member(members.len(), &format!("r{region}")));
         }
         if options.survives_region {
-            schema += "keyspaces.wins.sealable = true\nkeyspaces.wins.home_region = \"$spanning\"\nkeyspaces.rounds.home_region = \"$spanning\"\n";
+            schema += "keyspaces.wins.survives = \"region\"\nkeyspaces.rounds.survives = \"region\"\n";
         }
     }
     let mut settings = Settings::default();

@@ -1,5 +1,7 @@
 //! The keyspaces from which a schedule draws its schema.
 
+use latchdb_command::SPANNING_REGION_NAME;
+
 /// The type at the end of a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leaf {
@@ -204,7 +206,9 @@ impl Keyspace {
             let is_round = matches!(self.leaves[0].1, Leaf::Slots { .. });
             text += if is_round { "requires_seal = true\n" } else { "sealable = true\n" };
         }
-        if self.has_home_region {
+        if self.has_home_region && home_region == SPANNING_REGION_NAME {
+            text += "survives = \"region\"\n";
+        } else if self.has_home_region {
             text += &format!("home_region = \"{home_region}\"\n");
         }
         if self.has_progress_cap {
