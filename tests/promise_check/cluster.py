@@ -173,6 +173,8 @@ class Cluster:
 
     def stop_cluster(self) -> None:
         self.kill_replicas(self.replicas)
+        for replica in self.replicas:
+            replica.is_removed = True  # After an exception, a fault task could otherwise start it again.
         subprocess.run(
             [self.binary, "cluster", "--directory", self.directory, "stop"],
             capture_output=True,

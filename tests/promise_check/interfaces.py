@@ -68,7 +68,7 @@ class HttpInterface(Interface):
         except (OSError, asyncio.IncompleteReadError):
             return [NO_REPLY] * len(commands), token
         if "results" not in body:
-            return [build_error(**body["error"])] * len(commands), token
+            return [build_error(body["error"]["code"], body["error"]["message"])] * len(commands), token
         return list(map(self.convert_result, body["results"])), body.get("token") or token
 
     async def post_json(self, replica: Replica, path: str, body: Item) -> Item:
@@ -116,7 +116,7 @@ class HttpInterface(Interface):
             case "feed":
                 events = [[event["key"], event["event_id"], event.get("position")] for event in result["events"]]
                 return build_feed_page(result["cursor"], events)
-        return build_error(**result["error"])
+        return build_error(result["error"]["code"], result["error"]["message"])
 
 
 class PythonInterface(Interface):
