@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 
 from fault_steps import partition_network
 from harness import Cluster, wait_until
+from membership_changes import get_cluster_directory, register_replicas, write_topology
 from resp import Command, Error, Reply
 
 PORTS_PER_REPLICA = 4
@@ -30,8 +31,23 @@ def start_spanning_cluster(
     cluster: Cluster, regions: str = "eu,us,ap", *options: object, schema: str = REGION_SCHEMA, round_trip_ms: int = 40
 ) -> None:
     cluster.start_regions(regions, "--spanning", "--round-trip-ms", round_trip_ms, *options, schema=schema)
-    used_port_count = PORTS_PER_REPLICA * len(cluster.replicas) + 1
-    cluster.free_ports = iter(range(cluster.base_port + used_port_count, cluster.base_port + 100))
+    skip_used_ports(cluster)
+
+
+def skip_used_ports(cluster: Cluster) -> None:
+    """Over nine replicas need more ports than `Cluster` reserves for them."""
+    first_free_port = cluster.base_port + PORTS_PER_REPLICA * len(cluster.replicas) + 1
+    cluster.free_ports = iter([port for port in cluster.free_ports if port >= first_free_port])
+
+
+def add_spanning_members(cluster: Cluster, at: str, regions: dict[str, str]) -> None:
+    """Adds and starts the replicas that are the keys of `regions`. The first of a cluster then need `bootstrap`."""
+    entries = [write_topology(cluster, region, {name: region}).read_text() for name, region in regions.items()]
+    topology = cluster.write_file("spanning.toml", "".join(f"{entry}\nspanning = true\n" for entry in entries))
+    directory = get_cluster_directory(cluster)
+    cluster.run_latchdb("replica", "add", "--topology", topology, "--cluster-directory", directory, at=at)
+    register_replicas(cluster, *regions)
+    cluster.start_replicas(*regions)
 
 
 def list_names(cluster: Cluster, *regions: str) -> list[str]:
