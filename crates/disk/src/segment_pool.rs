@@ -15,8 +15,9 @@ use crate::{File, FileSystem, segment};
 const INITIAL_SEGMENT_BYTES: u64 = 16 << 10;
 const GROWTH_FACTOR: u64 = 4;
 
-/// The maximum number of retired segments that are kept for reuse, which saves writing zeros.
-const MAX_SPARE_COUNT: usize = 4;
+/// The maximum number of retired segments that are kept for reuse, which saves writing zeros. One truncation at
+/// peak load retires about this many. Segments and spares together never exceed the greatest size that the log has had.
+const MAX_SPARE_COUNT: usize = 48;
 
 pub(crate) const SPARE_PREFIX: &str = "spare-";
 

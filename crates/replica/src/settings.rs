@@ -12,11 +12,12 @@ pub struct Settings {
     /// At this size of the store, updates that allocate are refused. The server derives a default from the machine.
     pub memory_limit_bytes: Option<u64>,
     /// At this size of the store, cold data moves to disk. The default and the maximum are 70% of `memory_limit_bytes`.
+    /// Unless it is set, idle data moves earlier.
     pub eviction_threshold_bytes: Option<u64>,
     /// A changed state is checkpointed after between one and two times this interval, which is longer by
     /// its own length for every 6 million keys in memory.
     pub checkpoint_interval_ms: u64,
-    /// A checkpoint also starts when the log has grown by this much since the last one, and by the size of that one.
+    /// A checkpoint also starts when the log has grown by this much since the last one, and by three times its size.
     pub checkpoint_log_bytes: u64,
     pub log_segment_bytes: u64,
     /// The size of the updates that may wait for a batch. Beyond it, updates get `OVERLOADED`.

@@ -22,6 +22,8 @@ use crate::wire::version::WireVersions;
 
 /// The interval between checkpoints doubles at this many keys, so that their share of the CPU stays near 1%.
 const KEYS_PER_INTERVAL: u64 = 6_000_000;
+/// The log must grow by this many times the size of a checkpoint to cause the next, which bounds their share of the writes.
+const LOG_GROWTH_FACTOR: u64 = 3;
 /// About 4 MiB of chunks, so that the scan continues while the checkpoint thread syncs.
 const MAX_PENDING_COMMAND_COUNT: usize = 64;
 /// The delay of a checkpoint that truncation or durability is waiting for.
@@ -114,7 +116,7 @@ pub(crate) struct Checkpointer {
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
     log_fill_percent: u64,
-    /// The uncompressed size of the last complete checkpoint. The log must grow by as much to cause another.
+    /// The uncompressed size of the last complete checkpoint.
     checkpointed_bytes: u64,
     /// The value of `ColdStatistics::flushed_bytes` when the last checkpoint began.
     checkpointed_flush_bytes: u64,
@@ -233,7 +235,7 @@ impl Checkpointer {
         let flushed_bytes = state.get_store().get_cold_statistics().flushed_bytes - self.checkpointed_flush_bytes;
         let is_due = self.due_at <= Some(state.get_time())
             || flushed_bytes > state.get_store().get_statistics().memory_bytes
-            || self.log_growth >= self.checkpoint_log_bytes.max(self.checkpointed_bytes);
+            || self.log_growth >= self.checkpoint_log_bytes.max(LOG_GROWTH_FACTOR * self.checkpointed_bytes);
         if is_due && state.can_take_snapshot() {
             self.begin_checkpoint(state, outbox, deltas);
         }

@@ -15,14 +15,19 @@ use crate::settings::Settings;
 
 /// From this wire version on, cold files can have the open keys of a sealed keyspace.
 const SEALED_EVICTION_WIRE_VERSION: u16 = 5;
+/// A smaller store is checkpointed and loaded within a fraction of a second, so it gains nothing from cold files.
+const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
 
 impl ReplicatedState {
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
         self.store.enable_eviction(file_system, settings.get_eviction_threshold(), settings.get_disk_reserve());
         self.store.set_max_install_bytes(settings.memory_limit_bytes.unwrap_or(0) / 100 * MAX_INSTALL_PERCENT);
+        let is_default = settings.eviction_threshold_bytes.is_none();
+        if is_default {
+            self.store.enable_routine_eviction(MIN_ROUTINE_EVICTION_BYTES);
+        }
         if settings.memory_limit_bytes.is_some() {
             // The default threshold follows the machine's memory, and says nothing of how large a small store will be.
-            let is_default = settings.eviction_threshold_bytes.is_none();
             self.store.enable_early_disk_check(if is_default { settings.get_eviction_threshold() / 2 } else { 0 });
         }
     }

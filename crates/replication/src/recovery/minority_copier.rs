@@ -52,7 +52,7 @@ impl MinorityCopier {
     pub fn write_copies(&mut self, view: &ClusterView, outbox: &mut Outbox, held: &mut HeldStreams) {
         let Some(last_index) = self.queue.iter().rposition(|(_, batch)| !batch.payload.is_empty()) else { return };
         // The rest of the log is reserved for commits.
-        let mut available_bytes = (view.settings.log_limit_bytes / 4).saturating_sub(held.get_byte_count(|_| true));
+        let mut available_bytes = (view.settings.log_limit_bytes / 4 * 3).saturating_sub(held.get_byte_count(|_| true));
         for batch in std::iter::from_fn(|| self.pop_batch()).take(last_index + 1) {
             if let Some(remaining_bytes) = available_bytes.checked_sub(batch.get_size())
                 && let Some(state) = view.table.get_stream(batch.stream)

@@ -25,6 +25,8 @@ const RETENTION_PERIOD: Micros = 10 * SECOND;
 const MAX_RETAINED_BYTES: usize = 64 << 20;
 /// One member in this many checkpoints at a time.
 const ROTATION_LENGTH: usize = 8;
+/// Checkpoints are requested at this share of a limit. A lower one costs disk writes, and a higher one leaves them less time.
+const FILLING_PERCENT: u64 = 40;
 
 #[derive(Default)]
 pub(crate) struct Truncator {
@@ -129,7 +131,8 @@ pub(crate) fn compute_log_fill_percent(view: &ClusterView, held: &HeldStreams) -
 
 /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.
 fn is_log_filling(view: &ClusterView, held: &HeldStreams) -> bool {
-    held.get_byte_count(|_| true) > view.settings.log_limit_bytes / 4
+    compute_log_fill_percent(view, held) >= FILLING_PERCENT
+        || held.get_byte_count(|_| true) > view.settings.log_limit_bytes / 100 * FILLING_PERCENT as usize
 }
 
 /// The rotation is then too slow, or a member cannot checkpoint, so all members are asked at once.

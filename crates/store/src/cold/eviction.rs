@@ -1,8 +1,9 @@
 //! Frees memory in batches: it selects keys, waits until a file has them, and then releases them.
 //!
-//! A cursor rotates through the keyspaces while the store is over its threshold. A closed key leaves with its entry once
-//! no group needs its events, and until then keeps a stub. An open tally keeps a stub. In a sealed keyspace, an open key
-//! leaves like a closed one. The tables are compacted at the end of their keyspace.
+//! A cursor rotates through the keyspaces while the store is over its threshold, and once in each period of `routine`. A
+//! closed key leaves with its entry once no group needs its events, and until then keeps a stub. An open tally keeps a stub.
+//! An abandoned round, and an open key of a sealed keyspace, leave like a closed one. The tables are compacted at the end of
+//! their keyspace.
 //!
 //! A scan reads the files that existed at its start, so whatever its walk has yet to report stays in memory. That excludes
 //! all later growth, so even scans that never pause cannot make memory fill.
@@ -15,6 +16,7 @@ use latchdb_lattice::LatticeType;
 use latchdb_schema::{SealState, Trigger};
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
+use super::routine::{ABANDONMENT_PERIOD_COUNT, is_routine_victim};
 use super::{ColdLane, Series, Task};
 use crate::finality::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::cell::Cell;
@@ -102,6 +104,16 @@ impl Store {
         is_sealed && self.cold.can_evict_sealed_keyspaces && keyspace.layout == Layout::Cell
     }
 
+    /// The next fill of such a round costs a read at every replica. The shorter memory is, the sooner that is worth it.
+    fn is_round_abandoned(&self, keyspace: &Keyspace, cell: &Cell, epoch: Epoch) -> bool {
+        let idle_epoch = match self.cold.is_over_threshold() {
+            true if self.cold.eviction.is_full_scan => self.cold.eviction.period_epochs[0],
+            true => self.cold.routine.get_idle_epoch(1),
+            false => self.cold.routine.get_idle_epoch(ABANDONMENT_PERIOD_COUNT),
+        };
+        epoch < idle_epoch && self.cold.can_evict_sealed_keyspaces && is_round_incomplete(&keyspace.definition, cell)
+    }
+
     pub fn get_eviction_error(&self) -> Option<&std::io::Error> {
         self.cold.eviction.write_error.as_ref().filter(|_| self.cold.is_over_threshold())
     }
@@ -119,14 +131,15 @@ impl Store {
         }
     }
 
-    /// Whether the store is well over its eviction threshold.
-    pub fn is_eviction_urgent(&self) -> bool {
-        self.cold.is_urgent()
+    /// A routine rotation has time to wait, and would otherwise skip the keys that a scan has yet to report.
+    fn is_waiting_for_scan(&self) -> bool {
+        !self.cold.is_over_threshold()
+            && self.observers.scans.has_unvisited_tables(&self.keyspaces[self.cold.eviction.keyspace_index])
     }
 
     fn is_eviction_due(&self) -> bool {
         let (time, memory_bytes) = self.cold.eviction.resume_at;
-        self.cold.is_over_threshold()
+        (self.cold.is_over_threshold() || self.cold.routine.is_rotation_due())
             && !self.cold.pacing.is_deferring()
             && (self.wall_clock >= time || self.cold.memory_bytes >= memory_bytes)
     }
@@ -143,11 +156,13 @@ impl Store {
             eviction.period_epochs = [eviction.period_epochs[1], epoch];
             eviction.period_end = self.wall_clock.saturating_add(IDLE_PERIOD);
         }
+        self.advance_routine_period();
         let is_ready = match &self.cold.eviction.phase {
             Phase::Idle => self.is_eviction_due(),
             Phase::Writing(task) => task.is_finished(),
             Phase::Selecting { .. } | Phase::Releasing(_) | Phase::Compacting => true,
         };
+        let is_ready = is_ready && !self.is_waiting_for_scan();
         self.cold.eviction.phase = match is_ready.then(|| std::mem::take(&mut self.cold.eviction.phase))? {
             Phase::Idle => self.begin_batch(),
             Phase::Writing(task) => self.finish_flush(task.take_result()?),
@@ -191,7 +206,8 @@ impl Store {
         eviction.keyspace_index = CATALOG_INDEX as usize;
         let should_stop_waiting = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
         self.cold.eviction.is_full_scan = should_stop_waiting && self.cold.is_urgent();
-        if should_stop_waiting {
+        self.cold.routine.finish_rotation();
+        if should_stop_waiting && self.cold.is_over_threshold() {
             self.pause_eviction();
         }
         Phase::Idle
@@ -203,6 +219,7 @@ impl Store {
         let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
         let (can_have_stub, can_leave) = match keyspace.get_type() {
             _ if residency == Residency::Unknown => (false, false),
+            _ if !self.cold.is_over_threshold() && !is_routine_victim(keyspace, cell, residency) => (false, false),
             lattice_type if is_closed => {
                 [!lattice_type.has_counter() || self.can_evict_counters(keyspace, cell); 2].into()
             }
@@ -213,7 +230,7 @@ impl Store {
                 let min_bytes = if self.cold.eviction.is_full_scan { 1 } else { MIN_TALLY_BYTES };
                 (residency == Residency::Stored || freed_bytes >= min_bytes, self.can_open_keys_leave(keyspace))
             }
-            _ if !self.can_open_keys_leave(keyspace) => (false, false),
+            _ if !self.can_open_keys_leave(keyspace) => (false, self.is_round_abandoned(keyspace, cell, entry.epoch)),
             _ => (freed_bytes > 0 && !is_round_incomplete(&keyspace.definition, cell), true),
         };
         // A new record would make the load of the key start again.
@@ -291,7 +308,11 @@ impl Store {
     fn select_victims(&mut self, mut victims: Vec<Victim>, mut freed_bytes: usize) -> Phase {
         let Eviction { keyspace_index, cursor, period_epochs: [idle_epoch, _], .. } = self.cold.eviction;
         let (keyspace, batch_bytes) = (&self.keyspaces[keyspace_index], self.get_batch_bytes() as usize);
-        let epochs = 0..if self.cold.is_urgent() { Epoch::MAX } else { idle_epoch };
+        let epochs = 0..match self.cold.is_over_threshold() {
+            true if self.cold.is_urgent() => Epoch::MAX,
+            true => idle_epoch,
+            false => self.cold.routine.get_idle_epoch(1),
+        };
         let (mut cursor, mut budget, mut cell_indexes) = (cursor.unwrap_or(0), STEP_COST, Vec::new());
         let is_at_end = keyspace.table.visit_entries(&mut cursor, epochs, &mut budget, |id, entry| {
             let Some((victim, size)) = self.examine_entry(keyspace, id, entry) else { return EXAMINATION_COST };
@@ -387,7 +408,7 @@ impl Store {
         };
         let can_leave = |(group_index, epoch)| {
             group_indexes.binary_search(&group_index).is_ok()
-                && !self.observers.scans.is_acknowledgement_needed(keyspace, epoch)
+                && !self.observers.scans.is_acknowledgement_needed(keyspace, group_index, epoch)
         };
         let mut deferred_groups = self.cold.eviction.deferred_groups.clone();
         deferred_groups.retain(|index| group_indexes.binary_search(index).is_err());

@@ -98,9 +98,12 @@ fn sum_sizes(files: &[Arc<ColdFile>]) -> u64 {
 }
 
 impl Store {
-    /// Returns the free space of the disk, once the store has measured it.
+    /// Returns the free space of the disk, once the store has measured it. With its files, the store must have the size of
+    /// `enable_early_disk_check`.
     pub fn get_available_disk_bytes(&self) -> Option<u64> {
-        self.cold.files.available_bytes
+        let min_bytes = self.cold.disk_check_bytes.unwrap_or(0);
+        let available_bytes = self.cold.files.available_bytes;
+        available_bytes.filter(|_| self.cold.memory_bytes + self.get_cold_statistics().file_bytes >= min_bytes)
     }
 
     /// Whether a new checkpoint would allow a cold file to be deleted.

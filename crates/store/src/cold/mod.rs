@@ -1,4 +1,4 @@
-//! Keeps closed keys, their acknowledged events and the event IDs of tallies on disk, once memory is short.
+//! Keeps closed keys, their acknowledged events and the event IDs of tallies on disk, once they are idle or memory is short.
 //!
 //! **The value of a key is the join of its cell in memory and its newest cold record.** So batches and snapshots are
 //! joined into memory without a read. Whatever judges a value (a query, validation or a trigger) first asks
@@ -9,6 +9,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `eviction` | Selects keys, and frees them once they are on disk |
+//! | `routine` | When and what to evict while memory is not short |
 //! | `flush` | Writes the selected keys to a new file |
 //! | `load` | Brings requested keys back |
 //! | `read_cache` | Bounds the keys that requests have loaded |
@@ -32,6 +33,7 @@ mod manifest;
 mod pacing;
 mod read_cache;
 mod record;
+mod routine;
 mod scan;
 mod spool;
 mod sweep;
@@ -52,6 +54,7 @@ use pacing::Pacing;
 pub use read_cache::CachedKeys;
 use read_cache::Pins;
 pub use record::{Record, Series, decode_stub, encode_stub};
+use routine::Routine;
 pub use scan::ColdScan;
 pub use spool::{Spool, SpoolRange};
 use sweep::Sweeps;
@@ -97,6 +100,7 @@ pub struct ColdTier {
     pub installation: Installation,
     stamps: StampMap,
     eviction: Eviction,
+    routine: Routine,
     pacing: Pacing,
     loads: Loads,
     pins: Pins,
@@ -141,8 +145,8 @@ impl Store {
         self.cold.disk_check_bytes = Some(memory_bytes);
     }
 
-    /// Lets the keys of a sealed keyspace leave memory although they are not closed. Release 0.2.0 would compute a wrong
-    /// digest from their records.
+    /// Lets abandoned rounds and the keys of a sealed keyspace leave memory although they are not closed. Release 0.2.0
+    /// would compute a wrong digest from their records.
     pub fn enable_sealed_keyspace_eviction(&mut self) {
         self.cold.can_evict_sealed_keyspaces = true;
     }

@@ -69,7 +69,7 @@ enum Action {
         lag: u64,
     },
     Check,
-    /// Lets the node evict everything, or stops that.
+    /// Lets the node evict everything, or only idle keys.
     SetEviction(bool),
     ExecuteColdJob(Index),
     FinishEviction,
@@ -258,6 +258,8 @@ impl Cluster {
             Action::SetEviction(is_enabled) => {
                 let Node { replica, disk, .. } = &mut self.nodes[index];
                 replica.enable_eviction(disk.clone(), if is_enabled { 0 } else { u64::MAX }, 0);
+                replica.enable_sealed_keyspace_eviction();
+                replica.enable_routine_eviction(0);
             }
             Action::ExecuteColdJob(choice) => self.nodes[index].replica.execute_one_cold_job(choice),
             Action::FinishEviction => self.nodes[index].replica.finish_eviction(),

@@ -15,6 +15,7 @@ mod queries;
 mod races;
 mod recovery;
 mod request_order;
+mod routine_eviction;
 mod rulings;
 mod scans;
 mod sealing;

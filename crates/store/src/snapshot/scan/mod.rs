@@ -90,6 +90,10 @@ impl Walk {
             && (TableId::Keyspace(keyspace_index).get_ordinal(), id) >= (self.ordinal, self.cursor)
     }
 
+    fn has_passed(&self, table: TableId) -> bool {
+        self.ordinal > table.get_ordinal()
+    }
+
     fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
         keyspace.retirement_epoch.is_none_or(|epoch| epoch >= self.start_epoch)
     }
@@ -251,9 +255,22 @@ impl Scans {
         self.iter_keyspace_walks(keyspace).next().is_some()
     }
 
-    /// Whether a scan may still look up an acknowledgement in `keyspace` that has the stamp `epoch`.
-    pub fn is_acknowledgement_needed(&self, keyspace: &Keyspace, epoch: Epoch) -> bool {
-        self.iter_keyspace_walks(keyspace).any(|walk| (walk.since..walk.start_epoch).contains(&epoch))
+    /// Whether a walk has yet to finish the table of `keyspace`, or that of one of its groups.
+    pub fn has_unvisited_tables(&self, keyspace: &Keyspace) -> bool {
+        self.iter_keyspace_walks(keyspace).any(|walk| {
+            let mut group_indexes = keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes);
+            !walk.has_passed(keyspace.get_table_id())
+                || group_indexes.any(|&index| !walk.has_passed(TableId::Group(index)))
+        })
+    }
+
+    /// Whether a scan may still look up an acknowledgement in `keyspace` that has the stamp `epoch`. A digest also does
+    /// that when it reports a key, so its position does not matter.
+    pub fn is_acknowledgement_needed(&self, keyspace: &Keyspace, group_index: u32, epoch: Epoch) -> bool {
+        let snapshots = self.snapshots.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk);
+        let digests = self.digests.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk);
+        let mut walks = snapshots.filter(|walk| !walk.has_passed(TableId::Group(group_index))).chain(digests);
+        walks.any(|walk| (walk.since..walk.start_epoch).contains(&epoch))
     }
 
     pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {

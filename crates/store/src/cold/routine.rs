@@ -1,0 +1,77 @@
+//! Schedules **routine** rotations of eviction, which run below the threshold.
+//!
+//! They move idle data to disk, so that checkpoints and restarts do not grow with it. Memory is not short then, so they
+//! take only what is cheap to write and unlikely to be read. See `journal/endurance.md`.
+
+use std::collections::VecDeque;
+
+use latchdb_command::Timestamp;
+use latchdb_lattice::LatticeType;
+
+use crate::keyspace::cell::Cell;
+use crate::keyspace::{Keyspace, Residency, Summary};
+use crate::{Epoch, Store};
+
+/// A period is one microsecond longer for each key in memory, which holds rotations to about 1% of the engine thread.
+const MIN_PERIOD: Timestamp = 30_000_000;
+/// An incomplete round counts as abandoned after this many periods without a change.
+pub const ABANDONMENT_PERIOD_COUNT: usize = 10;
+/// The load of a larger value, such as a final leaderboard, would delay its next query noticeably.
+const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The eviction of a tally rewrites its record, so it waits until the later events are this fraction of that.
+const TALLY_GROWTH_DIVISOR: i64 = 16;
+
+#[derive(Default)]
+pub struct Routine {
+    /// No rotation starts in a smaller store. `None` disables them.
+    min_memory_bytes: Option<u64>,
+    /// The epochs that began with the recent periods, newest first.
+    period_epochs: VecDeque<Epoch>,
+    period_end: Timestamp,
+    is_rotation_due: bool,
+}
+
+impl Routine {
+    pub fn is_rotation_due(&self) -> bool {
+        self.is_rotation_due
+    }
+
+    pub fn finish_rotation(&mut self) {
+        self.is_rotation_due = false;
+    }
+
+    /// Returns the epoch below which an entry has been neither changed nor loaded for `period_count` whole periods.
+    pub fn get_idle_epoch(&self, period_count: usize) -> Epoch {
+        self.period_epochs.get(period_count).copied().unwrap_or(0)
+    }
+}
+
+/// Whether a routine rotation may take `cell`, if eviction can take it at all.
+pub fn is_routine_victim(keyspace: &Keyspace, cell: &Cell, residency: Residency) -> bool {
+    let has_grown_enough = match (keyspace.get_type(), residency) {
+        (lattice_type @ LatticeType::Tally { .. }, Residency::Stub(Summary::Tally { total })) => {
+            keyspace.is_final(cell)
+                || cell.value.get_number(lattice_type).unwrap_or(0) >= i64::from(total) / TALLY_GROWTH_DIVISOR
+        }
+        _ => true,
+    };
+    has_grown_enough && cell.value.get_heap_size() <= MAX_VALUE_BYTES
+}
+
+impl Store {
+    /// Makes the store evict idle data below its threshold too, while it has `min_memory_bytes` or more.
+    pub fn enable_routine_eviction(&mut self, min_memory_bytes: u64) {
+        self.cold.routine.min_memory_bytes = Some(min_memory_bytes);
+    }
+
+    pub(super) fn advance_routine_period(&mut self) {
+        if self.cold.disk.is_none() || self.wall_clock < self.cold.routine.period_end {
+            return;
+        }
+        let (epoch, key_count, routine) = (self.advance_epoch(), self.get_key_count(), &mut self.cold.routine);
+        routine.period_epochs.truncate(ABANDONMENT_PERIOD_COUNT);
+        routine.period_epochs.push_front(epoch);
+        routine.period_end = self.wall_clock.saturating_add(MIN_PERIOD + key_count);
+        routine.is_rotation_due |= routine.min_memory_bytes.is_some_and(|bytes| self.cold.memory_bytes >= bytes);
+    }
+}

@@ -1,0 +1,171 @@
+//! Idle data leaves memory below the eviction threshold.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use latchdb_command::{Operation, RegionSet};
+use latchdb_disk::MemoryFileSystem;
+
+use crate::harness::{Replica, create_fill, create_final_query, create_tally, create_update};
+
+const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "round_sealed", group: "brackets" };
+/// Longer than a period of a small store.
+const PERIOD: u64 = 31_000_000;
+
+/// A store with routine eviction, and a reference that applies the same batches without it.
+struct Fixture {
+    replica: Replica,
+    reference: Replica,
+    disk: Arc<MemoryFileSystem>,
+    wall_clock: u64,
+}
+
+impl Fixture {
+    fn new(min_memory_bytes: u64) -> Fixture {
+        let (mut replica, disk) = (Replica::new(0), Arc::new(MemoryFileSystem::new(0)));
+        replica.enable_eviction(disk.clone(), 1 << 40, 0);
+        replica.enable_sealed_keyspace_eviction();
+        replica.enable_routine_eviction(min_memory_bytes);
+        replica.finish_cold_work();
+        Fixture { replica, reference: Replica::new(0), disk, wall_clock: 0 }
+    }
+
+    fn run_periods(&mut self, period_count: usize) {
+        for _ in 0..period_count {
+            self.wall_clock += PERIOD;
+            self.replica.set_wall_clock(self.wall_clock);
+            self.replica.finish_cold_work();
+        }
+    }
+
+    fn update_rounds(&mut self, rounds: Range<u64>, operation: Operation<'static>) {
+        let timestamp = self.wall_clock + 1;
+        let updates = Vec::from_iter(rounds.map(|round| create_update(format!("rounds:{round}"), operation)));
+        self.replica.apply_batches([&self.reference.commit_updates(&updates, timestamp)]);
+        self.replica.finalize_keys(timestamp);
+        self.reference.finalize_keys(timestamp);
+    }
+
+    fn complete_rounds(&mut self, rounds: Range<u64>) {
+        for operation in [create_fill(0, "ada"), create_fill(1, "bob"), ACKNOWLEDGEMENT] {
+            self.update_rounds(rounds.clone(), operation);
+        }
+    }
+
+    fn add_events(&mut self, key: &str, events: Range<u64>) {
+        let updates = Vec::from_iter(events.map(|event| create_update(key, create_tally(event.to_string().leak()))));
+        self.replica.apply_batches([&self.reference.commit_updates(&updates, 1)]);
+    }
+
+    fn count_cold_keys(&self) -> u64 {
+        self.replica.get_cold_statistics().key_count
+    }
+
+    fn assert_equal_digests(&mut self) {
+        assert_eq!(self.replica.compute_digest(), self.reference.compute_digest());
+    }
+}
+
+fn measure_checkpoint(replica: &mut Replica) -> usize {
+    replica.take_checkpoint(Vec::new()).chunks.iter().map(Vec::len).sum()
+}
+
+#[test]
+fn checkpoint_does_not_grow_with_old_rounds_and_events() {
+    let (mut fixture, mut sizes) = (Fixture::new(0), Vec::new());
+    for period in 0..30 {
+        fixture.complete_rounds(period * 500..(period + 1) * 500);
+        (0..50).for_each(|key| fixture.add_events(&format!("prizes:{key}"), period * 20..(period + 1) * 20));
+        fixture.run_periods(2);
+        sizes.push(measure_checkpoint(&mut fixture.replica));
+    }
+    assert_eq!(fixture.count_cold_keys(), 15_000);
+    let full_size = measure_checkpoint(&mut fixture.reference);
+    assert!(sizes.iter().all(|&size| size < full_size / 30), "sizes {sizes:?}, full_size {full_size}");
+    fixture.assert_equal_digests();
+}
+
+#[test]
+fn recent_keys_and_small_stores_stay_in_memory() {
+    for (min_memory_bytes, expected_counts) in [(0, [0, 100]), (1 << 30, [0, 0])] {
+        let mut fixture = Fixture::new(min_memory_bytes);
+        fixture.complete_rounds(0..100);
+        for expected_count in expected_counts {
+            fixture.run_periods(1);
+            assert_eq!(fixture.count_cold_keys(), expected_count);
+        }
+    }
+}
+
+#[test]
+fn large_tally_is_not_rewritten_for_a_few_events() {
+    let mut fixture = Fixture::new(0);
+    let flushed_sizes = [0..10_000, 10_000..10_100, 10_100..11_000].map(|events| {
+        fixture.add_events("prizes:pool", events);
+        fixture.run_periods(2);
+        fixture.replica.get_cold_statistics().flushed_bytes
+    });
+    assert!(flushed_sizes[0] > 0 && flushed_sizes[1] == flushed_sizes[0] && flushed_sizes[2] > flushed_sizes[1]);
+    fixture.replica.assert_total("prizes:pool", 11_000);
+}
+
+#[test]
+fn rotation_waits_for_a_scan_and_then_frees_the_entries() {
+    let mut fixture = Fixture::new(0);
+    fixture.complete_rounds(0..1000);
+    let (scan, mut chunks) = (fixture.replica.begin_snapshot(0), Vec::new());
+    fixture.run_periods(2);
+    assert_eq!(fixture.replica.get_cold_statistics().file_count, 0);
+    fixture.replica.finish_snapshot(scan, &mut chunks);
+    fixture.replica.finish_cold_work();
+    assert_eq!(fixture.count_cold_keys(), 1000);
+    assert_eq!(Replica::from_snapshot(0, &chunks).compute_digest(), fixture.reference.compute_digest());
+}
+
+#[test]
+fn rounds_lose_their_entries_during_a_scan_that_has_passed_them() {
+    let mut fixture = Fixture::new(0);
+    fixture.complete_rounds(0..1000);
+    // The scan visits the newest keyspace last.
+    let updates = Vec::from_iter((0..60_000).map(|key| create_update(format!("newest:{key}"), Operation::Max(key))));
+    for replica in [&mut fixture.replica, &mut fixture.reference] {
+        replica.extend_schema("keyspaces.newest.type = 'max'", None);
+        updates.chunks(10_000).for_each(|updates| drop(replica.commit_updates(updates, 1)));
+    }
+    let (scan, mut chunks) = (fixture.replica.begin_snapshot(0), Vec::new());
+    while chunks.len() < 2 {
+        assert!(!fixture.replica.step_snapshot(scan, &mut chunks));
+    }
+    fixture.run_periods(2);
+    assert_eq!(fixture.count_cold_keys(), 1000);
+    fixture.replica.finish_snapshot(scan, &mut chunks);
+    let mut copy = Replica::new(0);
+    copy.extend_schema("keyspaces.newest.type = 'max'", None);
+    copy.install_snapshot(&chunks, RegionSet::ALL);
+    assert_eq!(copy.compute_digest(), fixture.reference.compute_digest());
+}
+
+#[test]
+fn abandoned_round_leaves_memory_and_can_still_seal() {
+    let mut fixture = Fixture::new(0);
+    fixture.update_rounds(0..100, create_fill(0, "ada"));
+    fixture.run_periods(10);
+    assert_eq!(fixture.count_cold_keys(), 0);
+    fixture.run_periods(1);
+    assert_eq!(fixture.count_cold_keys(), 100);
+
+    fixture.update_rounds(7..8, create_fill(1, "bob"));
+    fixture.update_rounds(8..9, create_fill(0, "eve"));
+    fixture.update_rounds(8..9, create_fill(1, "bob"));
+    let (checkpoint, mut restarted) = (fixture.replica.take_checkpoint(Vec::new()), Replica::new(0));
+    fixture.assert_equal_digests();
+    restarted.load_checkpoint(&fixture.disk, &checkpoint).unwrap();
+    restarted.finalize_keys(fixture.wall_clock + 1);
+    for replica in [&mut fixture.replica, &mut restarted] {
+        assert_eq!(replica.read_feed("round_sealed", "brackets"), ["rounds:7"]);
+        assert_eq!(replica.read_feed("round_disputed", "referee"), ["rounds:8"]);
+        for query in ["rounds:6", "rounds:7", "rounds:8"].map(create_final_query) {
+            assert_eq!(replica.run_query(&query), fixture.reference.run_query(&query));
+        }
+    }
+}
