@@ -13,23 +13,27 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
-from harness import Cluster, Verdict, require_equal, run_checks, wait_until
+from harness import BINARY, Cluster, Verdict, require_equal, run_checks, wait_until
 from power_load import Deployment, save_directory
 from resp import Command, Error, Reply
 
 SLOT_COUNT = 4
 PRIZE_THRESHOLD = 3
 SEASON_COUNT = 30
+ROUND_SCHEMA = f"""
+[keyspaces.rounds]
+type = "slots({SLOT_COUNT})"
+triggers.sealed = {{ outcome = "sealed", groups = ["payer"] }}
+triggers.conflict = {{ outcome = "conflict", groups = ["payer"] }}
+"""
 SCHEMA = f"""
 [keyspaces.wins]
 type = "tally"
 progress_cap = 1000000
 triggers.prize = {{ at_least = {PRIZE_THRESHOLD}, groups = ["payer"] }}
-[keyspaces.rounds]
-type = "slots({SLOT_COUNT})"
-triggers.sealed = {{ outcome = "sealed", groups = ["payer"] }}
-triggers.conflict = {{ outcome = "conflict", groups = ["payer"] }}
+{ROUND_SCHEMA}
 """ + "".join(
     f'[keyspaces.{kind}{season}]\ntype = "{kind}"\n' for kind in ("max", "counter") for season in range(SEASON_COUNT)
 )
@@ -55,7 +59,15 @@ class Model:
         self.numbers: dict[str, int] = Counter()
         self.sealed_numbers: set[str] = set()
         self.acknowledged_events: set[tuple[str, str]] = set()
-        self.season, self.ids = 0, itertools.count(1)
+        self.season, self.ids, self.round_keyspace = 0, itertools.count(1), "rounds"
+
+    def move_rounds(self, destination: str) -> None:
+        def rename_key(key: str) -> str:
+            return key.replace(self.round_keyspace, destination)
+
+        self.rounds = {rename_key(key): slots for key, slots in self.rounds.items()}
+        self.acknowledged_events = {(trigger, rename_key(key)) for trigger, key in self.acknowledged_events}
+        self.round_keyspace = destination
 
     def build_updates(self, writer: str) -> list[Request]:
         """Each key has one update, or only updates whose order does not matter."""
@@ -71,9 +83,9 @@ class Model:
             requests.append((command, [Error("SEALED")]))
         for _ in range(SAMPLE_LENGTH):
             number = next(self.ids)
-            self.rounds[f"rounds:{number}"] = [set() for _ in range(SLOT_COUNT)]
+            self.rounds[f"{self.round_keyspace}:{number}"] = [set() for _ in range(SLOT_COUNT)]
             for index in random.sample(range(SLOT_COUNT), random.randint(1, SLOT_COUNT)):
-                requests.append(self.fill_slot(f"rounds:{number}", index))
+                requests.append(self.fill_slot(f"{self.round_keyspace}:{number}", index))
             for event_id in range(random.randint(1, PRIZE_THRESHOLD)):
                 self.wins[f"wins:{number}"].add(event_id)
                 requests.append((("TALLY", f"wins:{number}", event_id), ["OK"]))
@@ -181,6 +193,10 @@ def read_pending_events(cluster: Cluster, name: str) -> set[tuple[str, str]]:
     return events
 
 
+def count_digests(cluster: Cluster, names: list[str]) -> set[int]:
+    return {len({json.loads(cluster.run_latchdb("status", "--json", at=name))["digest"] or name for name in names})}
+
+
 def compare_sets(subject: str, read_set: partial, expected: set) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS / 2
     while (actual := read_set()) != expected:
@@ -198,6 +214,7 @@ def verify_replicas(cluster: Cluster, names: list[str], model: Model) -> None:
     for name in names:
         compare_sets(f"the export of {name}", partial(export_rows, cluster, at=name), rows)
         compare_sets(f"the feed of {name}", partial(read_pending_events, cluster, name), events)
+    compare_sets("the number of digests", partial(count_digests, cluster, names), {1})
     send_requests(cluster, [random.choice(names)], model.build_queries())
     cluster.run_latchdb("backup", "state.backup", at=random.choice(names))
     compare_sets("the backup", partial(export_rows, cluster, "--backup-file", "state.backup"), rows)
@@ -245,22 +262,29 @@ def run_period(deployment: Deployment, model: Model, fault: str) -> None:
         for kind in ("max", "counter"):
             cluster.run_latchdb("schema", "seal", f"{kind}{model.season}", "--yes", at=issuer)
         model.sealed_numbers, model.season = set(model.numbers), model.season + 1
+    if random.random() < 0.15:
+        destination = f"rounds{next(model.ids)}"
+        path = cluster.write_file("move.toml", ROUND_SCHEMA.replace("rounds", destination))
+        cluster.run_latchdb("schema", "move", model.round_keyspace, destination, "--schema", path, "--yes", at=issuer)
+        model.move_rounds(destination)
     verify_replicas(cluster, names, model)
 
 
 def check_aged_keys(arguments: argparse.Namespace, cluster: Cluster) -> Verdict:
     names = [f"{region}-{number}" for region in ["eu", "us"][: arguments.region_count] for number in (1, 2, 3)]
-    settings = {"checkpoint_interval_ms": 300, "log_segment_bytes": 65536, "eviction_threshold_bytes": 1}
+    settings = {"checkpoint_interval_ms": 300, "log_segment_bytes": 65536, "eviction_threshold_bytes": 500_000}
     settings |= {"replication.cache_bytes_per_region": 16384, "replication.state_delta_threshold_bytes": 16384}
     settings |= dict(setting.split("=") for setting in arguments.set)
     text = "[settings]\n" + "".join(f"{name} = {value}\n" for name, value in settings.items())
-    deployment, model, counts = Deployment(cluster, names, text, schema=SCHEMA), Model(), Counter()
+    binaries = [arguments.old_binary or BINARY, BINARY]
+    deployment, model, counts = Deployment(cluster, names, text, binaries[0], SCHEMA), Model(), Counter()
     deployment.start_replicas(names)
     cluster.run_latchdb("bootstrap", "--cluster-directory", "production")
     cluster.require_readiness(*names)
     deadline = time.monotonic() + arguments.duration_seconds
     while time.monotonic() < deadline:
         counts[fault := random.choice(FAULT_NAMES)] += 1
+        deployment.binary = random.choice(binaries)
         try:
             run_period(deployment, model, fault)
         except ModelViolation as violation:
@@ -278,7 +302,8 @@ def main() -> None:
     parser.add_argument("base_port", type=int, help="the first of 100 loopback ports")
     parser.add_argument("duration_seconds", type=float)
     parser.add_argument("--region-count", type=int, choices=[1, 2], default=1)
-    parser.add_argument("--idle-seconds", type=float, default=0, help="the time between two periods")
+    parser.add_argument("--idle-seconds", type=float, default=4, help="the time for eviction between two periods")
+    parser.add_argument("--old-binary", type=Path, help="an earlier release, for `init` and half of the restarts")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="in the table [settings]")
     run_checks(partial(check_aged_keys, parser.parse_args()))
 
