@@ -15,6 +15,8 @@ use crate::settings::Settings;
 
 /// From this wire version on, cold files can have the open keys of a sealed keyspace.
 const SEALED_EVICTION_WIRE_VERSION: u16 = 5;
+/// From this one on, that includes the numbers of a `counter`, `max` or `min` keyspace that is not sealable.
+const NUMBER_EVICTION_WIRE_VERSION: u16 = 6;
 /// A smaller store is checkpointed and loaded within a fraction of a second, so it gains nothing from cold files.
 const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
 
@@ -103,6 +105,9 @@ impl ReplicatedState {
     fn update_eviction_rules(&mut self) {
         if self.get_wire_version() >= SEALED_EVICTION_WIRE_VERSION {
             self.store.enable_sealed_keyspace_eviction();
+        }
+        if self.get_wire_version() >= NUMBER_EVICTION_WIRE_VERSION {
+            self.store.enable_sealed_number_eviction();
         }
     }
 

@@ -101,7 +101,9 @@ impl Store {
             SealState::Sealing => self.cold.pacing.is_recovering() && !keyspace.get_type().has_counter(),
             SealState::Sealed => true,
         };
-        is_sealed && self.cold.can_evict_sealed_keyspaces && keyspace.layout == Layout::Cell
+        is_sealed
+            && self.cold.can_evict_sealed_keyspaces
+            && (keyspace.layout == Layout::Cell || self.cold.can_evict_sealed_numbers)
     }
 
     /// The next fill of such a round costs a read at every replica. The shorter memory is, the sooner that is worth it.
@@ -215,7 +217,7 @@ impl Store {
 
     /// Returns a copy of `entry` if it should be evicted, with the memory that this frees.
     fn examine_entry(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> Option<(Victim, usize)> {
-        let (cell, residency) = (&keyspace.cells[get_cell_index(entry)], keyspace.get_residency(entry));
+        let (cell, residency) = (&*keyspace.read_exact_entry(entry), keyspace.get_residency(entry));
         let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
         let (can_have_stub, can_leave) = match keyspace.get_type() {
             _ if residency == Residency::Unknown => (false, false),
@@ -231,6 +233,7 @@ impl Store {
                 (residency == Residency::Stored || freed_bytes >= min_bytes, self.can_open_keys_leave(keyspace))
             }
             _ if !self.can_open_keys_leave(keyspace) => (false, self.is_round_abandoned(keyspace, cell, entry.epoch)),
+            _ if keyspace.layout != Layout::Cell => (false, true),
             _ => (freed_bytes > 0 && !is_round_incomplete(&keyspace.definition, cell), true),
         };
         // A new record would make the load of the key start again.
@@ -317,7 +320,7 @@ impl Store {
         let is_at_end = keyspace.table.visit_entries(&mut cursor, epochs, &mut budget, |id, entry| {
             let Some((victim, size)) = self.examine_entry(keyspace, id, entry) else { return EXAMINATION_COST };
             victims.push(victim);
-            cell_indexes.push(get_cell_index(entry));
+            cell_indexes.extend((keyspace.layout == Layout::Cell).then(|| get_cell_index(entry)));
             freed_bytes += size;
             SELECTION_COST + size / 16
         });
@@ -399,13 +402,13 @@ impl Store {
     }
 
     /// A key that was loaded or closed since its selection, or a closed one that has changed, is no longer selected.
-    fn release_key(&mut self, FlushedKey { name, summary, group_indexes, is_settled }: FlushedKey) {
+    fn release_key(&mut self, FlushedKey { name, summary, number, group_indexes, is_settled }: FlushedKey) {
         let (key, keyspace) = (self.keyspaces.hash_name(&name), &self.keyspaces[self.cold.eviction.keyspace_index]);
         let found = keyspace.table.find_entry(key).filter(|&(id, entry)| !self.is_entry_awaited(id, entry));
         let found = found.filter(|_| !self.is_key_pinned(keyspace, key));
-        let Some((id, cell_index)) = found.map(|(id, entry)| (id, get_cell_index(entry))) else {
-            return;
-        };
+        let Some((id, entry)) = found else { return };
+        let (cell_index, layout) = (get_cell_index(entry), keyspace.layout);
+        let is_number_unchanged = number.map(|number| layout.trim_number(&number) == layout.trim_number(entry.value));
         let can_leave = |(group_index, epoch)| {
             group_indexes.binary_search(&group_index).is_ok()
                 && !self.observers.scans.is_acknowledgement_needed(keyspace, group_index, epoch)
@@ -418,21 +421,25 @@ impl Store {
             && keyspace.iter_acknowledgements(key, &self.observers.feeds).all(can_leave)
             && !self.is_key_marked(keyspace, &name);
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
-        let Some(later_events) = keyspace.cold.selected.remove(&cell_index) else { return };
+        let later_events = match is_number_unchanged {
+            Some(is_unchanged) => (is_unchanged && is_removable).then(Cell::default),
+            None => keyspace.cold.selected.remove(&cell_index),
+        };
+        let Some(later_events) = later_events else { return };
         let is_removable = is_removable && later_events.is_bottom();
         for group_index in deferred_groups.into_iter().filter(|_| is_removable) {
             self.repeat_sweep(group_index);
             self.observers.feeds.skip_event(group_index, key);
         }
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
-        let value = &keyspace.cells[cell_index].value;
         let evicted = match summary {
             _ if is_removable => keyspace.evict_key(key, id, &mut self.observers),
             // A tally at its cap takes no memory, and absorbs further events.
             Some(summary @ Summary::Tally { .. })
-                if value.get_number(keyspace.get_type()) == Some(keyspace.get_tally_cap()) =>
+                if keyspace.cells[cell_index].value.get_number(keyspace.get_type())
+                    == Some(keyspace.get_tally_cap()) =>
             {
-                keyspace.evict_value(cell_index, value.clone(), summary)
+                keyspace.evict_value(cell_index, keyspace.cells[cell_index].value.clone(), summary)
             }
             Some(summary) => keyspace.evict_value(cell_index, later_events.value, summary),
             None => return,

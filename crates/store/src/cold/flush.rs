@@ -8,8 +8,8 @@ use latchdb_schema::Trigger;
 
 use super::{ColdDisk, Record, Series};
 use crate::finality::outcome::{is_firing_when_sealed, is_round_incomplete};
-use crate::keyspace::Summary;
 use crate::keyspace::cell::Cell;
+use crate::keyspace::{Layout, Summary};
 use crate::snapshot::scan::KeyHasher;
 
 /// What memory has of a selected key.
@@ -30,6 +30,8 @@ pub struct FlushedKey {
     pub name: Vec<u8>,
     /// `None` for an incomplete round, whose outcome no stub can express.
     pub summary: Option<Summary>,
+    /// The inline value of the record, unless the keyspace has `Layout::Cell`.
+    pub number: Option<Vec<u8>>,
     pub group_indexes: Vec<u32>,
     /// Whether the key may lose its entry, and every event that it has fired or will fire is acknowledged by every group that
     /// is not deferred.
@@ -118,7 +120,9 @@ impl Flush {
         };
         let is_settled = can_leave
             && are_events_acknowledged(&self.triggers, &record.group_indexes, &self.deferred_groups, is_fired);
-        FlushedKey { name: record.name, summary, group_indexes: record.group_indexes, is_settled }
+        let layout = Layout::from_definition(definition);
+        let number = (layout != Layout::Cell).then(|| layout.encode_number(cell));
+        FlushedKey { name: record.name, summary, number, group_indexes: record.group_indexes, is_settled }
     }
 }
 

@@ -72,6 +72,10 @@ impl LoadRequests {
         self.requests.contains_key(name)
     }
 
+    pub fn iter_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.requests.keys().map(Vec::as_slice)
+    }
+
     pub fn count_trigger_loads(&self) -> usize {
         self.trigger_load_numbers.len()
     }

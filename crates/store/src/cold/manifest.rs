@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use latchdb_command::Timestamp;
 use latchdb_disk::{ColdError, ColdFile, ColdFileId};
+use latchdb_schema::SealState;
 use serde::{Deserialize, Serialize};
 
 use crate::keyspace::Layout;
@@ -122,7 +123,9 @@ impl Store {
                 ids.iter().map(|id| id.number + 1).fold(self.cold.files.next_number, u64::max);
             match self.keyspaces.get_mut(*keyspace_index as usize) {
                 Some(keyspace) if keyspace.is_retired() => self.cold.files.add_obsolete_files(files),
-                Some(keyspace) if keyspace.layout == Layout::Cell => {
+                Some(keyspace)
+                    if keyspace.layout == Layout::Cell || keyspace.definition.seal_state != SealState::Open =>
+                {
                     (keyspace.cold.files, keyspace.cold.totals) = (files, totals.clone())
                 }
                 _ => return Err(reject_manifest().into()),

@@ -96,6 +96,8 @@ pub struct ColdTier {
     memory_bytes: u64,
     /// See `enable_sealed_keyspace_eviction`.
     can_evict_sealed_keyspaces: bool,
+    /// See `enable_sealed_number_eviction`.
+    can_evict_sealed_numbers: bool,
     pub jobs: Jobs,
     pub installation: Installation,
     stamps: StampMap,
@@ -149,6 +151,11 @@ impl Store {
     /// would compute a wrong digest from their records.
     pub fn enable_sealed_keyspace_eviction(&mut self) {
         self.cold.can_evict_sealed_keyspaces = true;
+    }
+
+    /// Extends that to a `counter`, `max` or `min` keyspace that is not sealable. Release 0.3.0 would reject its files.
+    pub fn enable_sealed_number_eviction(&mut self) {
+        self.cold.can_evict_sealed_numbers = true;
     }
 
     /// Returns the memory of everything but caches. Eviction follows the last result, so call it regularly.

@@ -9,7 +9,7 @@ use latchdb_command::Timestamp;
 
 use super::eviction::ENTRY_BYTES;
 use crate::Store;
-use crate::keyspace::{Keyspace, get_cell_index};
+use crate::keyspace::Keyspace;
 use crate::table::HashedName;
 
 /// Cached and pinned keys may take these fractions of the install ceiling.
@@ -90,7 +90,7 @@ impl Store {
     /// Keeps a large key that no longer changes in memory for `PIN_DURATION`, unless later pins displace it.
     pub(crate) fn pin_key(&mut self, keyspace_index: usize, key: HashedName<'_>) {
         let keyspace = &self.keyspaces[keyspace_index];
-        let cell = keyspace.table.find_entry(key).map(|(_, entry)| &keyspace.cells[get_cell_index(entry)]);
+        let cell = keyspace.table.find_entry(key).map(|(_, entry)| keyspace.read_entry(entry));
         let cell = cell.filter(|cell| cell.get_close_timestamp().is_some() || keyspace.is_final(cell));
         let Some(size @ MIN_PINNED_BYTES..) = cell.map(|cell| cell.value.get_heap_size()) else { return };
         let (pins, key) = (&mut self.cold.pins.0, (keyspace.index, key.hash));

@@ -259,7 +259,7 @@ impl Keyspace {
                 self.preserve_entry(id, entry, observers);
                 id
             }
-            None => self.table.insert_entry(target.key, INITIAL_COUNTER_BYTES, observers.epoch).0,
+            None => self.insert_number(target.key, INITIAL_COUNTER_BYTES, observers).0,
         };
         while inline_counter::add(self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
             id = self.table.relocate_entry(target.key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
@@ -288,7 +288,7 @@ impl Keyspace {
                 }
                 (id, self.table.stamp_entry(id, observers.epoch))
             }
-            None => self.table.insert_entry(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch),
+            None => self.insert_number(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers),
         };
         // Columns only grow, so the joined form covers every nonzero byte of the old one.
         copy_short_slice(&mut value[..joined.len()], joined);
@@ -303,7 +303,7 @@ impl Keyspace {
                 self.preserve_entry(id, entry, observers);
                 (id, self.table.stamp_entry(id, observers.epoch))
             }
-            None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch),
+            None => self.insert_number(target.key, size_of::<i64>(), observers),
         };
         value[..8].copy_from_slice(&number.to_le_bytes());
         self.report_change(&target.key, id, observers);

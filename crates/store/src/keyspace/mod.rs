@@ -1,6 +1,7 @@
 //! The keys of one keyspace, and how their values are stored.
 
 pub(crate) mod cell;
+mod cold_numbers;
 mod directory;
 mod join;
 mod lookup;
@@ -43,6 +44,16 @@ pub enum Layout {
 }
 
 impl Layout {
+    pub fn from_definition(definition: &Definition) -> Layout {
+        match definition.lattice_type {
+            _ if definition.is_sealable => Layout::Cell,
+            LatticeType::Counter => Layout::Counter,
+            LatticeType::Max => Layout::Max,
+            LatticeType::Min => Layout::Min,
+            _ => Layout::Cell,
+        }
+    }
+
     /// Returns whether the inline `max` or `min` that holds `value` has reached `number`.
     #[inline(always)]
     pub fn has_reached(self, value: i64, number: i64) -> bool {
@@ -105,13 +116,7 @@ pub fn is_firing_when_final(lattice_type: &LatticeType, trigger: &Trigger, cell:
 
 impl Keyspace {
     pub fn new(index: u32, definition: Definition) -> Keyspace {
-        let layout = match definition.lattice_type {
-            _ if definition.is_sealable => Layout::Cell,
-            LatticeType::Counter => Layout::Counter,
-            LatticeType::Max => Layout::Max,
-            LatticeType::Min => Layout::Min,
-            _ => Layout::Cell,
-        };
+        let layout = Layout::from_definition(&definition);
         Keyspace {
             index,
             definition,

@@ -10,7 +10,7 @@ use latchdb_disk::ColdFile;
 use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
 
-use super::{Keyspace, Observers, Target, get_cell_index};
+use super::{Keyspace, Layout, Observers, Target, get_cell_index};
 use crate::cold::{CachedKeys, LoadPriority, LoadRequests, SeriesTotals};
 use crate::finality::decision::Decisions;
 use crate::finality::outcome::RoundOutcome;
@@ -79,6 +79,8 @@ pub struct ColdKeys {
     pub(super) residencies: Slab<Residency>,
     /// A cell that it has not allocated is `Unstored` and at bottom.
     pub(super) cell_indexes: IndexAllocator,
+    /// The names of the inline numbers that are `Unknown`.
+    pub(super) partial_numbers: BTreeSet<Vec<u8>>,
     /// Names that match a filter and have no record, and their size.
     pub(super) absent_names: (BTreeSet<Vec<u8>>, usize),
 }
@@ -122,7 +124,11 @@ impl ColdKeys {
 impl Keyspace {
     #[inline(always)]
     pub fn get_residency(&self, entry: Entry<'_>) -> Residency {
-        if self.cold.has_files() { self.cold.get_residency(get_cell_index(entry)) } else { Residency::Unstored }
+        match self.layout {
+            _ if !self.cold.has_files() => Residency::Unstored,
+            Layout::Cell => self.cold.get_residency(get_cell_index(entry)),
+            _ => self.get_number_residency(entry.name),
+        }
     }
 
     /// Returns the number of keys that have no table entry. It is negative while false matches of filters are unchecked.
@@ -167,7 +173,7 @@ impl Keyspace {
 
     fn meets_requirement(&self, target: &Target<'_>, requirement: Requirement) -> bool {
         let Some((_, entry)) = self.find_entry(target) else { return !self.cold.may_contain(target.key) };
-        let cell = &self.cells[get_cell_index(entry)];
+        let cell = &self.read_entry(entry);
         match (self.get_residency(entry), requirement) {
             (Residency::Stub(_), Requirement::Events) => true,
             (Residency::Stub(_), Requirement::FinalValue) => !self.is_final(cell),

@@ -3,7 +3,7 @@
 use latchdb_lattice::{LatticeType, Value};
 use latchdb_schema::{Keyspace as Definition, SealState};
 
-use super::{Keyspace, Observers, Residency, Summary, Target, get_cell_index};
+use super::{Keyspace, Layout, Observers, Residency, Summary, Target, get_cell_index};
 use crate::cold::{LoadPriority, decode_stub};
 use crate::keyspace::cell::Cell;
 use crate::query::watch::WatchId;
@@ -46,7 +46,11 @@ impl Keyspace {
         // In other keyspaces, every key with a record keeps its entry.
         let can_keys_leave = self.definition.is_sealable || self.definition.seal_state != SealState::Open;
         if can_keys_leave && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
-            self.insert_unknown_entry(key, observers);
+            match self.layout {
+                Layout::Cell => _ = self.insert_unknown_entry(key, observers),
+                // An inline `max` or `min` has no bottom. `ColdDigest::new` accounts for the missing entry.
+                _ => self.request_load(key.name, LoadPriority::Background),
+            }
         }
         observers.version += u64::from(observers.feeds.acknowledge_event(group_index, key, observers.epoch));
     }
@@ -99,6 +103,9 @@ impl Keyspace {
     /// Completes `key` with the cell and the acknowledging groups of its newest record, if it has one.
     pub fn join_record(&mut self, key: HashedName<'_>, record: Option<(Cell, Vec<u32>)>, observers: &mut Observers) {
         observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        if self.layout != Layout::Cell {
+            return self.join_number_record(key, record, observers);
+        }
         let id = match self.table.find_entry(key) {
             Some((_, entry)) if self.get_residency(entry).is_complete() => return,
             Some((id, entry)) => {
@@ -118,15 +125,24 @@ impl Keyspace {
             return self.remember_absent_name(key.name);
         }
         self.replace_cell(id, cell, residency);
+        self.restore_acknowledgements(key, group_indexes, observers);
+        self.notify_observers(&key, id, observers);
+    }
+
+    pub(super) fn restore_acknowledgements(
+        &self,
+        key: HashedName<'_>,
+        group_indexes: Vec<u32>,
+        observers: &mut Observers,
+    ) {
         for group_index in group_indexes {
             if observers.feeds.find_feed(group_index).is_some_and(|feed| feed.keyspace_index == self.index as usize) {
                 observers.feeds.acknowledge_event(group_index, key, observers.epoch);
             }
         }
-        self.notify_observers(&key, id, observers);
     }
 
-    fn remember_absent_name(&mut self, name: &[u8]) {
+    pub(super) fn remember_absent_name(&mut self, name: &[u8]) {
         if self.cold.absent_names.1 >= MAX_ABSENT_NAME_BYTES {
             self.cold.absent_names = Default::default();
         }
@@ -135,6 +151,10 @@ impl Keyspace {
     }
 
     fn remove_entry(&mut self, key: HashedName<'_>, id: EntryId) -> Value {
+        if self.layout != Layout::Cell {
+            self.table.remove_entry(key, id);
+            return Value::Bottom;
+        }
         let cell = self.replace_cell(id, Cell::default(), Residency::Unstored);
         self.cold.cell_indexes.free_index(get_cell_index(self.table.get_entry(id)) as usize);
         self.table.remove_entry(key, id);
@@ -146,7 +166,7 @@ impl Keyspace {
         self.triggers.iter().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
         self.cold.absent_names.0.remove(key.name);
         self.cold.overlap_count -= 1;
-        if let Some(close_timestamp) = self.cells[get_cell_index(self.table.get_entry(id))].get_close_timestamp() {
+        if let Some(close_timestamp) = self.read_entry(self.table.get_entry(id)).get_close_timestamp() {
             self.cold.totals.add_evicted_key(close_timestamp, self.watermark);
         }
         // The finality of the key is no longer processed, so a query that waits for it has to load the key.
@@ -165,6 +185,9 @@ impl Keyspace {
 
     /// Calls `KeyTable::advance_compaction`, and frees the cells of removed keys too. No key may be selected.
     pub fn advance_compaction(&mut self, hasher: &NameHasher, budget: &mut usize) -> bool {
+        if self.layout != Layout::Cell {
+            return self.table.advance_compaction(hasher, budget, |_, _, _| {});
+        }
         let is_finished = self.table.advance_compaction(hasher, budget, |old_id, id, value| {
             let index_bytes = value.first_chunk_mut().expect("a cell index has 4 bytes");
             let old_index = u32::from_le_bytes(*index_bytes);

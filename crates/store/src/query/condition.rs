@@ -29,7 +29,7 @@ impl Verdict {
 }
 
 impl Evaluation<'_> {
-    /// Returns whether `query` holds, if it is an `ATLEAST` on a number in the key table that is not final.
+    /// Returns whether `query` holds, if it is an `ATLEAST` on a number in the key table of an open keyspace, which has no cold ones.
     #[inline(always)]
     pub(super) fn evaluate_inline_threshold(&mut self, query: &Query<'_>, target: &Target<'_>) -> Option<bool> {
         let &Query::Condition(Condition::Threshold { path, threshold: Threshold::AtLeast(bound), .. }) = query else {
@@ -37,7 +37,7 @@ impl Evaluation<'_> {
         };
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if !path.is_root()
-            || keyspace.definition.seal_state == SealState::Sealed
+            || keyspace.definition.seal_state != SealState::Open
             || !matches!(keyspace.layout, Layout::Counter | Layout::Max)
         {
             return None;

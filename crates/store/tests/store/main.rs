@@ -18,6 +18,7 @@ mod request_order;
 mod routine_eviction;
 mod rulings;
 mod scans;
+mod sealed_numbers;
 mod sealing;
 mod sections;
 mod standings;

@@ -14,7 +14,7 @@ use crate::Epoch;
 use crate::cold::{ColdLane, Jobs, Series, Task};
 use crate::feed::Feeds;
 use crate::keyspace::cell::Cell;
-use crate::keyspace::{Keyspace, Keyspaces};
+use crate::keyspace::{Keyspace, Keyspaces, Layout};
 
 /// A job reads its records in the order of the files, so a large one reads few blocks twice.
 const KEYS_PER_JOB: usize = 64 << 10;
@@ -66,6 +66,15 @@ impl ColdDigest {
             let series = Arc::new((Series::new(keyspace), KeyHasher::new(schema, keyspace)));
             digest.keyspaces.insert(keyspace.index, KeyspaceParts { series, parts: Vec::new(), heap_bytes: 0 });
             digest.sum = digest.sum.wrapping_add(keyspace.cold.totals.digest);
+            if keyspace.layout != Layout::Cell {
+                // Until its load, a number without an entry can have one acknowledgement in memory and in its record.
+                let requests = keyspace.cold.requests.borrow();
+                let is_absent = |name: &&[u8]| keyspace.table.find_entry(keyspaces.hash_name(name)).is_none();
+                requests
+                    .iter_names()
+                    .filter(is_absent)
+                    .for_each(|name| digest.add_key(keyspace, name, Cell::default()));
+            }
         }
         digest
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_lattice::{Digester, Releaser, inline_counter};
+use latchdb_lattice::{Digester, Releaser};
 use latchdb_schema::{Group, Schema, SealState};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -33,6 +33,7 @@ fn compute_cell_seed(keyspace_seed: u64, name: &[u8], cell: &Cell) -> (u64, bool
 
 /// Computes, outside the engine thread, what the keys of one keyspace add to a digest.
 pub struct KeyHasher {
+    layout: Layout,
     keyspace_seed: u64,
     group_seeds: BTreeMap<u32, u64>,
 }
@@ -41,12 +42,16 @@ impl KeyHasher {
     pub fn new(schema: &Schema, keyspace: &Keyspace) -> KeyHasher {
         let groups = keyspace.triggers.iter().flat_map(|trigger| schema.iter_groups(trigger));
         let group_seeds = groups.map(|group| (group.index, compute_group_seed(schema, group))).collect();
-        KeyHasher { keyspace_seed: xxh3_64(keyspace.definition.name.as_bytes()), group_seeds }
+        KeyHasher { layout: keyspace.layout, keyspace_seed: xxh3_64(keyspace.definition.name.as_bytes()), group_seeds }
     }
 
     pub fn hash_cell(&self, name: &[u8], cell: &Cell) -> u128 {
         let (seed, is_closed) = compute_cell_seed(self.keyspace_seed, name, cell);
-        if cell.is_bottom() { 0 } else { xxh3_128_with_seed(&cell.value.compute_digest(is_closed).to_le_bytes(), seed) }
+        match self.layout {
+            _ if cell.is_bottom() => 0,
+            Layout::Cell => xxh3_128_with_seed(&cell.value.compute_digest(is_closed).to_le_bytes(), seed),
+            layout => xxh3_128_with_seed(layout.trim_number(&layout.encode_number(cell)), seed),
+        }
     }
 
     /// Covers `cell`, the value of `record`, and its acknowledgements.
@@ -107,9 +112,10 @@ impl Sink for DigestSink {
 
     #[inline(always)]
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
-        let is_counter = keyspace.layout == Layout::Counter;
-        let value = if is_counter { inline_counter::trim_padding(entry.value) } else { &entry.value[..8] };
-        self.add_hash(self.hash_key(keyspace, entry.name), value);
+        if keyspace.cold.has_files() && self.cold.includes_keyspace(keyspace) {
+            return self.put_cold_cell(keyspace, entry.name, &keyspace.read_exact_entry(entry), Residency::Stored);
+        }
+        self.add_hash(self.hash_key(keyspace, entry.name), keyspace.layout.trim_number(entry.value));
         ENTRY_COST + entry.name.len() / 16
     }
 

@@ -4,8 +4,7 @@ use std::task::Poll;
 
 use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_disk::ColdError;
-use latchdb_encoding::put_signed;
-use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
+use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter};
 
 use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;
@@ -15,7 +14,7 @@ use crate::deduplication::writers::{DotRecordName, Writers};
 use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::finality::decision::ProposalScan;
 use crate::keyspace::cell::{Cell, RELEASE_COST};
-use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, get_inline_number};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency};
 use crate::table::Entry;
 use crate::table::table_id::TableId;
 
@@ -67,6 +66,7 @@ fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId,
 /// Returns the chunks of `records`. The acknowledgements of a key are in the same chunk as each piece of its value.
 fn encode_records(series: &Series, records: &[Record], groups: &[InactiveGroup]) -> Result<Vec<Vec<u8>>, ColdError> {
     let (mut writer, table) = (ChunkWriter::default(), TableId::Keyspace(series.keyspace_index));
+    let layout = Layout::from_definition(&series.definition);
     for record in records {
         let mut put_piece = |payload: &[u8]| {
             record
@@ -76,6 +76,10 @@ fn encode_records(series: &Series, records: &[Record], groups: &[InactiveGroup])
             put_marks(&mut writer, groups, table, &record.name);
             writer.put_record(table, &record.name, payload);
         };
+        if layout != Layout::Cell {
+            put_piece(&layout.encode_number_payload(&series.decode_cell(record)?));
+            continue;
+        }
         if record.payload.len() <= PIECE_BYTES {
             put_piece(&record.payload);
             continue;
@@ -194,11 +198,7 @@ impl Sink for SnapshotSink {
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
         put_marks(&mut self.writer, &self.inactive_groups, keyspace.get_table_id(), entry.name);
         self.writer.put_record_with(keyspace.get_table_id(), entry.name, |output| {
-            if keyspace.layout == Layout::Counter {
-                inline_counter::append_columns(entry.value, output);
-            } else {
-                put_signed(output, get_inline_number(entry.value));
-            }
+            keyspace.layout.put_number_payload(entry.value, output)
         });
         RECORD_COST + entry.name.len() / 16
     }
