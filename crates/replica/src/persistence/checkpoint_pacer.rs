@@ -2,11 +2,11 @@
 
 use latchdb_replication::{MILLISECOND, Micros};
 
-/// Holds a scan to between a tenth and a fifth of the engine thread.
+/// Holds a scan to between a tenth and a quarter of the engine thread.
 pub(crate) const STEP_INTERVAL: Micros = 900;
 /// Between these values of `Demand::log_fill_percent`, the interval falls from `STEP_INTERVAL` to `MIN_STEP_INTERVAL`.
-const ACCELERATION_START_PERCENT: u64 = 50;
-const ACCELERATION_END_PERCENT: u64 = 75;
+const ACCELERATION_START_PERCENT: u64 = 60;
+const ACCELERATION_END_PERCENT: u64 = 80;
 const MIN_STEP_INTERVAL: Micros = 300;
 /// While received batches wait, a checkpoint that nothing awaits takes only enough steps to finish at all.
 const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
@@ -84,9 +84,10 @@ mod tests {
 
     #[test]
     fn rate_triples_as_the_log_fills() {
-        let step_counts =
-            [60, 75, 200].map(|log_fill_percent| count_steps(1_000, Demand { log_fill_percent, ..SATURATED }));
-        assert_eq!(step_counts, [1_364, 3_000, 3_000]);
+        let step_counts = [60, 70, 200].map(|log_fill_percent| {
+            count_steps(1_000, Demand { log_fill_percent, has_backlog: false, is_awaited: true })
+        });
+        assert_eq!(step_counts, [1_000, 1_500, 3_000]);
     }
 
     #[test]
