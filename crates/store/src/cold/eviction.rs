@@ -6,7 +6,7 @@
 //! their keyspace.
 //!
 //! A scan reads the files that existed at its start, so whatever its walk has yet to report stays in memory. That excludes
-//! all later growth, so even scans that never pause cannot make memory fill.
+//! all later growth, so even scans that never pause cannot make memory fill. A checkpoint gets such a key as it leaves.
 
 use std::sync::Arc;
 
@@ -136,7 +136,7 @@ impl Store {
     /// A routine rotation has time to wait, and would otherwise skip the keys that a scan has yet to report.
     fn is_waiting_for_scan(&self) -> bool {
         !self.cold.is_over_threshold()
-            && self.observers.scans.has_unvisited_tables(&self.keyspaces[self.cold.eviction.keyspace_index])
+            && self.observers.scans.is_keyspace_awaited(&self.keyspaces[self.cold.eviction.keyspace_index])
     }
 
     fn is_eviction_due(&self) -> bool {
@@ -290,8 +290,7 @@ impl Store {
 
     /// Whether a scan has yet to report `entry`, which is in the current keyspace.
     fn is_entry_awaited(&self, id: EntryId, entry: Entry<'_>) -> bool {
-        self.observers.scans.is_entry_needed(self.cold.eviction.keyspace_index as u32, id, entry.epoch)
-            && self.observers.scans.is_walking(&self.keyspaces[self.cold.eviction.keyspace_index])
+        self.observers.scans.is_entry_awaited(&self.keyspaces[self.cold.eviction.keyspace_index], id, entry.epoch)
     }
 
     fn has_undecided_race(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
@@ -411,7 +410,7 @@ impl Store {
         let is_number_unchanged = number.map(|number| layout.trim_number(&number) == layout.trim_number(entry.value));
         let can_leave = |(group_index, epoch)| {
             group_indexes.binary_search(&group_index).is_ok()
-                && !self.observers.scans.is_acknowledgement_needed(keyspace, group_index, epoch)
+                && !self.observers.scans.is_acknowledgement_awaited(keyspace, epoch)
         };
         let mut deferred_groups = self.cold.eviction.deferred_groups.clone();
         deferred_groups.retain(|index| group_indexes.binary_search(index).is_err());
@@ -439,9 +438,9 @@ impl Store {
                 if keyspace.cells[cell_index].value.get_number(keyspace.get_type())
                     == Some(keyspace.get_tally_cap()) =>
             {
-                keyspace.evict_value(cell_index, keyspace.cells[cell_index].value.clone(), summary)
+                keyspace.evict_value(id, keyspace.cells[cell_index].value.clone(), summary, &mut self.observers)
             }
-            Some(summary) => keyspace.evict_value(cell_index, later_events.value, summary),
+            Some(summary) => keyspace.evict_value(id, later_events.value, summary, &mut self.observers),
             None => return,
         };
         keyspace.cold.cached_keys.remove_key(key);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::{Operation, RegionId, RegionSet};
 use latchdb_disk::MemoryFileSystem;
-use latchdb_store::{Epoch, ScanId, Store, ValidationOutcome};
+use latchdb_store::{ColdManifest, Epoch, ScanId, Store, ValidationOutcome};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
@@ -77,6 +77,9 @@ enum Action {
     CheckDigest,
     /// Replaces the node's store by one that is loaded from its checkpoint.
     Restart,
+    BeginCheckpoint,
+    /// Finishes that checkpoint, and checks a store that is loaded from it.
+    CheckCheckpoint,
 }
 
 fn generate_action() -> impl Strategy<Value = (usize, Action)> {
@@ -93,6 +96,8 @@ fn generate_action() -> impl Strategy<Value = (usize, Action)> {
     4 => Just(Action::FinishEviction),
     2 => Just(Action::CheckDigest),
     1 => Just(Action::Restart),
+    2 => Just(Action::BeginCheckpoint),
+    1 => Just(Action::CheckCheckpoint),
         ];
     (0..REGION_COUNT, action)
 }
@@ -105,6 +110,8 @@ struct Node {
     last_sequence: u64,
     /// The snapshot, the digest, and the batches that were applied when they began.
     scans: Vec<(ScanId, ScanId, Vec<bool>)>,
+    /// The scan and the manifest of a running checkpoint, and the batches that were applied when it began.
+    checkpoint: Option<(ScanId, ColdManifest, Vec<bool>)>,
     /// For each source, the epoch from which this node may lack its changes.
     transfer_epochs: [Epoch; REGION_COUNT],
 }
@@ -124,6 +131,7 @@ impl Cluster {
             watermark: 0,
             last_sequence: 0,
             scans: Vec::new(),
+            checkpoint: None,
             transfer_epochs: [0; REGION_COUNT],
         };
         Cluster { nodes: (0..REGION_COUNT).map(create_node).collect(), log: Vec::new() }
@@ -228,7 +236,22 @@ impl Cluster {
         assert_eq!(replica.compute_digest(), digest);
     }
 
+    fn check_checkpoint(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let Some((scan, manifest, is_applied)) = node.checkpoint.take() else { return };
+        let (mut copy, mut chunks) = (Replica::new(0), Vec::new());
+        node.replica.finish_snapshot(scan, &mut chunks);
+        copy.enable_eviction(node.disk.clone(), u64::MAX, 0);
+        copy.open_cold_files(&manifest).unwrap();
+        chunks.iter().for_each(|chunk| copy.install_chunk(chunk, RegionSet::ALL).unwrap());
+        copy.finish_install(RegionSet::ALL);
+        copy.finish_cold_work();
+        self.build_model(&is_applied, 0).check_replica(&mut copy, &NAMES);
+        assert_eq!(copy.compute_digest(), self.replay_digest(&is_applied));
+    }
+
     fn restart_node(&mut self, index: usize) {
+        self.check_checkpoint(index);
         self.finish_scans(index);
         let mut epochs = Vec::from_iter(self.nodes.iter().map(|node| node.transfer_epochs[index]));
         epochs.sort_unstable();
@@ -268,6 +291,13 @@ impl Cluster {
                 assert_eq!(self.nodes[index].replica.compute_digest(), expected);
             }
             Action::Restart => self.restart_node(index),
+            Action::BeginCheckpoint => {
+                self.check_checkpoint(index);
+                let Node { replica, checkpoint, is_applied, .. } = &mut self.nodes[index];
+                let manifest = replica.create_cold_manifest(&[]);
+                *checkpoint = Some((replica.begin_stamped_snapshot(Vec::new()), manifest, is_applied.clone()));
+            }
+            Action::CheckCheckpoint => self.check_checkpoint(index),
         }
     }
 }

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use latchdb_command::{Operation, RegionSet};
+use latchdb_command::Operation;
 use latchdb_disk::MemoryFileSystem;
 
+use crate::cold_harness::Checkpoint;
 use crate::harness::{Replica, create_fill, create_final_query, create_tally, create_update};
 
 const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "round_sealed", group: "brackets" };
@@ -123,26 +124,24 @@ fn rotation_waits_for_a_scan_and_then_frees_the_entries() {
 }
 
 #[test]
-fn rounds_lose_their_entries_during_a_scan_that_has_passed_them() {
+fn keys_leave_during_a_checkpoint_that_has_yet_to_report_them() {
     let mut fixture = Fixture::new(0);
-    fixture.complete_rounds(0..1000);
-    // The scan visits the newest keyspace last.
-    let updates = Vec::from_iter((0..60_000).map(|key| create_update(format!("newest:{key}"), Operation::Max(key))));
-    for replica in [&mut fixture.replica, &mut fixture.reference] {
-        replica.extend_schema("keyspaces.newest.type = 'max'", None);
-        updates.chunks(10_000).for_each(|updates| drop(replica.commit_updates(updates, 1)));
-    }
-    let (scan, mut chunks) = (fixture.replica.begin_snapshot(0), Vec::new());
-    while chunks.len() < 2 {
-        assert!(!fixture.replica.step_snapshot(scan, &mut chunks));
-    }
+    fixture.add_events("prizes:pool", 0..100);
     fixture.run_periods(2);
-    assert_eq!(fixture.count_cold_keys(), 1000);
-    fixture.replica.finish_snapshot(scan, &mut chunks);
-    let mut copy = Replica::new(0);
-    copy.extend_schema("keyspaces.newest.type = 'max'", None);
-    copy.install_snapshot(&chunks, RegionSet::ALL);
-    assert_eq!(copy.compute_digest(), fixture.reference.compute_digest());
+    fixture.add_events("prizes:pool", 50..200);
+    fixture.complete_rounds(0..1000);
+    let mut checkpoint = Checkpoint { manifest: fixture.replica.create_cold_manifest(&[]), chunks: Vec::new() };
+    let scan = fixture.replica.begin_stamped_snapshot(Vec::new());
+    fixture.run_periods(2);
+    assert_eq!((fixture.count_cold_keys(), fixture.replica.get_cold_statistics().file_count), (1000, 3));
+    fixture.replica.finish_snapshot(scan, &mut checkpoint.chunks);
+
+    fixture.replica = Replica::new(0);
+    fixture.replica.load_checkpoint(&fixture.disk, &checkpoint).unwrap();
+    fixture.replica.finalize_keys(fixture.wall_clock);
+    assert_eq!(fixture.replica.read_feed("round_sealed", "brackets"), [""; 0]);
+    fixture.replica.assert_total("prizes:pool", 200);
+    fixture.assert_equal_digests();
 }
 
 #[test]

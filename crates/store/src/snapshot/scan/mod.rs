@@ -4,7 +4,8 @@
 //! and skips the others. Before a writer changes an entry that a scan would still report, it gives the scan the old
 //! state; the new stamp then makes the walk skip the entry, wherever it is relocated. So each entry is reported once.
 //!
-//! A scan also reads the cold files that existed at its start. Nothing that its walk has yet to report leaves memory.
+//! A scan also reads the cold files that existed at its start. Eviction counts as a change for a checkpoint, and waits for
+//! every other scan.
 //!
 //! Freezing a final value bypasses this rule. It changes no answer and no digest, so a scan may see either form.
 
@@ -28,7 +29,7 @@ use crate::feed::Feeds;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, get_cell_index};
 use crate::table::table_id::TableId;
-use crate::table::{Entry, EntryId, PrefetchQueue};
+use crate::table::{Entry, EntryId, HashedName, PrefetchQueue};
 use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,10 +89,6 @@ impl Walk {
     fn is_entry_needed(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
         (self.since..self.start_epoch).contains(&epoch)
             && (TableId::Keyspace(keyspace_index).get_ordinal(), id) >= (self.ordinal, self.cursor)
-    }
-
-    fn has_passed(&self, table: TableId) -> bool {
-        self.ordinal > table.get_ordinal()
     }
 
     fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
@@ -245,32 +242,46 @@ impl Scans {
         self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
     }
 
-    /// Yields the unfinished walks that report the keys or the acknowledgements of `keyspace`.
-    fn iter_keyspace_walks(&self, keyspace: &Keyspace) -> impl Iterator<Item = &Walk> {
-        let snapshots = self.snapshots.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk);
-        snapshots.chain(self.digests.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk))
-    }
-
+    /// Whether an unfinished walk reports the keys or the acknowledgements of `keyspace`.
     pub fn is_walking(&self, keyspace: &Keyspace) -> bool {
-        self.iter_keyspace_walks(keyspace).next().is_some()
+        self.snapshots.iter().any(|scan| scan.is_walking(keyspace))
+            || self.digests.iter().any(|scan| scan.is_walking(keyspace))
     }
 
-    /// Whether a walk has yet to finish the table of `keyspace`, or that of one of its groups.
-    pub fn has_unvisited_tables(&self, keyspace: &Keyspace) -> bool {
-        self.iter_keyspace_walks(keyspace).any(|walk| {
-            let mut group_indexes = keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes);
-            !walk.has_passed(keyspace.get_table_id())
-                || group_indexes.any(|&index| !walk.has_passed(TableId::Group(index)))
-        })
+    /// Yields those of such walks for which eviction waits. A checkpoint takes the evicted entries at once instead, since
+    /// only the local disk paces it, and under load one follows another.
+    fn iter_blocking_walks(&self, keyspace: &Keyspace) -> impl Iterator<Item = &Walk> {
+        let snapshots = self.snapshots.iter().filter(|scan| !scan.sink.is_stamped() && scan.is_walking(keyspace));
+        let digests = self.digests.iter().filter(|scan| scan.is_walking(keyspace));
+        snapshots.map(|scan| &scan.walk).chain(digests.map(|scan| &scan.walk))
     }
 
-    /// Whether a scan may still look up an acknowledgement in `keyspace` that has the stamp `epoch`. A digest also does
-    /// that when it reports a key, so its position does not matter.
-    pub fn is_acknowledgement_needed(&self, keyspace: &Keyspace, group_index: u32, epoch: Epoch) -> bool {
-        let snapshots = self.snapshots.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk);
-        let digests = self.digests.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk);
-        let mut walks = snapshots.filter(|walk| !walk.has_passed(TableId::Group(group_index))).chain(digests);
-        walks.any(|walk| (walk.since..walk.start_epoch).contains(&epoch))
+    /// Whether the entry `id` of `keyspace`, whose stamp is `epoch`, must stay in memory.
+    pub fn is_entry_awaited(&self, keyspace: &Keyspace, id: EntryId, epoch: Epoch) -> bool {
+        self.iter_blocking_walks(keyspace).any(|walk| walk.is_entry_needed(keyspace.index, id, epoch))
+    }
+
+    /// Whether any entry or acknowledgement of `keyspace` may have to stay in memory.
+    pub fn is_keyspace_awaited(&self, keyspace: &Keyspace) -> bool {
+        self.iter_blocking_walks(keyspace).next().is_some()
+    }
+
+    /// Whether a scan may still look up an acknowledgement in `keyspace` that has the stamp `epoch`.
+    pub fn is_acknowledgement_awaited(&self, keyspace: &Keyspace, epoch: Epoch) -> bool {
+        self.iter_blocking_walks(keyspace).any(|walk| (walk.since..walk.start_epoch).contains(&epoch))
+    }
+
+    /// Gives each checkpoint the acknowledgements of `key` that it has yet to report. The caller then removes them.
+    pub fn preserve_acknowledgements(&mut self, keyspace: &Keyspace, key: HashedName<'_>, feeds: &Feeds) {
+        for Scan { walk, sink, .. } in self.snapshots.iter_mut().filter(|scan| scan.sink.is_stamped()) {
+            for (group_index, epoch) in keyspace.iter_acknowledgements(key, feeds) {
+                // Within the group's table, the walk may have reported it already. Joining it twice changes nothing.
+                if epoch < walk.start_epoch && walk.ordinal <= TableId::Group(group_index).get_ordinal() {
+                    sink.set_epoch(epoch);
+                    sink.put_acknowledgement(group_index, key.name);
+                }
+            }
+        }
     }
 
     pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {

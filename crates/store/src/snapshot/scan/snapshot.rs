@@ -143,6 +143,10 @@ impl SnapshotSink {
         });
     }
 
+    pub fn is_stamped(&self) -> bool {
+        self.stamp_epochs.is_some()
+    }
+
     pub fn poll_cold_chunk(&mut self, jobs: &Jobs) -> Poll<Option<Vec<u8>>> {
         let lane = if self.selection.is_some() { ColdLane::Repair } else { ColdLane::Background };
         self.cold_chunks.poll_item_in_lane(jobs, lane)
@@ -228,7 +232,7 @@ impl Sink for SnapshotSink {
 
     /// A stamped snapshot has a record even for an empty cell, so that its key is loaded and fires its events.
     fn put_cold_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell, residency: Residency) -> usize {
-        let (table, is_stamped) = (keyspace.get_table_id(), self.stamp_epochs.is_some());
+        let (table, is_stamped) = (keyspace.get_table_id(), self.is_stamped());
         let is_empty = match residency {
             Residency::Stub(summary) => {
                 if is_stamped {
