@@ -111,8 +111,7 @@ impl Simulation {
         self.remove_nodes(&victims, true)?;
         self.end_fault_phase()?;
         self.recover_from_loss()?;
-        let members = Vec::from_iter(victims.into_iter().filter(|&node| self.cluster.is_spanning(node)));
-        self.replace_nodes(&members)?;
+        self.replace_nodes(&victims)?;
         self.finish_loss_round()
     }
 }
