@@ -48,7 +48,7 @@ const STEP: Micros = 100;
 
 #[derive(Clone, Copy)]
 enum Measurement {
-    Acknowledgement { update_count: u64 },
+    Acknowledgement { update_count: u64, is_timed: bool },
     Threshold,
     Seal,
     BulkThreshold,
@@ -205,7 +205,10 @@ impl LoadRun<'_> {
             let parts: (Vec<_>, Vec<_>) = keys.into_iter().partition(|key| self.is_spanning_key(key));
             for keys in [parts.0, parts.1].into_iter().filter(|keys| !keys.is_empty()) {
                 let id = self.submit_updates(origin, &keys, Operation::Max(now as i64));
-                let measurement = Measurement::Acknowledgement { update_count: keys.len() as u64 * update_weight };
+                let measurement = Measurement::Acknowledgement {
+                    update_count: keys.len() as u64 * update_weight,
+                    is_timed: self.is_spanning_key(&keys[0]) == self.options.survives_region,
+                };
                 let floor =
                     if self.is_spanning_key(&keys[0]) { self.compute_floor(&keys[0], origin, origin) } else { 0 };
                 self.pending.extend(second.map(|second| (id, (second, (measurement, now + floor)))));
@@ -310,7 +313,8 @@ impl LoadRun<'_> {
             } else if let Some((second, (measurement, started_at))) = self.pending.remove(&id) {
                 let outcomes = &mut self.report.outcomes_by_second[second];
                 let latencies = match measurement {
-                    Measurement::Acknowledgement { update_count } => {
+                    Measurement::Acknowledgement { is_timed: false, .. } if is_success(&reply) => continue,
+                    Measurement::Acknowledgement { update_count, .. } => {
                         outcomes.refused_update_count += if is_success(&reply) { 0 } else { update_count };
                         &mut outcomes.acknowledgement_latencies
                     }

@@ -48,7 +48,7 @@ pub fn count_learner_connections(cluster: &mut Cluster, nodes: &[NodeIndex], tim
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Outcomes {
     pub refused_update_count: u64,
-    /// In the spanning region, they exclude the round trip to the nearest other site.
+    /// With `--survives-region`, only those of the spanning region, minus the round trip to the nearest other site.
     pub acknowledgement_latencies: Vec<Micros>,
     /// The time to a threshold answer, minus the one-way delay of its update.
     pub threshold_excesses: Vec<Micros>,
