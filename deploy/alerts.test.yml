@@ -36,6 +36,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="LatchdbKeyspaceRefusesUpdates"}', value: 1 }
 
+  - name: sustained overload alerts early, and a burst or a move does not
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_refusals_total{region="eu", instance="eu-1", reason="backlogged"}', values: 0+900x10 }
+      - { series: 'latchdb_alarms{region="eu", instance="eu-1"}', values: 1x10 }
+      - { series: 'latchdb_refusals_total{region="us", instance="us-1", reason="backlogged"}', values: 0 0 900x8 }
+      - { series: 'latchdb_alarms{region="us", instance="us-1"}', values: 0x10 }
+      - series: 'latchdb_refusals_total{region="eu", instance="eu-1", reason="keyspace_unavailable"}'
+        values: 0+900x10
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="LatchdbOverloaded", region="eu"}', value: 1 }
+          - { labels: '{alertname="LatchdbAlarm", region="eu"}', value: 1 }
+
   - name: seals are stalled only where no replica makes progress
     interval: 1m
     input_series:

@@ -43,6 +43,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is impaired: {{ $labels.reason }}. docs/monitoring.md lists the reasons."
 
+      - alert: LatchdbOverloaded
+        expr: >
+          sum by (region, reason)
+          (rate(latchdb_refusals_total{
+            reason=~"update_queue|backlogged|log_full|minority_backlog|memory_limit|waiting_limit"
+          }[2m])) > 0
+          and on (region) latchdb_alarms > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} is overloaded: {{ $labels.reason }}. See docs/runbook.md#overload."
+
       - alert: LatchdbRequestsRefused
         expr: sum by (region, reason) (rate(latchdb_refusals_total[2m])) > 0
         for: 5m

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use strum::{EnumString, IntoStaticStr};
 
-use crate::ReasonCode;
+use crate::refusal::{ReasonCode, SHEDDING_ERRORS};
 
 /// An access token is this text and 64 hexadecimal digits.
 pub const ACCESS_TOKEN_PREFIX: &str = "latchdb_";
@@ -114,7 +114,7 @@ impl Serialize for CommandError {
 
 impl<'de> Deserialize<'de> for CommandError {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<CommandError, D::Error> {
-        EncodedError::deserialize(deserializer).map(|error| CommandError::from_wire_text(error.code, error.message))
+        EncodedError::deserialize(deserializer).map(|error| CommandError::from_wire_text(error.code, &error.message))
     }
 }
 
@@ -149,8 +149,8 @@ impl CommandError {
     }
 
     /// The inverse of `get_wire_text`. An unknown reason stays in the message.
-    pub fn from_wire_text(code: ErrorCode, mut text: String) -> CommandError {
-        let mut reason = is_finality_message(&text).then_some(ReasonCode::AwaitingFinality);
+    pub fn from_wire_text(code: ErrorCode, mut text: &str) -> CommandError {
+        let mut reason = is_finality_message(text).then_some(ReasonCode::AwaitingFinality);
         if code.is_transient()
             && let Some((message, name)) =
                 text.strip_suffix(REASON_SUFFIX).and_then(|rest| rest.rsplit_once(REASON_PREFIX))
@@ -158,9 +158,14 @@ impl CommandError {
             && !is_finality_message(message)
         {
             reason = Some(known_reason);
-            text.truncate(message.len());
+            text = message;
         }
-        CommandError { code, reason, message: text.into() }
+        let constant = SHEDDING_ERRORS.iter().find(|error| error.message == text);
+        CommandError {
+            code,
+            reason,
+            message: constant.map_or_else(|| text.to_owned().into(), |error| error.message.clone()),
+        }
     }
 
     #[cold]
@@ -177,7 +182,7 @@ impl CommandError {
     pub fn parse_text(text: &str) -> CommandError {
         let (word, message) = text.split_once(' ').unwrap_or((text, ""));
         match word.parse() {
-            Ok(code) => CommandError::from_wire_text(code, message.to_owned()),
+            Ok(code) => CommandError::from_wire_text(code, message),
             Err(_) => CommandError::new_malformed(text.to_owned()),
         }
     }

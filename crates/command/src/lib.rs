@@ -28,7 +28,7 @@ pub use frontier::Frontier;
 pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, SPANNING_REGION_NAME, StreamId, Timestamp, WriterId};
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
-pub use refusal::ReasonCode;
+pub use refusal::{BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL, QUEUE_FULL, QUEUE_TIMED_OUT, ReasonCode};
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use ruling::Ruling;
 pub use token::SessionToken;

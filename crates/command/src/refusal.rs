@@ -2,6 +2,20 @@
 
 use strum::{EnumCount, EnumString, IntoStaticStr, VariantArray};
 
+use crate::CommandError;
+
+// Under overload, millions of updates a second get these errors. Each is therefore short, and decoded without an allocation.
+pub const QUEUE_FULL: CommandError =
+    CommandError::new_overloaded(ReasonCode::UpdateQueue, "update_queue_bytes is reached");
+pub const QUEUE_TIMED_OUT: CommandError = CommandError::new_overloaded(ReasonCode::UpdateQueue, "queued for too long");
+pub const BACKLOGGED: CommandError = CommandError::new_overloaded(ReasonCode::Backlogged, "behind on applying updates");
+pub const LOG_NEARLY_FULL: CommandError =
+    CommandError::new_overloaded(ReasonCode::LogFull, "the log is near log_limit_bytes");
+pub const MEMORY_FULL: CommandError =
+    CommandError::new_overloaded(ReasonCode::MemoryLimit, "key cannot grow: the memory limit is reached");
+pub(crate) static SHEDDING_ERRORS: [CommandError; 5] =
+    [QUEUE_FULL, QUEUE_TIMED_OUT, BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL];
+
 /// The cause of a transient error, and the label `reason` of the metric `latchdb_refusals_total`. `docs/monitoring.md`
 /// describes each. A name never changes, and a later release may add others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumString, IntoStaticStr, VariantArray)]

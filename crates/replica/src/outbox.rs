@@ -59,6 +59,10 @@ impl Outbox {
         }
     }
 
+    pub fn get_refusal_count(&self, reason: ReasonCode) -> u64 {
+        self.refusal_counts[reason as usize]
+    }
+
     pub fn list_refusal_counts(&self) -> impl Iterator<Item = (String, u64)> {
         let counts = ReasonCode::ALL.into_iter().zip(self.refusal_counts);
         // Neither refuses a request.

@@ -24,6 +24,7 @@ use crate::membership::region_start::{check_region_start, start_region};
 use crate::membership::removal::Removals;
 use crate::monitoring::alarms::Alarms;
 use crate::monitoring::memory::check_memory;
+use crate::monitoring::overload_alarm::OverloadAlarm;
 use crate::monitoring::replication_alarms::check_replication;
 use crate::monitoring::status::{ArrivalTimes, build_status, explain_key};
 use crate::outbox::Outbox;
@@ -66,6 +67,7 @@ pub struct Replica {
     state: ReplicatedState,
     outbox: Outbox,
     alarms: Alarms,
+    overload_alarm: OverloadAlarm,
     updates: UpdatePipeline,
     queries: QueryPipeline,
     operations: Operations,
@@ -146,6 +148,7 @@ impl Replica {
             state,
             outbox,
             alarms,
+            overload_alarm: OverloadAlarm::default(),
         };
         let log_id = LogId::from_incarnation(replica.get_replicator().get_incarnation());
         Ok((replica, LogWorker::new(log, directory.clone(), log_id), CheckpointWorker::new(directory)))
@@ -676,6 +679,7 @@ impl Replica {
         check_rollback(state, alarms);
         check_restore_suspension(state, alarms);
         check_replication(state, alarms);
+        self.overload_alarm.run_timers(state.get_time(), alarms, |reason| outbox.get_refusal_count(reason));
         if self.is_shutting_down
             && self.updates.is_idle()
             && !state.get_replicator().is_handover_pending()

@@ -36,7 +36,7 @@ pub(super) fn put_error(output: &mut Vec<u8>, error: &CommandError) {
 
 pub(super) fn read_error(reader: &mut Reader<'_>) -> Option<CommandError> {
     let code = *ErrorCode::ALL.get(usize::from(reader.read_byte()?))?;
-    Some(CommandError::from_wire_text(code, reader.read_text()?.to_owned()))
+    Some(CommandError::from_wire_text(code, reader.read_text()?))
 }
 
 fn put_list<T>(output: &mut Vec<u8>, elements: &[T], put_element: impl Fn(&mut Vec<u8>, &T)) {

@@ -2,5 +2,6 @@
 
 pub(crate) mod alarms;
 pub(crate) mod memory;
+pub(crate) mod overload_alarm;
 pub(crate) mod replication_alarms;
 pub(crate) mod status;

@@ -148,6 +148,11 @@ impl ReplicatedState {
         }
     }
 
+    /// Returns how long entries or bulk sections have been waiting without a break that a run of the timers has noticed.
+    pub fn get_backlog_duration(&self) -> Micros {
+        self.now - self.deferral.empty_at.min(self.replicator.get_backlog_start().unwrap_or(self.now))
+    }
+
     fn update_replay_period(&mut self) {
         let (end_time, is_replaying) =
             (self.now + REPLAY_SPREAD, self.replicator.is_replaying() || self.deferral.is_paused);

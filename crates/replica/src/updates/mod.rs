@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use latchdb_command::{
-    CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, ReasonCode, RegionId, ReplicaId, StreamId, Timestamp,
-    UpdateTokens, get_keyspace,
+    CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, QUEUE_TIMED_OUT, ReasonCode, RegionId, ReplicaId,
+    StreamId, Timestamp, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{MemoryPressure, ValidationOutcome, WriterOwner};
@@ -44,7 +44,7 @@ use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::awaited_rulings::AwaitedRulings;
 use crate::updates::forward::{Forwarder, NOT_CONFIRMED};
 use crate::updates::open_requests::{OpenRequests, RequestKind, Requester, SubRequest};
-use crate::updates::shedding::OverloadDetector;
+use crate::updates::shedding::{LoadShedder, Shedding};
 use crate::wire::{ForwardedRequest, PeerMessage};
 
 /// About a millisecond of validation.
@@ -52,16 +52,16 @@ const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
 /// While joins are behind, an origin appends nothing beyond this many unapplied updates of its own. The excess then
 /// waits in the queue, where it can still be refused, and not in every replica's log.
 const MAX_UNAPPLIED_UPDATE_COUNT: u32 = MAX_BATCH_UPDATE_COUNT;
-const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The same limit for large updates.
-const MAX_UNAPPLIED_BYTES: usize = MAX_BATCH_BYTES;
+const MAX_UNAPPLIED_BYTES: usize = 1 << 20;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The limit while joins are behind. A batch is joined in one turn, and larger ones would then add delay but no throughput.
+const MAX_BUSY_BATCH_BYTES: usize = 128 << 10;
 /// How long sealable updates wait for a replica that is behind the watermark that it has advertised.
 const WATERMARK_WAIT_TIMEOUT: Micros = 200 * MILLISECOND;
 const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
 /// Admission normally takes milliseconds. After this long, the client is better off at another replica.
 const ADMISSION_TIMEOUT: Micros = SECOND;
-/// An update that has waited this long for a batch is shed, even without sustained overload.
-const QUEUE_TIMEOUT: Micros = SECOND;
 /// This much of `UpdateContext::delay` does not shorten a timeout, and no timeout gets shorter than this. A request that was
 /// held for one `REQUEST_TIMEOUT` is thus answered within 5 s.
 const MAX_UNCOUNTED_DELAY: Micros = SECOND;
@@ -84,7 +84,7 @@ pub(crate) struct UpdatePipeline {
     token_waits: TokenWaits,
     queue: VecDeque<SubRequest>,
     queue_bytes: usize,
-    overload: OverloadDetector,
+    shedder: LoadShedder,
     pending: Vec<PendingBatch>,
     deferred: DeferredSubRequests,
     rulings: AwaitedRulings,
@@ -99,9 +99,6 @@ pub(crate) struct UpdatePipeline {
     /// An update counts again each time that it is retried.
     pub validated_update_count: u64,
     pub memory_pressure: MemoryPressure,
-    max_queue_bytes: usize,
-    /// Replaces `QUEUE_TIMEOUT` under sustained overload.
-    overload_timeout: Micros,
 }
 
 /// Returns a number that changes with everything that a deferred update can be waiting for.
@@ -132,7 +129,7 @@ impl UpdatePipeline {
             token_waits: TokenWaits::default(),
             queue: VecDeque::new(),
             queue_bytes: 0,
-            overload: OverloadDetector::default(),
+            shedder: LoadShedder::new(settings),
             pending: Vec::new(),
             deferred: DeferredSubRequests::default(),
             rulings: AwaitedRulings::default(),
@@ -146,8 +143,6 @@ impl UpdatePipeline {
             validated_update_count: 0,
             memory_pressure: MemoryPressure::Normal,
             forwarder: Forwarder::new(random),
-            max_queue_bytes: settings.update_queue_bytes,
-            overload_timeout: settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT),
         }
     }
 
@@ -214,46 +209,24 @@ impl UpdatePipeline {
     }
 
     fn admit_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
-        if self.queue_bytes + self.forwarder.get_sent_bytes() > self.max_queue_bytes {
-            self.open.fail_sub_request(
-                state,
-                outbox,
-                &sub_request,
-                &CommandError::new_overloaded(
-                    ReasonCode::UpdateQueue,
-                    "the update queue has reached update_queue_bytes",
-                ),
-            );
-        } else if state.get_replicator().is_region_backlogged() {
-            self.shed_sub_request(state, outbox, sub_request);
-        } else {
-            self.enqueue_after_tokens(state, sub_request);
+        let queue_bytes = self.queue_bytes + self.forwarder.get_sent_bytes();
+        match self.shedder.check_request(state, queue_bytes, sub_request.updates.as_bytes().len()) {
+            None => self.enqueue_after_tokens(state, sub_request),
+            Some(Shedding::All(error)) => self.open.fail_sub_request(state, outbox, &sub_request, &error),
+            Some(Shedding::Bulk(error)) => {
+                if let Some(urgent) = self.open.shed_bulk_updates(state, outbox, sub_request, &error) {
+                    self.enqueue_after_tokens(state, urgent);
+                }
+            }
         }
     }
 
     fn enqueue_after_tokens(&mut self, state: &ReplicatedState, sub_request: SubRequest) {
-        if self.token_waits.get_byte_count() > self.max_queue_bytes {
+        if self.token_waits.get_byte_count() > self.shedder.get_max_queue_bytes() {
             self.enqueue_sub_request(sub_request);
         } else if let Some(sub_request) = self.token_waits.admit_sub_request(state, sub_request) {
             self.enqueue_sub_request(sub_request);
         }
-    }
-
-    /// Refuses the updates of `sub_request`, except for the urgent ones while only bulk sections are behind.
-    fn shed_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, mut sub_request: SubRequest) {
-        let is_urgent_admitted = !state.get_replicator().is_inbox_backlogged();
-        let offsets =
-            if is_urgent_admitted { state.get_store().list_urgent_offsets(&sub_request.updates) } else { Vec::new() };
-        if !offsets.is_empty() {
-            let urgent = self.open.select_updates(&sub_request, &offsets);
-            self.enqueue_after_tokens(state, urgent);
-            offsets.into_iter().for_each(|offset| sub_request.exclude_update(offset));
-        }
-        let error = CommandError::new_overloaded(
-            ReasonCode::Backlogged,
-            "this replica or its region is behind on applying updates",
-        );
-        self.open.fail_sub_request(state, outbox, &sub_request, &error);
     }
 
     fn enqueue_sub_request(&mut self, mut sub_request: SubRequest) {
@@ -302,7 +275,7 @@ impl UpdatePipeline {
                 .for_each(|(sub_request, _)| self.enqueue_sub_request(sub_request));
         }
         if !self.needs_batch(state) {
-            self.overload.record_queue(state.get_time(), true);
+            self.shedder.record_queue(state.get_time(), None);
             return;
         }
         if let Some(refusal) = state.get_replicator().find_refusal() {
@@ -320,12 +293,12 @@ impl UpdatePipeline {
         if let Some(target) = state.get_replicator().find_forwarding_target() {
             return self.forward_queued_sub_requests(state, outbox, target);
         }
-        if self.overload.is_queue_saturated(state.get_time()) {
-            self.shed_queued_sub_requests(state, outbox);
-        }
         if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
+            if self.shedder.is_queue_saturated(state.get_time()) {
+                self.shed_queued_sub_requests(state, outbox);
+            }
             self.append_batch(state, outbox);
-            self.overload.record_queue(state.get_time(), self.queue.is_empty());
+            self.shedder.record_queue(state.get_time(), self.queue.front().map(|first| first.received_at));
         }
     }
 
@@ -417,7 +390,9 @@ impl UpdatePipeline {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
         let mut byte_count = 0;
         let sub_request_count = self.limit_next_batch(state, outbox);
-        let max_bytes = MAX_BATCH_BYTES.min(state.get_replicator().get_window_bytes());
+        let is_busy = state.get_replicator().has_applicable_entries();
+        let max_bytes = if is_busy { MAX_BUSY_BATCH_BYTES } else { MAX_BATCH_BYTES };
+        let max_bytes = max_bytes.min(state.get_replicator().get_window_bytes());
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
             while validated.len() < sub_request_count
@@ -621,20 +596,23 @@ impl UpdatePipeline {
         }
     }
 
+    /// The urgent updates of a request keep their position in the queue when its bulk updates expire.
     fn shed_queued_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
-        let timeout = if self.overload.is_queue_saturated(now) { self.overload_timeout } else { QUEUE_TIMEOUT };
-        let error = CommandError::new_overloaded(ReasonCode::UpdateQueue, "the update waited too long for a batch");
-        let is_expired = |sub_request: &mut SubRequest| {
-            now >= sub_request.received_at
-                + if sub_request.is_original() && !sub_request.is_privileged() && !sub_request.is_backdated {
-                    timeout
-                } else {
-                    REQUEST_TIMEOUT
-                }
-        };
-        while let Some(sub_request) = self.dequeue_sub_request(is_expired) {
-            self.open.fail_sub_request(state, outbox, &sub_request, &error);
+        let (timeouts, mut retained) = (self.shedder.get_queue_timeouts(now), Vec::new());
+        while let Some(sub_request) = self.dequeue_sub_request(|first| now >= first.received_at + timeouts.bulk) {
+            let is_new = sub_request.is_new() && !sub_request.is_privileged() && !sub_request.is_backdated;
+            if now >= sub_request.received_at + if is_new { timeouts.urgent } else { REQUEST_TIMEOUT } {
+                self.open.fail_sub_request(state, outbox, &sub_request, &QUEUE_TIMED_OUT);
+            } else if is_new {
+                retained.extend(self.open.shed_bulk_updates(state, outbox, sub_request, &QUEUE_TIMED_OUT));
+            } else {
+                retained.push(sub_request);
+            }
+        }
+        for sub_request in retained.into_iter().rev() {
+            self.queue_bytes += sub_request.updates.as_bytes().len();
+            self.queue.push_front(sub_request);
         }
     }
 }

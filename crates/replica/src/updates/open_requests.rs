@@ -132,6 +132,8 @@ pub(crate) struct SubRequest {
     pub has_confirmed_copies: bool,
     /// See `OpenRequests::begin_finality_wait`.
     is_awaiting_finality: bool,
+    /// Whether it is what `OpenRequests::shed_bulk_updates` has left of a request.
+    is_urgent_remainder: bool,
 }
 
 impl SubRequest {
@@ -145,8 +147,13 @@ impl SubRequest {
     }
 
     /// Returns whether this sub-request is the one that the request started as, and not a selection from it.
-    pub fn is_original(&self) -> bool {
+    fn is_original(&self) -> bool {
         self.indexes.is_none()
+    }
+
+    /// Whether no update of its request has been validated.
+    pub fn is_new(&self) -> bool {
+        self.is_original() || self.is_urgent_remainder
     }
 
     /// Removes the update at `offset`, which must exceed every offset excluded before. The caller either rejects
@@ -229,6 +236,7 @@ impl OpenRequests {
             kind: requester.get_kind(),
             has_confirmed_copies: false,
             is_awaiting_finality: false,
+            is_urgent_remainder: false,
         }
     }
 
@@ -265,8 +273,12 @@ impl OpenRequests {
         request.open_sub_request_count += 1;
         let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
         let mut result = Ok(());
-        for (update, offset) in
-            sub_request.updates.iter().zip(0..).filter(|(_, offset)| offsets.binary_search(offset).is_ok())
+        let mut remaining_offsets = offsets.iter().peekable();
+        for (update, offset) in sub_request
+            .updates
+            .iter()
+            .zip(0..)
+            .filter(|(_, offset)| remaining_offsets.next_if(|&next| next == offset).is_some())
         {
             // A selection can be larger than the whole, since it breaks runs of dots. No later update overtakes one that
             // does not fit.
@@ -286,8 +298,39 @@ impl OpenRequests {
             excluded: Vec::new(),
             after: sub_request.after.clone(),
             is_awaiting_finality: false,
+            is_urgent_remainder: false,
             ..*sub_request
         }
+    }
+
+    /// Fails the bulk updates of a new `sub_request` with `error`, and returns the urgent ones. All updates of a key are of one
+    /// kind, so they keep their order.
+    pub fn shed_bulk_updates(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        sub_request: SubRequest,
+        error: &CommandError,
+    ) -> Option<SubRequest> {
+        if sub_request.is_urgent_remainder {
+            return Some(sub_request);
+        }
+        let urgent_offsets = state.get_store().list_urgent_offsets(&sub_request.updates);
+        let bulk_count = sub_request.count_updates() - urgent_offsets.len() as u32;
+        if bulk_count == 0 {
+            return Some(SubRequest { is_urgent_remainder: true, ..sub_request });
+        }
+        if urgent_offsets.is_empty() {
+            self.fail_sub_request(state, outbox, &sub_request, error);
+            return None;
+        }
+        let urgent = self.select_updates(&sub_request, &urgent_offsets);
+        let mut urgent_offsets = urgent_offsets.into_iter().peekable();
+        let bulk_offsets = sub_request.list_offsets().filter(|offset| urgent_offsets.next_if_eq(offset).is_none());
+        outbox.count_refusals(error, bulk_count);
+        self.get_request(&sub_request).failures.reserve(bulk_count as usize);
+        self.resolve_sub_request(state, outbox, &sub_request, bulk_offsets.map(|offset| (offset, error.clone())));
+        Some(SubRequest { is_urgent_remainder: true, ..urgent })
     }
 
     /// Makes the token of the response cover the decision of a ruling of `sub_request`.

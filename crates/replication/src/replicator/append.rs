@@ -7,6 +7,10 @@ use latchdb_stream::{Descriptor, Scope};
 use super::Replicator;
 use crate::clock::Micros;
 
+/// Between these percentages of an origin's share of the log, its bulk updates are refused gradually. The rest is reserved
+/// for urgent ones. Truncation hurries from 75%.
+const BULK_SHEDDING_LOG_PERCENTS: std::ops::Range<usize> = 80..90;
+
 /// Why a replica accepts no updates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::IntoStaticStr)]
 pub enum Refusal {
@@ -29,7 +33,7 @@ pub enum Refusal {
     NoOrigin,
     #[strum(to_string = "this region has only one failure group left; add replicas in other failure groups")]
     SingleFailureGroup,
-    #[strum(to_string = "this replica reaches only a minority of its region, which has written minority_backlog_bytes")]
+    #[strum(to_string = "this replica reaches only a minority of its region, which is near minority_backlog_bytes")]
     MinorityBacklog,
     #[strum(to_string = "the untruncated log has reached log_limit_bytes")]
     LogFull,
@@ -105,17 +109,39 @@ impl Replicator {
         }
     }
 
-    pub(super) fn is_own_log_full(&self) -> bool {
-        self.held.get_byte_count(|origin| origin == self.view.replica) > self.view.settings.log_limit_bytes / 3
+    /// Returns the size of this replica's own untruncated batches, and its limit.
+    fn get_own_log_usage(&self) -> (usize, usize) {
+        (self.held.get_byte_count(|origin| origin == self.view.replica), self.view.settings.log_limit_bytes / 3)
+    }
+
+    fn is_own_log_full(&self) -> bool {
+        let (byte_count, limit_bytes) = self.get_own_log_usage();
+        byte_count > limit_bytes
+    }
+
+    /// Returns the percentage of requests whose bulk updates this replica's log has room for.
+    pub fn get_bulk_log_percent(&self) -> usize {
+        let (byte_count, limit_bytes) = self.get_own_log_usage();
+        let used_basis_points = byte_count * 10_000 / limit_bytes.max(1);
+        let free_basis_points = (100 * BULK_SHEDDING_LOG_PERCENTS.end).saturating_sub(used_basis_points);
+        (free_basis_points / BULK_SHEDDING_LOG_PERCENTS.len()).min(100)
     }
 
     pub(super) fn get_own_region_bytes(&self) -> u64 {
         self.view.table.get_region_bytes()[usize::from(self.view.region.0)]
     }
 
+    fn get_minority_backlog_bytes(&self) -> u64 {
+        self.majority_bytes.map_or(0, |bytes| self.get_own_region_bytes().saturating_sub(bytes))
+    }
+
     fn is_minority_backlog_full(&self) -> bool {
-        let limit = self.view.settings.minority_backlog_bytes;
-        self.majority_bytes.is_some_and(|bytes| self.get_own_region_bytes() > bytes + limit)
+        self.get_minority_backlog_bytes() > self.view.settings.minority_backlog_bytes
+    }
+
+    /// The second half of `minority_backlog_bytes` is reserved for urgent updates, because only a heal frees any of it.
+    pub fn is_minority_reserve_reached(&self) -> bool {
+        self.get_minority_backlog_bytes() > self.view.settings.minority_backlog_bytes / 2
     }
 
     /// Whether the next batch may carry updates to the sealable keys of `scope`.

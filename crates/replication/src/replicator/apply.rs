@@ -65,13 +65,19 @@ impl Replicator {
 
     /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
     /// apply, so a third of the region must be backlogged with it. A replica that keeps up sheds too if a third has lasting
-    /// backlogs, because their clients move to it.
+    /// backlogs, because their clients move to it, or if most have any, because it could leave them no time to drain those.
     pub fn is_region_backlogged(&self) -> bool {
-        let is_backlogged = self.is_backlogged();
         let statuses = self.view.list_local_peers().filter_map(|peer| self.view.get_live_status(peer));
-        let backlogged =
-            statuses.filter(|status| status.is_backlogged && (is_backlogged || self.is_backlog_lasting(status)));
-        3 * (usize::from(is_backlogged) + backlogged.count()) > self.view.list_local_peers().count()
+        let (mut backlogged_count, mut lasting_count) = (0, 0);
+        for status in statuses.filter(|status| status.is_backlogged) {
+            backlogged_count += 1;
+            lasting_count += usize::from(self.is_backlog_lasting(&status));
+        }
+        let member_count = self.view.list_local_peers().count() + 1;
+        match self.is_backlogged() {
+            true => 3 * (backlogged_count + 1) >= member_count,
+            false => 3 * lasting_count >= member_count || 2 * backlogged_count > member_count,
+        }
     }
 
     /// A peer that catches up after its start is not `Congested`.
@@ -79,6 +85,11 @@ impl Replicator {
         let applied_bytes: u64 = self.view.table.get_region_bytes().iter().sum();
         let max_bytes = (self.view.settings.inbox_bytes / LASTING_BACKLOG_DIVISOR).max(MIN_LASTING_BACKLOG_BYTES);
         status.health == Health::Congested && applied_bytes.saturating_sub(status.joined_bytes) > max_bytes as u64
+    }
+
+    /// Returns since when applying has had no break.
+    pub fn get_backlog_start(&self) -> Option<Micros> {
+        self.backlogged_since
     }
 
     /// Whether applying has had no break for long enough to delay answers.

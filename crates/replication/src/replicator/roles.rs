@@ -144,7 +144,7 @@ impl Replicator {
             && !is_demoted
             && self.view.status.can_mirror
             && self.find_local_refusal().is_none()
-            && !self.is_own_log_full();
+            && self.get_bulk_log_percent() > 0;
         self.view.status.role.is_admitted = self.is_fully_admitted();
         // Only a stream of its own proves that a holder has caught up since it lost the log of an open stream.
         let has_lost_log = self.closer.list_open_streams().any(|open| open.has_lost_log(self.view.get_identity()));

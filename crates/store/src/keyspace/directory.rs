@@ -169,7 +169,7 @@ impl Keyspaces {
     }
 
     #[inline(always)]
-    fn split_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<(&Keyspace, &'a [u8])> {
+    pub fn split_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<(&Keyspace, &'a [u8])> {
         let prefix = NamePrefix::from_key(key)?;
         let &(_, index) = self.indexes.find(prefix.compute_hash(), |&(other, index)| {
             other == prefix

@@ -1,6 +1,6 @@
 //! Decides whether a valid update may enter the batch now, under the rules of sealing, memory and race order.
 
-use latchdb_command::{CommandError, ErrorCode, Operation, ReasonCode, Timestamp, Update};
+use latchdb_command::{CommandError, ErrorCode, MEMORY_FULL, Operation, ReasonCode, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use latchdb_schema::SealState;
 
@@ -144,7 +144,7 @@ impl Preparation<'_> {
 
     pub(super) fn reject_growth(&self) -> ValidationOutcome {
         let message = match self.store.get_eviction_error() {
-            None => "key cannot grow: the memory limit is reached",
+            None => return MEMORY_FULL.into(),
             Some(error) if error.kind() == std::io::ErrorKind::StorageFull => {
                 "key cannot grow: the memory limit is reached, and the disk has less free space than eviction needs"
             }

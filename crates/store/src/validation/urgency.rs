@@ -17,8 +17,8 @@ impl Keyspace {
 impl Store {
     /// Returns the offsets of those of `updates` whose keyspace is urgent.
     pub fn list_urgent_offsets(&self, updates: &PackedUpdates) -> Vec<u32> {
-        let is_urgent = |index: u32| self.keyspaces[index as usize].is_urgent();
-        let urgent = updates.iter().zip(0..).filter(|(update, _)| self.is_key_in(update.key, &is_urgent));
+        let is_urgent = |key| self.keyspaces.split_key(key, true).is_some_and(|(keyspace, _)| keyspace.is_urgent());
+        let urgent = updates.iter().zip(0..).filter(|(update, _)| is_urgent(update.key));
         urgent.map(|(_, offset)| offset).collect()
     }
 

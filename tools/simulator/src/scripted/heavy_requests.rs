@@ -190,7 +190,7 @@ fn divided_request_keeps_the_order_of_each_key() {
     });
 }
 
-fn enable_processor_model(script: &mut Script) {
+pub fn enable_processor_model(script: &mut Script) {
     script.cluster.processor_model = Some(ProcessorModel {
         cost_percent: 100,
         cost_spread_percent: 0,
@@ -202,7 +202,7 @@ fn enable_processor_model(script: &mut Script) {
     script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
 }
 
-fn multiply_costs(script: &mut Script, node: usize, factor: u64) {
+pub fn multiply_costs(script: &mut Script, node: usize, factor: u64) {
     script.cluster.get_node_mut(node).process.iter_mut().for_each(|process| process.usage.cost_percent *= factor);
 }
 

@@ -18,6 +18,7 @@ mod lost_logs;
 mod member_changes;
 mod operations;
 mod outages;
+mod overload;
 mod probes;
 mod race_order;
 mod region_removal;
