@@ -1,6 +1,7 @@
 //! Runs every scenario whose name contains the first argument, one on each core, and fails if any result is unexpected.
 
 mod batch_sections;
+mod catalog_home;
 mod counter_dots;
 mod explorer;
 mod exposed_pairs;
@@ -10,6 +11,9 @@ mod loss_hold;
 mod mirror_commit;
 mod repetitions;
 mod rulings;
+mod spanning_outage;
+mod spanning_scopes;
+mod spanning_sessions;
 mod stream_writers;
 mod superseded_close;
 mod watermarks;
@@ -32,6 +36,10 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("superseded_close", superseded_close::list_scenarios()),
         ("loss_hold", loss_hold::list_scenarios()),
         ("exposed_pairs", exposed_pairs::list_scenarios()),
+        ("spanning_outage", spanning_outage::list_scenarios()),
+        ("spanning_scopes", spanning_scopes::list_scenarios()),
+        ("spanning_sessions", spanning_sessions::list_scenarios()),
+        ("catalog_home", catalog_home::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios
