@@ -39,5 +39,7 @@ pub use fetch::inbox::Pause;
 pub use fetch::lag::StateDeltaCost;
 pub use message::{Hop, Lane, Message};
 pub use outbox::{Output, SyncTicket};
-pub use replicator::{Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions, VoterChange};
+pub use replicator::{
+    CheckpointProvenance, Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions, VoterChange,
+};
 pub use settings::ReplicationSettings;

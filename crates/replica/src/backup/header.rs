@@ -67,7 +67,7 @@ impl BackupHeader {
             catalog: (state.get_catalog().get_changes().iter())
                 .map(|change| resolve_deferred_seals(&change.decode(), state.get_store().get_schema()))
                 .collect(),
-            max_timestamp: state.get_table().get_max_timestamp(),
+            max_timestamp: state.get_replicator().get_max_observed_timestamp(),
             watermarks: state.get_store().list_keyspace_watermarks(),
             key_count: state.get_store().get_statistics().key_count,
             source: state.get_member_name(state.get_id()).to_owned(),

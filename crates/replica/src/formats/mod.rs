@@ -6,12 +6,14 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use bytes::Bytes;
+use latchdb_state_transfer::SavedHistory;
+use latchdb_store::ColdManifest;
 use latchdb_stream::{Batch, LogId, Record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::samples::build_samples;
-use crate::persistence::checkpoint::FirstChunk;
+use crate::persistence::checkpoint::CheckpointHeader;
 use crate::persistence::disk::LogPayload;
 use crate::persistence::identity::Identity;
 use crate::recovery::disk_losses::{PeerLogs, PeerLogsVersion};
@@ -58,7 +60,9 @@ fn assert_pinned(kind: &str, oldest_version: u16, lines: &BTreeSet<String>) {
 fn stored_types_keep_their_encoding() {
     let lines = [
         format_values::<LogPayload>("log"),
-        format_values::<FirstChunk>("checkpoint"),
+        // The sections of `FirstChunk`. Each one that follows those of wire version 4 has its own line.
+        format_values::<(CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest)>("checkpoint"),
+        format_values::<latchdb_replication::CheckpointProvenance>("checkpoint_provenance"),
         format_values::<BackupHeader>("backup"),
         format_values::<Identity>("identity"),
         format_values::<LogId>("log_id"),

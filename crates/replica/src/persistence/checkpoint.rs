@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, ReplicaId, Timestamp};
 use latchdb_disk::{CheckpointError, CheckpointReader};
-use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_replication::{CheckpointProvenance, MILLISECOND, Micros, SECOND};
 use latchdb_state_transfer::{DeltaExchange, SavedHistory, SnapshotPosition};
 use latchdb_store::{ColdManifest, ScanId, SnapshotStep};
 use latchdb_stream::Batch;
@@ -45,10 +45,10 @@ pub(crate) struct CheckpointHeader {
 }
 
 /// The sections of the first chunk. They take up to 10 MB, so the checkpoint thread encodes them.
-pub(crate) type FirstChunk = (CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest);
+pub(crate) type FirstChunk = (CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest, CheckpointProvenance);
 
 impl CheckpointHeader {
-    /// Reads the first chunk. Returns the header, the recent batches, the epoch history and the cold manifest.
+    /// Reads the first chunk. A section that an earlier release did not write has its default value.
     pub fn read(reader: &mut CheckpointReader, supported: WireVersions) -> Result<FirstChunk, CheckpointError> {
         let chunk = reader.read_chunk()?.unwrap_or_default();
         check_encoded_changes(&chunk, supported).map_err(std::io::Error::other)?;
@@ -56,8 +56,9 @@ impl CheckpointHeader {
             postcard::take_from_bytes::<CheckpointHeader>(&chunk).map_err(build_mismatch_error)?;
         let (recent_batches, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
         let (history, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        let (cold_manifest, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        Ok((header, recent_batches, history, cold_manifest))
+        let (cold_manifest, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        let (provenance, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        Ok((header, recent_batches, history, cold_manifest, provenance))
     }
 }
 
@@ -264,7 +265,8 @@ impl Checkpointer {
         let mut recent_batches = state.get_replicator().list_recent_batches(RECENT_BYTES_PER_REGION);
         recent_batches.retain(|batch| batch.payload.is_empty() || batch.timestamp > self.retirement_timestamp);
         let recent_batches = Vec::from_iter(recent_batches.into_iter().cloned());
-        let first_chunk = Box::new((header, recent_batches, history, cold_manifest.clone()));
+        let provenance = state.get_replicator().build_checkpoint_provenance();
+        let first_chunk = Box::new((header, recent_batches, history, cold_manifest.clone(), provenance));
         let running = self.running.insert(RunningCheckpoint {
             scan: Some(scan),
             cold_manifest,

@@ -113,7 +113,7 @@ impl Loader<'_> {
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let (header, recent_batches, history, cold_manifest) =
+        let (header, recent_batches, history, cold_manifest, provenance) =
             CheckpointHeader::read(&mut reader, self.options.settings.wire_versions)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
@@ -137,6 +137,7 @@ impl Loader<'_> {
         }
         state.finish_install(&header.position, RegionSet::ALL);
         state.load_recent_batches(&recent_batches);
+        state.load_checkpoint_provenance(provenance);
         state.handle_checkpoint(state.get_table().get_frontier());
         Ok(Some((state, history)))
     }

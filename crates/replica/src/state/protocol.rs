@@ -1,7 +1,7 @@
 //! The methods of the `Replicator` that leave the frontier unchanged, and so need no matching change to the store.
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
-use latchdb_replication::{Impairment, Message, Micros, Output, Pause, SyncTicket};
+use latchdb_replication::{CheckpointProvenance, Impairment, Message, Micros, Output, Pause, SyncTicket};
 use latchdb_stream::{Batch, Descriptor, Entry, LogHistory, ProcessTag, Record};
 
 use super::ReplicatedState;
@@ -132,6 +132,10 @@ impl ReplicatedState {
 
     pub fn load_remote_entry(&mut self, entry: Entry) {
         self.replicator.load_remote_entry(entry);
+    }
+
+    pub fn load_checkpoint_provenance(&mut self, provenance: CheckpointProvenance) {
+        self.replicator.load_checkpoint_provenance(provenance);
     }
 
     pub fn load_recent_batches(&mut self, batches: &[Batch]) {

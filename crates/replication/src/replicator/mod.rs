@@ -13,6 +13,7 @@ mod holding;
 mod losses;
 mod merging;
 mod messages;
+mod provenance;
 #[cfg(test)]
 mod replay_tests;
 mod roles;
@@ -36,6 +37,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::append::Refusal;
 use self::losses::LossRecovery;
 use self::merging::MergeState;
+pub use self::provenance::CheckpointProvenance;
 use self::rotation::IncarnationRotation;
 use self::shutdown_records::ShutdownRecordState;
 pub use self::signals::Impairment;

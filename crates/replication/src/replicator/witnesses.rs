@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
+use latchdb_command::{RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{
     CloseProgress, Descriptor, Entry, Holder, Request, Scope, StreamIdSet, WitnessReport, WitnessedPrefix,
     is_close_undecided, is_passed_by_watermark, is_rollback_witnessed,
@@ -64,8 +64,9 @@ impl SurveyedStream {
 pub(super) struct WitnessSurvey {
     /// Whether the active wire version has its messages.
     pub is_enabled: bool,
-    /// The last batch of each stream that the disk had at the start of this process.
-    initial_lengths: Frontier,
+    /// The last batch of each stream that the disk had at the start of this process, without those that a checkpoint has
+    /// gained since the end of the process that the stream names.
+    initial_lengths: BTreeMap<StreamId, u64>,
     /// The streams that it had forgotten by then. A state delta can bring them back.
     initially_forgotten: Vec<StreamIdSet>,
     /// The incarnations that this process has had.
@@ -80,6 +81,10 @@ pub(super) struct WitnessSurvey {
 }
 
 impl WitnessSurvey {
+    fn get_initial_length(&self, stream: StreamId) -> u64 {
+        self.initial_lengths.get(&stream).copied().unwrap_or(0)
+    }
+
     /// Returns the streams with a decided `Close` of which no reachable member has every batch.
     fn list_incomplete_streams(&self) -> impl Iterator<Item = StreamId> {
         let incomplete = self.streams.values().filter(|surveyed| surveyed.availability != BatchAvailability::Expected);
@@ -96,12 +101,31 @@ impl WitnessSurvey {
 impl Replicator {
     /// Call once the checkpoint and the log are loaded.
     pub(super) fn record_initial_lengths(&mut self) {
-        let logged = self.held.list_streams().map(|stream| (stream, self.held.get_logged_length(stream)));
-        let applied =
-            self.view.table.get_streams().iter().map(|state| (state.descriptor.stream, state.get_batch_count()));
-        self.survey.initial_lengths = applied.chain(logged).collect();
+        for state in self.view.table.get_streams() {
+            self.survey.initial_lengths.entry(state.descriptor.stream).or_insert(state.get_batch_count());
+        }
+        for stream in self.held.list_streams() {
+            self.survey.initial_lengths.insert(stream, self.get_stored_length(stream));
+        }
         let forgotten = self.view.table.get_streams().iter().filter_map(|state| state.get_forgotten_ids());
         self.survey.initially_forgotten = forgotten.cloned().collect();
+    }
+
+    fn get_stored_length(&self, stream: StreamId) -> u64 {
+        self.survey.get_initial_length(stream).max(self.held.get_logged_length(stream))
+    }
+
+    /// Returns the stored length of each open stream that names an earlier process of this replica with the same log.
+    pub(super) fn list_inherited_lengths(&self) -> Vec<(StreamId, u64)> {
+        let open = self.view.table.list_open_streams(self.view.region).map(|state| &state.descriptor);
+        open.filter(|open| self.find_earlier_process(open).is_some() && !open.has_lost_log(self.view.get_identity()))
+            .map(|open| (open.stream, self.get_stored_length(open.stream)))
+            .collect()
+    }
+
+    /// Loads the `list_inherited_lengths` of the checkpoint. Call it before `record_initial_lengths`.
+    pub(super) fn load_inherited_lengths(&mut self, lengths: Vec<(StreamId, u64)>) {
+        self.survey.initial_lengths.extend(lengths);
     }
 
     fn is_current_process(&self, holder: Holder) -> bool {
@@ -264,7 +288,7 @@ impl Replicator {
         }
         // An audit may have refilled this log by now.
         if descriptor.stream.get_origin() == view.replica && own_report.stored_length.is_some() {
-            own_report.stored_length = Some(self.survey.initial_lengths.get_sequence(descriptor.stream));
+            own_report.stored_length = Some(self.survey.get_initial_length(descriptor.stream));
         }
         let peer_reports = surveyed.reports.iter().map(|(&witness, &(_, report))| (witness, report));
         let reports = peer_reports.chain([(view.replica, own_report)]).collect();
@@ -380,7 +404,7 @@ impl Replicator {
                 None => break,
             }
         }
-        let stored_length = self.survey.initial_lengths.get_sequence(stream).max(self.held.get_logged_length(stream));
+        let stored_length = self.get_stored_length(stream);
         let has_every_batch = self.is_current_process(descriptor.holders[0])
             || table.is_forgotten(stream)
             || self.survey.initially_forgotten.iter().any(|ids| ids.contains(stream));
