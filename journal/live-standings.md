@@ -45,3 +45,15 @@ dependent cache misses. Descending from 64 nodes at once gave 0.88 ms at a somew
 
 The medians of the p99 differ by 15% and by a further 8%, but runs of one kind differ by up to 50%: scheduling sets this p99, so the target of 10% is
 neither shown nor refuted. The median does rise. The index took about 11% of the engine's core, before its search became branch-free.
+
+## Counting beyond the top scores
+
+The sorted array moves up to `k` scores for each update, which is 8 MB at a million. `progress_above` therefore keeps all scores in a second structure.
+
+| Option | Verdict |
+|---|---|
+| A Fenwick tree over scores | Not built: the cap can be 2^63. |
+| A B-tree with counts | Not built. It needs removal with rebalancing, and a third level pays only far beyond a million members. |
+| **Sorted chunks of up to 512 scores, with arrays of their last scores and lengths** | Chosen. An update moves at most 4 KiB twice, and a query adds at most 8,000 lengths for a million members. |
+
+Adding the setting to a map that has an index builds the whole index again. That reuses the existing backfill, but `TOP` waits too, and the old index is freed in one turn.

@@ -179,7 +179,7 @@ pub enum StandingsQuery<'a> {
     Top { count: u32 },
     /// Answers `Reached`. Without a `cursor`, a list that fits one page is not paged.
     Reached { score: i64, cursor: Option<&'a str>, count: Option<u32> },
-    /// Answers `Progress`: the number of members with a higher score, up to `progress_top`.
+    /// Answers `Progress`: the number of members with a higher score, up to `progress_top` or `progress_above`.
     Above { score: i64 },
 }
 

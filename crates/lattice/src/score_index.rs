@@ -8,9 +8,10 @@ use std::ops::{ControlFlow, Range};
 use arrayvec::ArrayVec;
 use triomphe::Arc;
 
-use crate::Member;
 use crate::lattice::{get_address_range, get_arc_size, preload_words};
 use crate::pieces::Position;
+use crate::score_counts::ScoreCounts;
+use crate::{Member, StandingsLimits};
 
 const NODE_CAPACITY: usize = 32;
 const SCORES_PER_CACHE_LINE: usize = 8;
@@ -142,15 +143,25 @@ pub(crate) struct ScoreIndex {
     node_count: usize,
     /// The highest `top_count` scores, descending.
     top_scores: Vec<i64>,
-    top_count: usize,
+    /// Every score, if `top_scores` has too few to count up to `above_count`.
+    all_scores: Option<ScoreCounts>,
+    pub limits: StandingsLimits,
     /// The members of the map from this position on may be missing, unless they have changed since the index was created.
     pub backfill_position: Option<Position>,
 }
 
 impl ScoreIndex {
-    pub fn new(top_count: usize) -> ScoreIndex {
+    pub fn new(limits: StandingsLimits) -> ScoreIndex {
         let backfill_position = Some(Position::default());
-        ScoreIndex { root: Arc::default(), node_count: 1, top_scores: Vec::new(), top_count, backfill_position }
+        let all_scores = (limits.above_count > limits.top_count).then(ScoreCounts::default);
+        ScoreIndex {
+            root: Arc::default(),
+            node_count: 1,
+            top_scores: Vec::new(),
+            all_scores,
+            limits,
+            backfill_position,
+        }
     }
 
     /// Sets the score of `member`, which must not be lower than its previous one.
@@ -164,7 +175,11 @@ impl ScoreIndex {
             root.split_child(0);
             self.node_count += 2;
         }
-        if old_score.is_none() && self.top_scores.len() < self.top_count {
+        if let Some(all_scores) = &mut self.all_scores {
+            old_score.inspect(|&old_score| all_scores.remove_score(old_score));
+            all_scores.insert_score(score);
+        }
+        if old_score.is_none() && self.top_scores.len() < self.limits.top_count as usize {
             self.top_scores.push(i64::MIN);
         }
         // Scores have no names, so a member that was not among them replaces the lowest one.
@@ -175,6 +190,13 @@ impl ScoreIndex {
             let new_index = self.top_scores.partition_point(|&other| other >= score);
             self.top_scores.copy_within(new_index..old_index, new_index + 1);
             self.top_scores[new_index] = score;
+        }
+    }
+
+    pub fn count_members_above(&self, score: i64) -> usize {
+        match &self.all_scores {
+            Some(all_scores) => all_scores.count_scores_above(score).min(self.limits.above_count as usize),
+            None => self.top_scores.partition_point(|&other| other > score),
         }
     }
 
@@ -201,6 +223,7 @@ impl ScoreIndex {
     /// Frees one node. Returns `false` if only the root is left. The index may only be dropped afterwards.
     pub fn release_node(&mut self) -> bool {
         Arc::get_mut(&mut self.root).is_some_and(Node::release_descendant)
+            || self.all_scores.as_mut().is_some_and(ScoreCounts::release_chunk)
     }
 
     /// Long members are shared with the map, which accounts for them.
@@ -208,5 +231,6 @@ impl ScoreIndex {
         size_of::<ScoreIndex>()
             + self.node_count * (get_arc_size::<Node>() + size_of::<Arc<Node>>())
             + size_of_val(self.top_scores.as_slice())
+            + self.all_scores.as_ref().map_or(0, ScoreCounts::get_heap_size)
     }
 }

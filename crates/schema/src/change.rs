@@ -88,6 +88,11 @@ pub enum SchemaChange {
         keyspace: String,
         max_amount: u64,
     },
+    /// Since wire version 6.
+    AddProgressAbove {
+        keyspace: String,
+        progress_above: u32,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -111,6 +116,9 @@ impl fmt::Display for SchemaChange {
             }
             Self::AddProgressTop { keyspace, progress_top } => {
                 write!(formatter, "added progress_top = {progress_top} to keyspace {keyspace}")
+            }
+            Self::AddProgressAbove { keyspace, progress_above } => {
+                write!(formatter, "added progress_above = {progress_above} to keyspace {keyspace}")
             }
             Self::RetireKeyspace { keyspace } => write!(formatter, "retired keyspace {keyspace}"),
             Self::BeginMove { source, destination, definition } => {

@@ -38,6 +38,7 @@ pub struct KeyspaceTable {
     pub(crate) survives: Option<Survives>,
     pub progress_cap: Option<u64>,
     pub progress_top: Option<u32>,
+    pub progress_above: Option<u32>,
     #[serde(default)]
     pub triggers: BTreeMap<String, TriggerTable>,
 }
@@ -167,7 +168,7 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 8] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 9] {
         let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         [
@@ -179,6 +180,7 @@ impl Keyspace {
             ("home_region", home_region.map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
             ("progress_top", self.progress_top.map(|count| count.to_string())),
+            ("progress_above", self.progress_above.map(|count| count.to_string())),
         ]
     }
 }

@@ -84,6 +84,9 @@ impl Schema {
         if let Some(progress_top) = source.progress_top.filter(|_| definition.progress_cap.is_some()) {
             changed.add_progress_top(destination_name, progress_top)?;
         }
+        if let Some(progress_above) = source.progress_above.filter(|_| definition.progress_cap.is_some()) {
+            changed.add_progress_above(destination_name, progress_above)?;
+        }
         for trigger in self.iter_triggers(source) {
             let definition = TriggerDefinition { path: trigger.path.clone(), condition: trigger.condition.clone() };
             changed.trigger_indexes.remove(&trigger.name);

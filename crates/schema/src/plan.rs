@@ -96,7 +96,7 @@ impl Schema {
         }
         if !planner.changes.is_empty() {
             return reject(format!(
-                "{destination:?} has a new trigger or group, or a new progress_top: add it after the move, with `schema apply`"
+                "{destination:?} has a new trigger or group, or a new progress_top or progress_above: add it after the move, with `schema apply`"
             ));
         }
         Ok(changes)
@@ -161,7 +161,7 @@ impl Planner {
             regions.resolve_home_region(name, table, self.planned.find_keyspace(name.as_bytes()), false)?;
         let definition = table.build_definition(home_region);
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
-        requested.max_amount = table.max_amount;
+        (requested.max_amount, requested.progress_above) = (table.max_amount, table.progress_above);
         if table.requires_seal {
             requested.add_seal_slot()?;
         }
@@ -193,13 +193,17 @@ impl Planner {
     }
 
     fn plan_progress_settings(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
-        let &Keyspace { progress_cap: existing_cap, progress_top: existing_top, .. } =
-            self.planned.require_keyspace(name)?;
+        let &Keyspace {
+            progress_cap: existing_cap, progress_top: existing_top, progress_above: existing_above, ..
+        } = self.planned.require_keyspace(name)?;
         if let (None, Some(progress_cap)) = (existing_cap, table.progress_cap) {
             self.add_change(SchemaChange::AddProgressCap { keyspace: name.to_owned(), progress_cap })?;
         }
         if let (None, Some(progress_top)) = (existing_top, table.progress_top) {
             self.add_change(SchemaChange::AddProgressTop { keyspace: name.to_owned(), progress_top })?;
+        }
+        if let (None, Some(progress_above)) = (existing_above, table.progress_above) {
+            self.add_change(SchemaChange::AddProgressAbove { keyspace: name.to_owned(), progress_above })?;
         }
         Ok(())
     }

@@ -1,8 +1,10 @@
-//! The settings `progress_cap` and `progress_top`. Each can be added to an existing keyspace, and never changes afterwards.
+//! The settings `progress_cap`, `progress_top` and `progress_above`.
+//!
+//! Each can be added to an existing keyspace, and never changes afterwards.
 
-use latchdb_lattice::{LatticeType, MAX_TOTAL, Threshold};
+use latchdb_lattice::{LatticeType, MAX_TOTAL, StandingsLimits, Threshold};
 
-use crate::{Schema, SchemaError};
+use crate::{Keyspace, Schema, SchemaError};
 
 /// Bounds the scores that one update moves.
 const PROGRESS_TOP_LIMIT: u32 = 10_000;
@@ -49,23 +51,46 @@ impl Schema {
         Ok(())
     }
 
-    pub(crate) fn add_progress_top(&mut self, name: &str, progress_top: u32) -> Result<(), SchemaError> {
-        let keyspace = self.require_keyspace(name)?;
-        keyspace.check_modifiable()?;
-        let (index, lattice_type) = (keyspace.index as usize, &keyspace.lattice_type);
+    pub(crate) fn add_progress_top(&mut self, name: &str, count: u32) -> Result<(), SchemaError> {
+        self.add_standings_limit(name, "progress_top", count, PROGRESS_TOP_LIMIT, |keyspace| &mut keyspace.progress_top)
+    }
+
+    pub(crate) fn add_progress_above(&mut self, name: &str, count: u32) -> Result<(), SchemaError> {
+        self.add_standings_limit(name, "progress_above", count, u32::MAX, |keyspace| &mut keyspace.progress_above)
+    }
+
+    fn add_standings_limit(
+        &mut self,
+        name: &str,
+        setting: &str,
+        count: u32,
+        max_count: u32,
+        select_field: fn(&mut Keyspace) -> &mut Option<u32>,
+    ) -> Result<(), SchemaError> {
+        let keyspace = self.get_modifiable_keyspace(name)?;
+        let (existing, lattice_type) = (*select_field(keyspace), &keyspace.lattice_type);
         let is_rising_number = |element: &LatticeType| element.is_numeric() && *element != LatticeType::Min;
-        let reason = if let Some(existing) = keyspace.progress_top {
-            format!("it has progress_top = {existing}, which cannot change")
+        let reason = if let Some(existing) = existing {
+            format!("it has {setting} = {existing}, which cannot change")
         } else if !matches!(lattice_type, LatticeType::Map(element) if is_rising_number(element)) {
-            format!("progress_top does not apply to type {lattice_type}: expected a map of max, counter or tally")
-        } else if !(1..=PROGRESS_TOP_LIMIT).contains(&progress_top) {
-            format!("progress_top is {progress_top}: expected 1 to {PROGRESS_TOP_LIMIT}")
+            format!("{setting} does not apply to type {lattice_type}: expected a map of max, counter or tally")
+        } else if !(1..=max_count).contains(&count) {
+            format!("{setting} is {count}: expected 1 to {max_count}")
         } else if keyspace.progress_cap.is_none() {
-            "progress_top requires progress_cap, to which it clamps the scores".to_owned()
+            format!("{setting} requires progress_cap, to which it clamps the scores")
         } else {
-            self.keyspaces[index].progress_top = Some(progress_top);
+            *select_field(keyspace) = Some(count);
             return Ok(());
         };
         Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason })
+    }
+}
+
+impl Keyspace {
+    /// Returns `None` if the keyspace has no live standings.
+    #[inline]
+    pub fn get_standings_limits(&self) -> Option<StandingsLimits> {
+        let (top_count, above_count) = (self.progress_top.unwrap_or(0), self.progress_above.unwrap_or(0));
+        (top_count > 0 || above_count > 0).then_some(StandingsLimits { top_count, above_count })
     }
 }

@@ -46,6 +46,8 @@ pub struct Keyspace {
     pub progress_cap: Option<u64>,
     /// The number of highest scores that `PROGRESS .. TOP` can return. It requires `progress_cap`.
     pub progress_top: Option<u32>,
+    /// `PROGRESS .. ABOVE` counts up to the greater of this and `progress_top`. It requires `progress_cap`.
+    pub progress_above: Option<u32>,
     /// Whether updates are refused until a retirement is completed or cancelled.
     pub is_retiring: bool,
     pub is_retired: bool,
@@ -183,6 +185,9 @@ impl Schema {
             }
             SchemaChange::FinishMove { source, copy_timestamp } => self.finish_move(source, *copy_timestamp),
             SchemaChange::AddProgressCap { keyspace, progress_cap } => self.add_progress_cap(keyspace, *progress_cap),
+            SchemaChange::AddProgressAbove { keyspace, progress_above } => {
+                self.add_progress_above(keyspace, *progress_above)
+            }
             SchemaChange::AddProgressTop { keyspace, progress_top } => self.add_progress_top(keyspace, *progress_top),
             SchemaChange::CancelMove { source } => self.cancel_move(source),
             SchemaChange::BeginRetirement { keyspace } | SchemaChange::CancelRetirement { keyspace } => {

@@ -43,6 +43,7 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         home_region,
         progress_cap,
         progress_top: None,
+        progress_above: None,
         requires_seal: false,
         max_amount: None,
         seal_state: SealState::Open,

@@ -213,6 +213,7 @@ impl Store {
             SchemaChange::RequireSeal { keyspace }
             | SchemaChange::LimitAmount { keyspace, .. }
             | SchemaChange::AddProgressCap { keyspace, .. }
+            | SchemaChange::AddProgressAbove { keyspace, .. }
             | SchemaChange::AddProgressTop { keyspace, .. }
             | SchemaChange::BeginRetirement { keyspace }
             | SchemaChange::CancelRetirement { keyspace } => _ = self.refresh_definition(keyspace),

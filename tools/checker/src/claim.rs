@@ -136,7 +136,7 @@ fn is_monotone(threshold: &Threshold, value_type: &Type) -> bool {
             !matches!(value_type, Type::Min | Type::Slots(_) | Type::Top(_) | Type::Record(_))
         }
         (Threshold::AtMost(_), _) => *value_type == Type::Min,
-        (Threshold::Contains(_), _) => matches!(value_type, Type::Set | Type::Map(_)),
+        (Threshold::Contains(_), _) => matches!(value_type, Type::Set | Type::Map(_) | Type::Tally { cap: None }),
     }
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct Keyspace {
     pub requires_seal: bool,
     pub progress_cap: Option<i64>,
     pub progress_top: Option<usize>,
+    /// The greater of the settings `progress_above` and `progress_top`.
+    pub progress_above: Option<usize>,
     pub triggers: Vec<Trigger>,
 }
 
@@ -74,6 +76,7 @@ struct KeyspaceTable {
     requires_seal: bool,
     progress_cap: Option<i64>,
     progress_top: Option<usize>,
+    progress_above: Option<usize>,
     /// A home region changes where updates are accepted, and none of the guarantees.
     #[serde(default, rename = "home_region")]
     _home_region: Option<String>,
@@ -182,6 +185,7 @@ fn build_keyspace(name: &str, table: KeyspaceTable) -> Result<Keyspace, String> 
         requires_seal: table.requires_seal,
         progress_cap: table.progress_cap,
         progress_top: table.progress_top,
+        progress_above: table.progress_above.max(table.progress_top),
     })
 }
 

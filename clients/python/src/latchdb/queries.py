@@ -206,7 +206,7 @@ class Reached(Query[ReachedPage]):
 
 @dataclass(frozen=True)
 class Above(Query[int]):
-    """The number of members of a map that are known to have more than `score`, up to `progress_top`."""
+    """The number of members of a map that are known to have more than `score`, up to the keyspace's limit."""
 
     _answer_types = (int,)
     key: Text

@@ -27,7 +27,7 @@ impl Client {
         }
     }
 
-    /// Returns the number of members that are known to have more than `score`, up to `progress_top`.
+    /// Returns the number of members that are known to have more than `score`, up to `progress_top` or `progress_above`.
     pub async fn count_members_above(&self, key: impl AsRef<[u8]>, score: i64) -> Result<u64, CommandError> {
         match self.query_standings(key.as_ref(), StandingsQuery::Above { score }).await {
             Ok(Answer::Progress(member_count @ 0..)) => Ok(member_count as u64),

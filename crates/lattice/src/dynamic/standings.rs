@@ -11,6 +11,15 @@ const UNINDEXED_MEMBER_COUNT: usize = 64;
 /// The number of members that one call of [`Value::backfill_standings`] indexes.
 const STEP_MEMBER_COUNT: usize = 128;
 
+/// How far the standings of a map reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StandingsLimits {
+    /// The number of highest scores that can be listed.
+    pub top_count: u32,
+    /// The members above a score are counted up to the greater of this and `top_count`.
+    pub above_count: u32,
+}
+
 /// The scores of a map, each clamped to a cap. Every answer only grows with the map.
 #[derive(Debug)]
 pub struct Standings<'a> {
@@ -19,15 +28,18 @@ pub struct Standings<'a> {
 }
 
 impl Value {
-    /// Returns the standings of a map, or of bottom, with its `top_count` highest scores. A large map gives `None` until
+    /// Returns the standings of a map, or of bottom. A large map gives `None` until
     /// [`update_standings`](Value::update_standings) or [`backfill_standings`](Value::backfill_standings) has indexed it.
-    /// From then on, every change updates the index. All calls for one value must use the same `top_count`.
-    pub fn get_standings(&self, top_count: u32, cap: i64) -> Option<Standings<'_>> {
+    /// From then on, every change updates the index. Other `limits` need another backfill.
+    pub fn get_standings(&self, limits: StandingsLimits, cap: i64) -> Option<Standings<'_>> {
         let mut index = match self {
             Value::Map(map) if map.len() > UNINDEXED_MEMBER_COUNT => {
-                return map.get_score_index().map(|index| Standings { index: Cow::Borrowed(index), cap });
+                return map
+                    .get_score_index()
+                    .filter(|index| index.limits == limits)
+                    .map(|index| Standings { index: Cow::Borrowed(index), cap });
             }
-            _ => ScoreIndex::new(top_count as usize),
+            _ => ScoreIndex::new(limits),
         };
         if let Value::Map(map) = self {
             map.copy_scores(&mut index, map.len());
@@ -38,18 +50,18 @@ impl Value {
     /// Indexes a map that a change has made large, in time proportional to that change. Before the change, it had
     /// `old_member_count` members.
     #[inline]
-    pub fn update_standings(&mut self, top_count: u32, old_member_count: usize) {
+    pub fn update_standings(&mut self, limits: StandingsLimits, old_member_count: usize) {
         if let Value::Map(map) = self
             && (old_member_count..map.len()).contains(&UNINDEXED_MEMBER_COUNT)
         {
-            map.index_scores(top_count as usize, map.len());
+            map.index_scores(limits, map.len());
         }
     }
 
     /// Indexes a bounded number of members. Returns whether more remain.
-    pub fn backfill_standings(&mut self, top_count: u32) -> bool {
+    pub fn backfill_standings(&mut self, limits: StandingsLimits) -> bool {
         let Value::Map(map) = self else { return false };
-        map.index_scores(top_count as usize, STEP_MEMBER_COUNT);
+        map.index_scores(limits, STEP_MEMBER_COUNT);
         map.get_score_index().is_none()
     }
 }
@@ -60,9 +72,9 @@ impl Standings<'_> {
         self.index.get_top_scores().iter().map(|&score| score.min(self.cap))
     }
 
-    /// Returns the number of members with more than `score`, or `top_count` if that is less.
+    /// Returns the number of members with more than `score`, up to the greater of the two limits.
     pub fn count_members_above(&self, score: i64) -> usize {
-        self.index.get_top_scores().partition_point(|&other| other.min(self.cap) > score)
+        if score < self.cap { self.index.count_members_above(score) } else { 0 }
     }
 
     /// Visits the members from `start` on that have at least `minimum_score`, in byte order, each with its score.
@@ -89,11 +101,11 @@ mod tests {
 
     const CAP: i64 = 90;
 
-    fn assert_standings(standings: &Standings<'_>, model: &BTreeMap<Vec<u8>, i64>, top_count: u32) {
+    fn assert_standings(standings: &Standings<'_>, model: &BTreeMap<Vec<u8>, i64>, limits: StandingsLimits) {
         let mut scores = Vec::from_iter(model.values().map(|&score| score.min(CAP)));
         scores.sort_unstable_by(|left, right| right.cmp(left));
-        scores.truncate(top_count as usize);
-        assert_eq!(Vec::from_iter(standings.iter_top_scores()), scores);
+        scores.truncate(limits.top_count.max(limits.above_count) as usize);
+        assert_eq!(Vec::from_iter(standings.iter_top_scores()), scores[..scores.len().min(limits.top_count as usize)]);
         for (bound, start) in [(i64::MIN, ""), (0, "5"), (70, "123"), (CAP - 1, ""), (CAP, "77"), (CAP + 1, "")] {
             assert_eq!(standings.count_members_above(bound), scores.iter().filter(|&&score| score > bound).count());
             let mut members = Vec::new();
@@ -107,14 +119,16 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(32))]
+        #![proptest_config(ProptestConfig::with_cases(64))]
 
         #[test]
         fn matches_model_through_updates_joins_backfill_and_clones(
             updates in prop::collection::vec((0..1500u32, -20..100i64), 0..2500),
             top_count in 1..200u32,
+            above_count in prop_oneof![Just(0), 0..2000u32],
             is_backfilled: bool,
         ) {
+            let limits = StandingsLimits { top_count, above_count };
             let lattice_type: LatticeType = "map(max)".parse().unwrap();
             let (mut value, mut model, mut clones) = (Value::default(), BTreeMap::new(), Vec::new());
             for (index, (number, score)) in updates.into_iter().enumerate() {
@@ -129,19 +143,19 @@ mod tests {
                 }
                 model.entry(member).and_modify(|old: &mut i64| *old = score.max(*old)).or_insert(score);
                 if !is_backfilled {
-                    value.update_standings(top_count, old_member_count);
+                    value.update_standings(limits, old_member_count);
                 } else if index > 600 && index % 100 == 0 {
-                    value.backfill_standings(top_count);
+                    value.backfill_standings(limits);
                 }
                 if index % 500 == 40 {
                     clones.push((value.clone(), model.clone()));
                 }
             }
             for (mut clone, expected) in clones.into_iter().chain([(value, model)]) {
-                while is_backfilled && clone.get_standings(top_count, CAP).is_none() {
-                    clone.backfill_standings(top_count);
+                while is_backfilled && clone.get_standings(limits, CAP).is_none() {
+                    clone.backfill_standings(limits);
                 }
-                assert_standings(&clone.get_standings(top_count, CAP).unwrap(), &expected, top_count);
+                assert_standings(&clone.get_standings(limits, CAP).unwrap(), &expected, limits);
                 let mut releaser = Releaser::default();
                 releaser.push(clone);
                 while releaser.poll() {}

@@ -8,7 +8,7 @@ use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::score_index::ScoreIndex;
 use crate::trie::{Descent, Entry, Trie};
-use crate::{Lattice, Member};
+use crate::{Lattice, Member, StandingsLimits};
 
 /// A map whose values are joined member by member. A member is present exactly when its value is not bottom.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -122,10 +122,10 @@ impl<V: Lattice> Map<V> {
         self.contents.score_index.as_deref().filter(|index| index.backfill_position.is_none())
     }
 
-    /// Creates the index of the scores unless it exists, and adds up to `member_count` missing members to it.
-    pub(crate) fn index_scores(&mut self, top_count: usize, member_count: usize) {
-        let index = Arc::make_mut(&mut self.contents).score_index.take();
-        let mut index = index.unwrap_or_else(|| Box::new(ScoreIndex::new(top_count)));
+    /// Creates the index of the scores unless it exists with `limits`, and adds up to `member_count` missing members to it.
+    pub(crate) fn index_scores(&mut self, limits: StandingsLimits, member_count: usize) {
+        let index = Arc::make_mut(&mut self.contents).score_index.take().filter(|index| index.limits == limits);
+        let mut index = index.unwrap_or_else(|| Box::new(ScoreIndex::new(limits)));
         self.copy_scores(&mut index, member_count);
         Arc::make_mut(&mut self.contents).score_index = Some(index);
     }

@@ -171,7 +171,7 @@ impl Tally {
 
     /// Returns the event's amount, 0 if it is absent, or `None` if the events have been dropped.
     #[inline]
-    fn get_amount(&self, event_hash: u64) -> Option<u64> {
+    pub fn get_amount(&self, event_hash: u64) -> Option<u64> {
         match &self.0 {
             State::Small(list) => {
                 Some(list.get_hashes().binary_search(&event_hash).map_or(0, |index| list.get_amount(index)))

@@ -82,7 +82,7 @@ pub(super) enum QueryItem {
         cursor: Option<String>,
         count: Option<u32>,
     },
-    /// A `progress` result: the number of members that are known to have a higher score, up to `progress_top`.
+    /// A `progress` result: the number of members that are known to have a higher score, up to `progress_top` or `progress_above`.
     Above {
         key: ByteString,
         score: Integer,

@@ -86,6 +86,7 @@ impl Keyspaces {
             home_region: None,
             progress_cap: None,
             progress_top: None,
+            progress_above: None,
             requires_seal: false,
             max_amount: None,
             seal_state: SealState::Open,

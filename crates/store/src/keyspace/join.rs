@@ -334,7 +334,7 @@ impl Keyspace {
         };
         let cell = &mut self.cells[cell_index];
         let (old_heap_bytes, old_close_timestamp) = (cell.value.get_heap_size(), cell.get_close_timestamp());
-        let standings = self.definition.progress_top.map(|top_count| (top_count, cell.value.count_members()));
+        let standings = self.definition.get_standings_limits().map(|limits| (limits, cell.value.count_members()));
         cell.value.set_stamp(observers.epoch);
         if !raise_cell(cell, &self.definition) || cell.is_bottom() {
             if found_id.is_none() {
@@ -342,8 +342,8 @@ impl Keyspace {
             }
             return;
         }
-        if let Some((top_count, old_member_count)) = standings {
-            cell.value.update_standings(top_count, old_member_count);
+        if let Some((limits, old_member_count)) = standings {
+            cell.value.update_standings(limits, old_member_count);
         }
         cell.close_if_full(&self.definition.lattice_type);
         let close_timestamp = cell.get_close_timestamp();

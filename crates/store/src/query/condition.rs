@@ -1,7 +1,7 @@
 //! Thresholds, their monotone combinations, and progress.
 
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, Path, Query, Threshold};
-use latchdb_lattice::{self as lattice, inline_counter};
+use latchdb_lattice::{self as lattice, LatticeType, Value, inline_counter};
 use latchdb_schema::SealState;
 
 use super::{Evaluation, get_watch};
@@ -26,6 +26,13 @@ impl Verdict {
             Verdict::Yes => Ok(Answer::Yes),
         }
     }
+}
+
+/// Whether `value`, which is a tally or bottom, has counted the event.
+fn has_event(value: &Value, event_hash: u64) -> Result<bool, CommandError> {
+    let Value::Tally(tally) = value else { return Ok(false) };
+    let message = "the tally has no event IDs, because release 0.1.0 sealed it or its total has saturated";
+    tally.get_amount(event_hash).map(|amount| amount > 0).ok_or_else(|| CommandError::new_malformed(message))
 }
 
 impl Evaluation<'_> {
@@ -67,9 +74,17 @@ impl Evaluation<'_> {
         };
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
-        path_type.check_threshold(&threshold).map_err(convert_type_error)?;
-        let cell = keyspace.read_summary(&target);
-        Ok(if cell.value.get_path(keyspace.get_type(), path.iter()).meets_threshold(path_type, &threshold) {
+        let (cell, is_met);
+        if let (lattice::Threshold::Contains(event_id), LatticeType::Tally { cap: None }) = (threshold, path_type) {
+            cell = keyspace.read_key(&target);
+            let event_hash = self.store.hash_event_id(keyspace, event_id);
+            is_met = has_event(cell.value.get_path(keyspace.get_type(), path.iter()), event_hash)?;
+        } else {
+            path_type.check_threshold(&threshold).map_err(convert_type_error)?;
+            cell = keyspace.read_summary(&target);
+            is_met = cell.value.get_path(keyspace.get_type(), path.iter()).meets_threshold(path_type, &threshold);
+        }
+        Ok(if is_met {
             Verdict::Yes
         } else if keyspace.is_final(&cell) {
             Verdict::Never
@@ -124,6 +139,31 @@ impl Evaluation<'_> {
             Some(lower_bound) => Ok(Answer::Progress(lower_bound)),
             // A `max` without a value has no lower bound, and meets no threshold.
             None => self.evaluate_threshold(target, path, Threshold::AtLeast(i64::MIN))?.convert_to_answer(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_lattice::{Counter, Reader, Update};
+
+    use super::*;
+
+    #[test]
+    fn tally_without_event_ids_answers_neither_yes_nor_never() {
+        let lattice_type = LatticeType::Tally { cap: None };
+        let (mut saturated, mut frozen, mut encoding) = (Value::default(), Value::default(), Vec::new());
+        saturated
+            .apply_update(&lattice_type, [], &Update::Tally { event_hash: 1, amount: lattice::MAX_TOTAL })
+            .unwrap();
+        saturated.encode(&mut encoding);
+        // Storage version 1 wrote the next tag and the total for a sealed tally.
+        *encoding.last_mut().unwrap() += 1;
+        encoding.push(5);
+        frozen.join_encoded(&lattice_type, &mut Reader::new(&encoding), Counter::ALL_COLUMNS).unwrap();
+        assert!(matches!(&frozen, Value::Tally(tally) if tally.is_frozen()));
+        for value in [saturated, frozen] {
+            assert_eq!(has_event(&value, 2).map_err(|error| error.code), Err(ErrorCode::Malformed));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, StandingsQuery, quote_bytes};
-use latchdb_lattice::Standings;
+use latchdb_lattice::{Standings, StandingsLimits};
 
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, get_watch};
 use crate::Store;
@@ -46,7 +46,11 @@ impl Evaluation<'_> {
     ) -> Result<Answer, CommandError> {
         let keyspaces = &self.store.keyspaces;
         let keyspace = &keyspaces[target.keyspace_index as usize];
-        let Some((top_count, cap)) = keyspace.definition.progress_top.zip(keyspace.definition.progress_cap) else {
+        let is_supported =
+            |limits: &StandingsLimits| limits.top_count > 0 || matches!(query, StandingsQuery::Above { .. });
+        let limits = keyspace.definition.get_standings_limits().filter(is_supported);
+        let Some((limits @ StandingsLimits { top_count, .. }, cap)) = limits.zip(keyspace.definition.progress_cap)
+        else {
             let problem = "is in a keyspace without progress_top, which TOP, REACHED and ABOVE require: set it, with \
                            progress_cap, on a map of max, counter or tally";
             return Err(keyspaces.reject_unknown_name(build_key_error(ErrorCode::WrongType, key, problem)));
@@ -54,7 +58,7 @@ impl Evaluation<'_> {
         self.lookup_count += SEARCH_COST;
         let cell = keyspace.read_key(&target);
         let mut require_standings = || {
-            cell.value.get_standings(top_count, cap as i64).ok_or_else(|| {
+            cell.value.get_standings(limits, cap as i64).ok_or_else(|| {
                 self.unindexed_keys.insert((target.keyspace_index, target.key.name.to_vec()));
                 self.add_watch(get_watch(target));
                 build_key_error(ErrorCode::Lagging, key, "has standings that this replica is still indexing")
@@ -116,11 +120,11 @@ impl Store {
         let target = self.keyspaces.locate_name(keyspace_index, &name);
         let keyspace = &mut self.keyspaces[keyspace_index as usize];
         if let Some(cell_index) = keyspace.find_entry(&target).map(|(_, entry)| get_cell_index(entry))
-            && let Some(top_count) = keyspace.definition.progress_top
+            && let Some(limits) = keyspace.definition.get_standings_limits()
         {
             let value = &mut keyspace.cells[cell_index].value;
             let old_heap_bytes = value.get_heap_size();
-            let has_more = value.backfill_standings(top_count);
+            let has_more = value.backfill_standings(limits);
             keyspace.heap_bytes = keyspace.heap_bytes + value.get_heap_size() - old_heap_bytes;
             if has_more {
                 return true;

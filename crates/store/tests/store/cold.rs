@@ -145,6 +145,22 @@ fn tally_that_changes_during_its_eviction_keeps_only_the_later_events() {
 }
 
 #[test]
+fn contains_finds_the_cold_and_the_recent_events_of_a_tally() {
+    let (mut replica, _) = create_replica(0);
+    replica.commit_updates(&list_events("prizes:pool", 0..10_000), 1);
+    replica.finish_eviction();
+    replica.commit_updates(&list_events("prizes:pool", 10_000..10_001), 1);
+    let queries = ["17", "10000", "10001"].map(|event_id| {
+        Query::Condition(crate::harness::create_threshold(
+            "prizes:pool",
+            latchdb_command::Threshold::Contains(event_id.as_bytes()),
+        ))
+    });
+    assert_eq!(evaluate_once(&mut replica, &queries[0], &mut FeedWait::default()), Err(ErrorCode::Lagging));
+    assert_eq!(queries.map(|query| replica.run_query(&query)), [Answer::Yes, Answer::Yes, Answer::Pending].map(Ok));
+}
+
+#[test]
 fn load_that_overlaps_an_eviction_loses_no_event() {
     let (mut replica, _) = create_replica(0);
     replica.commit_updates(&list_events("prizes:pool", 0..10), 1);

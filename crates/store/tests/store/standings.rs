@@ -73,3 +73,23 @@ fn cursor_repeats_no_member_while_the_map_grows() {
         assert_eq!(read_page(&mut replica, Some(cursor)), Err(ErrorCode::Malformed), "{cursor:?}");
     }
 }
+
+#[test]
+fn progress_above_raises_the_count_of_an_indexed_map() {
+    let create_query = |score| Query::Standings { key: b"board:a", query: StandingsQuery::Above { score } };
+    let mut replica = Replica::new(0);
+    replica.extend_schema(STANDINGS_SCHEMA, None);
+    add_members(&mut replica, "p", 0..20_000);
+    assert_eq!(replica.run_query(&create_query(0)), Ok(Answer::Progress(3)));
+
+    replica.extend_schema(&STANDINGS_SCHEMA.replace(" }", ", progress_above = 19_000 }"), None);
+    assert_eq!(replica.watch_query(&create_query(0)).0, Err(ErrorCode::Lagging));
+    assert!(replica.run_maintenance());
+    let updates = (0..100).map(|index| create_update("board:a", Operation::Max(4000)).with_path([format!("p{index}")]));
+    replica.commit_updates(&Vec::from_iter(updates), 1);
+    replica.finish_maintenance();
+    for (score, expected) in [(0, 19_000), (3999, 16_100), (4000, 15_999), (4999, 15_000), (5000, 0)] {
+        assert_eq!(replica.run_query(&create_query(score)), Ok(Answer::Progress(expected)), "{score}");
+    }
+    assert_eq!(replica.run_query(&TOP), Ok(Answer::Scores(vec![5000; 3])));
+}

@@ -35,7 +35,8 @@ pub(super) struct Bound<'a> {
     contributions: HashMap<Contribution<'a>, i64>,
     /// The best number or member count that an answer revealed, and a time by which that answer had arrived.
     observed: Option<(i64, u64)>,
-    /// The members of a set or map, the fields of a record, or every scored member of a `top(k)`.
+    /// The members of a set or map, the fields of a record, every scored member of a `top(k)`, or the events of a
+    /// tally that `CONTAINS` has revealed.
     pub members: BTreeMap<&'a str, Bound<'a>>,
 }
 
@@ -83,6 +84,10 @@ impl<'a> Bound<'a> {
         match threshold {
             Threshold::AtLeast(bound) | Threshold::AtMost(bound) => {
                 dominates(value_type, self.get_number(value_type), Some(*bound))
+            }
+            Threshold::Contains(event_id) if matches!(value_type, Type::Tally { .. }) => {
+                self.members.contains_key(event_id.as_str())
+                    || self.contributions.get(&Contribution::Event(event_id)).is_some_and(|amount| *amount > 0)
             }
             Threshold::Contains(member) => self.members.contains_key(member.as_str()),
         }

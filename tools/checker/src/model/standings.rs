@@ -59,7 +59,8 @@ impl<'a> Standings<'a> {
     }
 
     pub fn is_well_formed(self, keyspace: &Keyspace) -> bool {
-        let Some((top_count, cap)) = keyspace.progress_top.zip(keyspace.progress_cap) else { return false };
+        let limit = if let Standings::Above { .. } = self { keyspace.progress_above } else { keyspace.progress_top };
+        let Some((top_count, cap)) = limit.zip(keyspace.progress_cap) else { return false };
         match self {
             Standings::Top { count, scores } => {
                 (scores.len()..=top_count).contains(&count) && scores.iter().rev().chain([&cap]).is_sorted()
@@ -121,7 +122,7 @@ impl<'a> Standings<'a> {
             }
             Standings::Above { score, member_count } => {
                 Some(member_count)
-                    >= keyspace.progress_top.min(Some(known_scores.partition_point(|&known| known > score)))
+                    >= keyspace.progress_above.min(Some(known_scores.partition_point(|&known| known > score)))
             }
             Standings::Reached { score, members } => {
                 let includes_member = |(&name, member): (&&str, &Bound)| {

@@ -102,6 +102,16 @@ fn rejects_member_that_was_added_at_another_path() {
 }
 
 #[test]
+fn checks_whether_a_tally_contains_an_event() {
+    let history = History::default().set_session(1).add_acknowledged("laps:a", build_tally("m1"));
+    let build_request =
+        |event_id: &str| Request::Condition(build_threshold("laps:a", Threshold::Contains(event_id.into())));
+    history.add_query(build_request("m1"), Answer::Yes).add_query(build_request("m2"), Answer::Pending).assert_valid();
+    history.add_query(build_request("m2"), Answer::Yes).assert_violates(Check::AnswersAreJustified);
+    assert!(!history.add_query(build_request("m1"), Answer::Pending).build_report().is_valid());
+}
+
+#[test]
 fn rejects_success_of_request_that_does_not_fit_type() {
     let history = History::default();
     history.clone().add_refused("wins:a", Operation::Max(1), "WRONGTYPE").assert_valid();

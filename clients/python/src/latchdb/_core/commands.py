@@ -148,7 +148,7 @@ class Commands:
         return await self.submit_query(queries.Top(key, count))
 
     async def count_members_above(self, key: Text, score: int) -> int:
-        """Returns the number of members known to have more than `score`, up to `progress_top`. There may be more."""
+        """Returns the number of members known to have more than `score`, up to the keyspace's limit."""
         return await self.submit_query(queries.Above(key, score))
 
     async def get_reached_members(self, key: Text, score: int) -> dict[bytes, int]:

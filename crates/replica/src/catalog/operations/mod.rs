@@ -10,6 +10,7 @@ mod keyspace_seal;
 mod loss_acceptance;
 mod members;
 mod report_requests;
+mod schema_checks;
 mod seal_requests;
 mod task;
 mod timeout_causes;
@@ -29,6 +30,7 @@ use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
+use self::schema_checks::check_schema_changes;
 use self::seal_requests::SealRequestReader;
 use self::task::Task;
 use self::timeout_causes::add_timeout_causes;
@@ -38,7 +40,6 @@ use crate::catalog::CatalogChange;
 use crate::catalog::join_catalog::JoinCatalog;
 use crate::interface::RequestId;
 use crate::membership::peer_reports::ReportCollector;
-use crate::membership::region_departure::check_home_regions;
 use crate::membership::region_start::list_region_genesis_proposers;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -265,7 +266,7 @@ impl CatalogOperation {
             Step::Submit(packed) => self.task.submit_updates(state, outbox, updates, packed),
             Step::Propose(change, description) => {
                 if let CatalogChange::Schema(changes) = &change {
-                    check_home_regions(state, changes)?;
+                    check_schema_changes(state, changes)?;
                 }
                 self.timeout_error = NOT_FINAL;
                 self.task.propose_change(state, change, description);
@@ -322,7 +323,7 @@ impl CatalogOperation {
             AdminRequest::PlanSchema { schema: text, backfill } => {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
-                check_home_regions(state, &changes)?;
+                check_schema_changes(state, &changes)?;
                 changes.extend(list_activations(schema, text, regions)?);
                 self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
                 Ok(Step::Done)

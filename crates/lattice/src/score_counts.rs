@@ -1,0 +1,123 @@
+//! A sorted multiset of the scores of a map, which counts those above a score. See `journal/live-standings.md`.
+
+use arrayvec::ArrayVec;
+use triomphe::Arc;
+
+use crate::lattice::get_arc_size;
+
+const CHUNK_CAPACITY: usize = 512;
+
+type Chunk = ArrayVec<i64, CHUNK_CAPACITY>;
+
+/// The scores in ascending order, in copy-on-write chunks. No chunk is empty.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ScoreCounts {
+    chunks: Vec<Arc<Chunk>>,
+    /// The last score and the length of each chunk, so that a search reads only one chunk.
+    last_scores: Vec<i64>,
+    lengths: Vec<u16>,
+}
+
+impl ScoreCounts {
+    pub fn insert_score(&mut self, score: i64) {
+        if self.chunks.is_empty() {
+            return self.insert_chunk(0, Chunk::from_iter([score]));
+        }
+        let index = self.last_scores.partition_point(|&last| last <= score).min(self.chunks.len() - 1);
+        let chunk = Arc::make_mut(&mut self.chunks[index]);
+        chunk.insert(chunk.partition_point(|&other| other <= score), score);
+        if chunk.is_full() {
+            let upper_half = chunk.drain(CHUNK_CAPACITY / 2..).collect();
+            self.insert_chunk(index + 1, upper_half);
+        }
+        self.update_summary(index);
+    }
+
+    /// Removes one occurrence of `score`, which must have one.
+    pub fn remove_score(&mut self, score: i64) {
+        let index = self.last_scores.partition_point(|&last| last < score);
+        let chunk = Arc::make_mut(&mut self.chunks[index]);
+        chunk.remove(chunk.partition_point(|&other| other <= score) - 1);
+        if chunk.is_empty() {
+            self.remove_chunk(index);
+        } else {
+            self.update_summary(index);
+            self.merge_small_chunks(index);
+        }
+        self.merge_small_chunks(index.saturating_sub(1));
+    }
+
+    pub fn count_scores_above(&self, score: i64) -> usize {
+        let index = self.last_scores.partition_point(|&last| last <= score);
+        let lower_count = self.chunks.get(index).map_or(0, |chunk| chunk.partition_point(|&other| other <= score));
+        self.lengths[index..].iter().map(|&length| usize::from(length)).sum::<usize>() - lower_count
+    }
+
+    pub fn get_heap_size(&self) -> usize {
+        self.chunks.len() * (get_arc_size::<Chunk>() + size_of::<(Arc<Chunk>, i64, u16)>())
+    }
+
+    /// Frees one chunk, and returns whether there was one. The multiset may only be dropped afterwards.
+    pub fn release_chunk(&mut self) -> bool {
+        self.chunks.pop().is_some()
+    }
+
+    /// Merges the chunk at `index` with the next if they fit in half of one. That bounds the unused memory.
+    fn merge_small_chunks(&mut self, index: usize) {
+        if self.lengths.get(index..index + 2).is_some_and(|pair| usize::from(pair[0] + pair[1]) <= CHUNK_CAPACITY / 2) {
+            let next_chunk = self.remove_chunk(index + 1);
+            Arc::make_mut(&mut self.chunks[index]).extend(next_chunk.iter().copied());
+            self.update_summary(index);
+        }
+    }
+
+    fn insert_chunk(&mut self, index: usize, chunk: Chunk) {
+        self.last_scores.insert(index, chunk[chunk.len() - 1]);
+        self.lengths.insert(index, chunk.len() as u16);
+        self.chunks.insert(index, Arc::new(chunk));
+    }
+
+    fn remove_chunk(&mut self, index: usize) -> Arc<Chunk> {
+        self.last_scores.remove(index);
+        self.lengths.remove(index);
+        self.chunks.remove(index)
+    }
+
+    fn update_summary(&mut self, index: usize) {
+        let chunk = &self.chunks[index];
+        (self.last_scores[index], self.lengths[index]) = (chunk[chunk.len() - 1], chunk.len() as u16);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(16))]
+
+        #[test]
+        fn matches_a_list_of_rising_scores_within_its_memory_bound(
+            updates in prop::collection::vec((0..4000usize, 1..1_000_000i64), 30_000),
+            max_increment in prop::sample::select(vec![1, 20, 1_000_000]),
+        ) {
+            let (mut counts, mut scores, mut clones) = (ScoreCounts::default(), vec![None; 4000], Vec::new());
+            for (index, (member, number)) in updates.into_iter().enumerate() {
+                scores[member].inspect(|&score| counts.remove_score(score));
+                let score = scores[member].unwrap_or(-3) + 1 + number % max_increment;
+                counts.insert_score(*scores[member].insert(score));
+                if index % 999 == 0 {
+                    clones.push((counts.clone(), Vec::from_iter(scores.iter().flatten().copied())));
+                }
+            }
+            for (counts, scores) in clones {
+                assert!(counts.chunks.len() <= 2 + 4 * scores.len() / CHUNK_CAPACITY);
+                for bound in scores.iter().step_by(97).flat_map(|&score| [score - 1, score]).chain([i64::MIN, i64::MAX]) {
+                    assert_eq!(counts.count_scores_above(bound), scores.iter().filter(|&&score| score > bound).count());
+                }
+            }
+        }
+    }
+}
