@@ -3,7 +3,9 @@
 use hashbrown::HashMap;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Query, Update, get_keyspace, quote_bytes};
+use latchdb_schema::NamePattern;
 
+use super::tokens::parse_prefix_pattern;
 use super::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry};
 use crate::engine::TriggerIndex;
 
@@ -12,18 +14,27 @@ pub(crate) struct Rights {
     token_name: String,
     on_all_keyspaces: Vec<Right>,
     by_keyspace: HashMap<Vec<u8>, Vec<Right>>,
+    by_prefix: Vec<(NamePattern, Vec<Right>)>,
 }
 
 impl Rights {
     pub fn new_unrestricted() -> Rights {
-        Rights { token_name: String::new(), on_all_keyspaces: Right::list_all(), by_keyspace: HashMap::new() }
+        Rights {
+            token_name: String::new(),
+            on_all_keyspaces: Right::list_all(),
+            by_keyspace: HashMap::new(),
+            by_prefix: Vec::new(),
+        }
     }
 
     pub fn from_entry(entry: &TokenEntry) -> Rights {
         let mut by_keyspace: HashMap<_, _> =
             entry.rights.iter().map(|(keyspace, rights)| (keyspace.clone().into_bytes(), rights.clone())).collect();
         let on_all_keyspaces = by_keyspace.remove(ALL_KEYSPACES.as_bytes()).unwrap_or_default();
-        Rights { token_name: entry.name.clone(), on_all_keyspaces, by_keyspace }
+        let by_prefix = (entry.rights.keys())
+            .filter_map(|keyspace| Some((parse_prefix_pattern(keyspace)?, by_keyspace.remove(keyspace.as_bytes())?)))
+            .collect();
+        Rights { token_name: entry.name.clone(), on_all_keyspaces, by_keyspace, by_prefix }
     }
 
     /// Whether `authorize_update` succeeds for all of `updates`, so that a caller need not decode the items.
@@ -87,15 +98,18 @@ impl Rights {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
             }
             AdminRequest::Explain { key } => self.require_right(Right::Read, get_keyspace(key)),
-            AdminRequest::CreateWriter if self.by_keyspace.values().any(|rights| rights.contains(&Right::Write)) => {
-                Ok(())
-            }
+            AdminRequest::CreateWriter if self.can_write_some_keyspace() => Ok(()),
             AdminRequest::CreateWriter => self.require_right(Right::Write, ALL_KEYSPACES.as_bytes()),
             AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } => {
                 self.require_right(Right::Admin, keyspace.as_bytes())
             }
             _ => self.require_right(Right::Admin, ALL_KEYSPACES.as_bytes()),
         }
+    }
+
+    fn can_write_some_keyspace(&self) -> bool {
+        let mut grants = self.by_keyspace.values().chain(self.by_prefix.iter().map(|(_, rights)| rights));
+        grants.any(|rights| rights.contains(&Right::Write))
     }
 
     fn require_right(&self, right: Right, keyspace: &[u8]) -> Result<(), CommandError> {
@@ -117,7 +131,11 @@ impl Rights {
 
     fn has_right(&self, keyspace: &[u8], is_sufficient: impl Fn(&Right) -> bool) -> bool {
         self.on_all_keyspaces.iter().any(&is_sufficient)
-            || self.by_keyspace.get(keyspace).is_some_and(|rights| rights.iter().any(is_sufficient))
+            || self.by_keyspace.get(keyspace).is_some_and(|rights| rights.iter().any(&is_sufficient))
+            || self
+                .by_prefix
+                .iter()
+                .any(|(pattern, rights)| pattern.matches_name(keyspace) && rights.iter().any(&is_sufficient))
     }
 
     fn build_denial(&self, right: Right, keyspace: &[u8]) -> CommandError {
@@ -126,5 +144,29 @@ impl Rights {
             ErrorCode::NoPerm,
             format!("token {token_name:?} lacks the {right} right on keyspace {keyspace}"),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_grants_its_rights_on_exactly_the_keyspaces_that_start_with_it() {
+        let grants = [("quests_*", Right::Write), ("quests_2027*", Right::Seal), ("q*", Right::Admin)];
+        let (entry, _) =
+            TokenEntry::generate("game", grants.map(|(name, right)| (name.to_owned(), vec![right])).into());
+        let rights = Rights::from_entry(&entry);
+        for (keyspace, expected) in [
+            ("quests_2027-01", [true, true, false]),
+            ("quests_2028-01", [true, false, false]),
+            ("quests", [false; 3]),
+            ("old_quests_2027", [false; 3]),
+        ] {
+            let is_granted = |right| rights.require_right(right, keyspace.as_bytes()).is_ok();
+            assert_eq!([Right::Write, Right::Seal, Right::Read].map(is_granted), expected, "{keyspace}");
+        }
+        assert!(rights.authorize_admin(&AdminRequest::CreateWriter).is_ok());
+        assert!(rights.authorize_admin(&AdminRequest::BeginBackup { allow_incomplete: false }).is_err());
     }
 }

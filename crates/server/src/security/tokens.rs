@@ -6,6 +6,7 @@ use std::fs::OpenOptions;
 use std::io::Write;
 use std::path::Path;
 
+use latchdb_schema::NamePattern;
 use serde::{Deserialize, Serialize};
 
 use crate::{ServerError, files};
@@ -60,6 +61,11 @@ impl From<Right> for String {
 }
 
 /// Rejects what looks like a key, a pattern or a list, since it would silently match nothing.
+/// Returns `None` unless `text` is a prefix followed by `*`.
+pub(super) fn parse_prefix_pattern(text: &str) -> Option<NamePattern> {
+    NamePattern::try_from(text.to_owned()).ok().filter(|pattern| pattern.get_prefix().is_some())
+}
+
 fn is_name_or_wildcard(text: &str) -> bool {
     text == "*" || !(text.is_empty() || text.contains([':', '*', ',', ' ']))
 }
@@ -78,7 +84,7 @@ pub struct TokenEntry {
     /// A secret has 256 random bits, so an unsalted fast hash protects it.
     #[serde(with = "hex")]
     pub sha256: [u8; 32],
-    /// Rights by keyspace name or `ALL_KEYSPACES`. A keyspace has the union of both.
+    /// Rights by keyspace name, by a prefix followed by `*`, or by `ALL_KEYSPACES`. A keyspace has their union.
     #[serde(default)]
     pub rights: BTreeMap<String, Vec<Right>>,
 }
@@ -126,9 +132,14 @@ impl TokenEntry {
     }
 
     fn validate(&self) -> Result<(), ServerError> {
-        match self.rights.keys().find(|keyspace| !is_name_or_wildcard(keyspace)) {
+        match self
+            .rights
+            .keys()
+            .find(|keyspace| !is_name_or_wildcard(keyspace) && parse_prefix_pattern(keyspace).is_none())
+        {
             Some(keyspace) => Err(ServerError::InvalidConfiguration(format!(
-                "token {:?} has rights on {keyspace:?}: expected a keyspace name or {ALL_KEYSPACES:?}",
+                "token {:?} has rights on {keyspace:?}: expected a keyspace name or {ALL_KEYSPACES:?}, or a prefix such as \
+                 \"quests_*\"",
                 self.name
             ))),
             None => Ok(()),
