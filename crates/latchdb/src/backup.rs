@@ -14,33 +14,42 @@ use crate::connection::ConnectionArguments;
 use crate::download::{CompletenessArguments, Download};
 use crate::input_file::is_standard_stream;
 use crate::output_file::OutputFile;
+use crate::s3_object::S3Object;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// The file to create, or `-` for standard output.
+    /// The file to create, `s3://bucket/key`, or `-` for standard output.
     output_file: PathBuf,
     #[command(flatten)]
     completeness: CompletenessArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    if !is_standard_stream(&arguments.output_file) {
+    if let Some(object) = S3Object::parse_argument(&arguments.output_file)? {
+        object.require_absence()?;
+        let (file, summary) = write_temporary_backup(&arguments)?;
+        object.upload_file(&file)?;
+        println!("{summary}");
+    } else if is_standard_stream(&arguments.output_file) {
+        let mut output = io::stdout();
+        ensure!(!output.is_terminal(), "a backup is binary: redirect standard output, or name a file");
+        let (mut file, summary) = write_temporary_backup(&arguments)?;
+        io::copy(&mut file, &mut output).and_then(|_| output.flush()).context("cannot write the backup")?;
+        eprintln!("{summary}");
+    } else {
         println!("{}", write_backup(&arguments, &arguments.output_file)?);
-        return Ok(ExitCode::SUCCESS);
     }
-    let mut output = io::stdout();
-    ensure!(!output.is_terminal(), "a backup is binary: redirect standard output, or name a file");
-    // A replica cancels a backup that is read too slowly, so the reader of the pipe must not set the pace.
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A replica cancels a backup that is read too slowly, so a pipe or an upload must not set the pace.
+fn write_temporary_backup(arguments: &Arguments) -> anyhow::Result<(File, String)> {
     let directory = tempfile::tempdir().context("cannot create a temporary directory: set TMPDIR")?;
     let path = directory.path().join("backup");
-    let summary = write_backup(&arguments, &path)?;
-    let mut file = File::open(path)?;
-    drop(directory);
-    io::copy(&mut file, &mut output).and_then(|_| output.flush()).context("cannot write the backup")?;
-    eprintln!("{summary}");
-    Ok(ExitCode::SUCCESS)
+    let summary = write_backup(arguments, &path)?;
+    Ok((File::open(path)?, summary))
 }
 
 /// Returns a summary for the operator.

@@ -212,7 +212,7 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
-    let backup = arguments.restore.as_deref().map(InputFile::open).transpose()?;
+    let backup = arguments.restore.as_deref().map(InputFile::open_backup).transpose()?;
     let options = ClusterOptions {
         schema: arguments.schema.as_deref().map(read_schema_file).transpose()?.unwrap_or_default(),
         backup_file: backup.as_ref().map(|backup| backup.path.clone()),

@@ -8,6 +8,7 @@ use clap::Args;
 use latchdb_client::{AdminRequest, AdminResponse, BatchOutcome, Client, ClientOptions, CommandError, UpdateBatch};
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::Status;
+use latchdb_schema::Schema;
 use tokio::runtime::{Builder, Runtime};
 
 /// A replica replies within this time. A shorter attempt would miss the error that names what the request waits for.
@@ -96,6 +97,13 @@ impl Connection {
     /// Repeats the idempotent `request` after each transient error, until the timeout.
     pub fn retry_request(&self, request: &AdminRequest) -> Result<AdminResponse, CommandError> {
         retry_until_timeout(self.timeout, || self.send_request(request.clone()))
+    }
+
+    pub fn fetch_schema(&self) -> anyhow::Result<Schema> {
+        match self.retry_request(&AdminRequest::GetSchema)? {
+            AdminResponse::Schema(text) => Ok(Schema::parse_formatted(&text)?),
+            response => Err(build_response_error(&response)),
+        }
     }
 
     pub fn get_status(&self) -> anyhow::Result<Status> {

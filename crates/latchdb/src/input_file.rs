@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 
+use crate::s3_object::S3Object;
+
 /// A file that can be read repeatedly. A pipe is copied to a temporary file without a name.
 pub struct InputFile {
     pub file: File,
@@ -29,8 +31,23 @@ impl InputFile {
         if source.metadata()?.is_file() && !is_standard_stream(path) {
             return Ok(InputFile { file: source, path: path.to_owned(), is_pipe: false });
         }
+        InputFile::create_copy(path, |file| Ok(io::copy(&mut source, file).map(drop)?))
+    }
+
+    /// Like `open`, but `path` can also be an S3 URL.
+    pub fn open_backup(path: &Path) -> anyhow::Result<InputFile> {
+        match S3Object::parse_argument(path)? {
+            Some(object) => InputFile::create_copy(path, |file| object.download_object(file)),
+            None => InputFile::open(path),
+        }
+    }
+
+    fn create_copy(
+        path: &Path,
+        write_contents: impl FnOnce(&mut File) -> anyhow::Result<()>,
+    ) -> anyhow::Result<InputFile> {
         let mut file = tempfile::tempfile().context("cannot create a temporary file: set TMPDIR")?;
-        io::copy(&mut source, &mut file).with_context(|| format!("cannot read {path:?}"))?;
+        write_contents(&mut file).with_context(|| format!("cannot read {path:?}"))?;
         file.rewind()?;
         Ok(InputFile { path: format!("/dev/fd/{}", file.as_raw_fd()).into(), file, is_pipe: true })
     }

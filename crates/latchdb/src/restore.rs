@@ -13,14 +13,14 @@ use crate::input_file::InputFile;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The file that `latchdb backup` wrote.
+    /// The file or the `s3://bucket/key` that `latchdb backup` wrote.
     backup_file: PathBuf,
     #[command(flatten)]
     deployment: DeploymentArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let backup = InputFile::open(&arguments.backup_file)?;
+    let backup = InputFile::open_backup(&arguments.backup_file)?;
     let content = InitOptions { backup_file: Some(backup.path.clone()), ..InitOptions::default() };
     let exit_code = create_deployment(&arguments.deployment, content)?;
     let header = BackupHeader::decode(&open_backup_file(&backup.path)?.read_chunk()?.unwrap_or_default())?;

@@ -12,6 +12,7 @@ use latchdb_schema::Schema;
 use crate::confirmation::require_confirmation;
 use crate::connection::{ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
+use crate::rotation;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -39,6 +40,8 @@ enum Action {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Create the keyspaces of this period and the next, and retire past ones. It is safe to repeat, as from a timer.
+    Rotate(rotation::Arguments),
     /// Move every key and trigger of SOURCE to a new keyspace, and retire SOURCE. It is safe to interrupt and repeat.
     Move {
         source: String,
@@ -90,6 +93,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 false => AdminRequest::ApplySchema { schema, backfill },
             }
         }
+        Action::Rotate(rotation) => return rotation::run_command(&arguments.connection, rotation),
         Action::Move { source, destination, schema, yes } => {
             let schema = read_schema_file(&schema)?;
             if !yes {

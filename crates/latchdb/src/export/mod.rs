@@ -52,7 +52,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let output_file = output_path.map(OutputFile::new).transpose()?;
     let (header, store) = match &arguments.backup_file {
         Some(path) => {
-            let mut reader = open_backup_file(&InputFile::open(path)?.path)?;
+            let mut reader = open_backup_file(&InputFile::open_backup(path)?.path)?;
             let header = arguments.completeness.decode_header(&reader.read_chunk()?.unwrap_or_default())?;
             load_store(header, || Ok(reader.read_chunk()?))?
         }

@@ -1,7 +1,6 @@
 //! Validates rows against the schema, and turns them into idempotent updates.
 
 use std::collections::HashSet;
-use std::str::FromStr;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
@@ -10,6 +9,7 @@ use latchdb_command::limits::validate_update;
 use latchdb_command::{Operation, Path, Update, get_keyspace, quote_bytes};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::{Keyspace, Schema};
+use latchdb_template::OperationFields;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::Interpretation;
@@ -31,7 +31,7 @@ pub struct Converter<'a> {
     pub large_amount_count: u64,
 }
 
-/// The fields of a row that depend on its type. Each is taken by the type that needs it, and none may remain.
+/// A row, with the encoding of its text fields.
 struct Fields {
     row: Row,
     is_base64: bool,
@@ -52,24 +52,10 @@ impl Fields {
         self.decode_text(name, text)
     }
 
-    fn take_score(&mut self) -> anyhow::Result<i64> {
-        parse_number("value", self.row.value.take(), "a 64-bit integer")
-    }
-
     fn is_empty_export_row(&self) -> bool {
-        self.row.has_export_state() && self.find_unused_field().is_none()
-    }
-
-    fn find_unused_field(&self) -> Option<&'static str> {
         let Row { member, index, value, event_id, .. } = &self.row;
-        let fields = [("member", member), ("index", index), ("value", value), ("event_id", event_id)];
-        fields.into_iter().find(|field| field.1.is_some()).map(|field| field.0)
+        self.row.has_export_state() && [member, index, value, event_id].iter().all(|field| field.is_none())
     }
-}
-
-fn parse_number<T: FromStr>(name: &str, text: Option<String>, expected: &str) -> anyhow::Result<T> {
-    let text = text.with_context(|| format!("{name} is missing"))?;
-    text.trim().parse().map_err(|_| anyhow!("{name} is {text:?}: expected {expected} in plain digits"))
 }
 
 impl<'a> Converter<'a> {
@@ -130,45 +116,31 @@ impl<'a> Converter<'a> {
         let declared_type = keyspace.requires_seal.then(|| keyspace.get_declared_type());
         let leaf_type = declared_type.as_ref().unwrap_or(&keyspace.lattice_type).resolve_path(path.iter())?;
 
-        let text;
-        let operation = match leaf_type {
-            LatticeType::Tally { .. } => {
-                let amount = parse_number("value", fields.row.value.take(), "a non-negative integer")?;
-                self.large_amount_count += u64::from(keyspace.max_amount.is_some_and(|limit| amount > limit));
-                text = self.select_event_id(&mut fields, &key, path)?;
-                Operation::Tally { event_id: &text, amount }
-            }
-            LatticeType::Max => Operation::Max(fields.take_score()?),
-            LatticeType::Min => Operation::Min(fields.take_score()?),
-            LatticeType::Set => {
-                text = fields.take_text("member", |row| &mut row.member)?;
-                Operation::Add { member: &text }
-            }
-            LatticeType::Top { .. } => {
-                text = fields.take_text("member", |row| &mut row.member)?;
-                Operation::Score { member: &text, score: fields.take_score()? }
-            }
-            LatticeType::Slots { slot_count } => {
-                let index = parse_number("index", fields.row.index.take(), "a non-negative integer")?;
-                ensure!(index < *slot_count, "index is {index}: expected less than {slot_count}");
-                let Row { value, may_have_padding, .. } = &fields.row;
-                if let Some(value) = value.as_ref().filter(|value| *may_have_padding && has_outer_white_space(value)) {
-                    bail!("value {value:?} starts or ends with white space: remove it, or use JSON Lines to keep it");
-                }
-                text = fields.take_text("value", |row| &mut row.value)?;
+        let member = fields.row.member.take().map(|text| fields.decode_text("member", Some(text))).transpose()?;
+        let value = match fields.row.value.take() {
+            Some(value) if matches!(leaf_type, LatticeType::Slots { .. }) => {
+                ensure!(
+                    !(fields.row.may_have_padding && has_outer_white_space(&value)),
+                    "value {value:?} starts or ends with white space: remove it, or use JSON Lines to keep it"
+                );
                 self.has_slot_rows = true;
-                Operation::Fill { index, value: &text }
+                Some(fields.decode_text("value", Some(value))?)
             }
-            LatticeType::Counter => bail!(
-                "key {} is a counter, to which a repeated import would add twice: use a keyspace of type tally",
-                quote_bytes(&key)
-            ),
-            LatticeType::Map(_) | LatticeType::Record(_) => {
-                bail!("key {} has type {leaf_type} at this path: extend path to a value inside it", quote_bytes(&key))
-            }
+            value => value.map(String::into_bytes),
         };
-        if let Some(name) = fields.find_unused_field() {
-            bail!("{name} is set, but type {leaf_type} has none");
+        let event_id = match leaf_type {
+            LatticeType::Tally { .. } => Some(self.select_event_id(&mut fields, &key, path)?),
+            _ => fields.row.event_id.take().map(String::into_bytes),
+        };
+        let operation_fields = OperationFields {
+            member: member.as_deref(),
+            index: fields.row.index.as_deref().map(str::as_bytes),
+            value: value.as_deref(),
+            event_id: event_id.as_deref(),
+        };
+        let operation = operation_fields.build_operation(&key, leaf_type)?;
+        if let Operation::Tally { amount, .. } = operation {
+            self.large_amount_count += u64::from(keyspace.max_amount.is_some_and(|limit| amount > limit));
         }
         ensure!(
             self.options.allow_missing_line_end

@@ -3,11 +3,11 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use latchdb_template::normalize_column_name;
 
 use super::csv_records::{Record, RecordReader};
 use super::input::MAX_LINE_BYTES;
 use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
-use super::template::normalize_column_name;
 use crate::row::{find_damage_indicator, has_outer_white_space, unescape_formula};
 
 /// The last word of the label that spreadsheets put on a row of sums, as in "Grand Total", in common locales.

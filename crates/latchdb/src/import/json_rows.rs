@@ -5,13 +5,13 @@ use std::io::{BufRead, Read};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use latchdb_encoding::locate_json_error;
+use latchdb_template::normalize_column_name;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use super::input::MAX_LINE_BYTES;
 use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
-use super::template::normalize_column_name;
 use crate::row::{EXPORT_STATES, TALLY_TOTAL_COLUMN};
 
 /// Unlike a map, it keeps a name that occurs twice, so that the layout can reject it.

@@ -1,9 +1,8 @@
 //! Says which columns of a file give each field of a row.
 
 use anyhow::{Context, anyhow, bail, ensure};
+use latchdb_template::{Part, Template, is_missing_value, iter_columns, normalize_column_name, parse_template};
 
-use super::null_markers::reject_null_marker;
-use super::template::{Part, Template, iter_columns, normalize_column_name, parse_template};
 use super::truncation::UnterminatedCell;
 use crate::row::{EXPORT_STATES, OPEN_STATE, TALLY_TOTAL_COLUMN};
 
@@ -76,6 +75,14 @@ fn parse_template_assignment(text: &str) -> anyhow::Result<Assignment<String>> {
         "the template has no {{column}}, so only one row of each tally would count: use --event-id for totals"
     );
     Ok((field, template))
+}
+
+fn reject_null_marker(cell: &str, literals: &[String]) -> anyhow::Result<()> {
+    ensure!(
+        !is_missing_value(cell, literals),
+        "'{cell}' usually marks a missing value: remove it or its row, or pass --literal '{cell}' if it is data"
+    );
+    Ok(())
 }
 
 /// What a cell is used for, which decides how suspicious a format is of it.

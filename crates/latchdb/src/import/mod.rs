@@ -8,9 +8,7 @@ mod input;
 mod joint_events;
 mod json_rows;
 mod mapping;
-mod null_markers;
 mod rulings;
-mod template;
 mod truncation;
 mod upload;
 
@@ -20,8 +18,6 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use latchdb_command::Update;
-use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_schema::Schema;
 
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
@@ -30,7 +26,7 @@ use self::joint_events::{JOINT_EVENT_WIRE_VERSION, JointEvents};
 use self::mapping::Mapping;
 use self::rulings::Rulings;
 use self::upload::{Upload, UploadMode};
-use crate::connection::{Connection, ConnectionArguments, build_response_error};
+use crate::connection::ConnectionArguments;
 use crate::row::{Format, RULING_STATE};
 
 #[derive(clap::Args)]
@@ -75,7 +71,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     mapping.validate_options()?;
     let mut input = Input::open(input_file, arguments.format)?;
     let connection = arguments.connection.open_connection()?;
-    let schema = fetch_schema(&connection)?;
+    ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
+    let schema = connection.fetch_schema()?;
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
@@ -151,12 +148,4 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");
     println!("Imported {row_count} rows.");
     Ok(ExitCode::SUCCESS)
-}
-
-fn fetch_schema(connection: &Connection) -> anyhow::Result<Schema> {
-    ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
-    match connection.retry_request(&AdminRequest::GetSchema)? {
-        AdminResponse::Schema(text) => Ok(Schema::parse_formatted(&text)?),
-        response => Err(build_response_error(&response)),
-    }
 }

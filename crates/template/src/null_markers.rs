@@ -1,7 +1,5 @@
 //! Recognizes what other programs write into a cell that has no value.
 
-use anyhow::ensure;
-
 /// The markers of databases and their clients, of programming languages, of spreadsheets, and of people.
 #[rustfmt::skip]
 const NULL_MARKERS: &[&str] = &[
@@ -19,11 +17,7 @@ fn is_null_marker(cell: &str) -> bool {
     NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
 }
 
-/// Fails if `cell` is a marker, and is not one of `literals`.
-pub fn reject_null_marker(cell: &str, literals: &[String]) -> anyhow::Result<()> {
-    ensure!(
-        !(cell.is_empty() || is_null_marker(cell)) || literals.iter().any(|literal| literal == cell),
-        "'{cell}' usually marks a missing value: remove it or its row, or pass --literal '{cell}' if it is data"
-    );
-    Ok(())
+/// Whether `cell` is empty or a marker, and is not one of `literals`.
+pub fn is_missing_value(cell: &str, literals: &[String]) -> bool {
+    (cell.is_empty() || is_null_marker(cell)) && !literals.iter().any(|literal| literal == cell)
 }

@@ -1,0 +1,89 @@
+//! The configuration file. Each module defines the table that it uses.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use latchdb_encoding::TextPosition;
+use latchdb_template::{Template, parse_template};
+use serde::Deserialize;
+
+use crate::cluster::ClusterConfig;
+use crate::monitoring::MonitoringConfig;
+use crate::sink::{FailoverConfig, SinkConfig};
+use crate::source::SourceConfig;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub cluster: ClusterConfig,
+    #[serde(default)]
+    pub monitoring: MonitoringConfig,
+    #[serde(default)]
+    pub failover: FailoverConfig,
+    #[serde(default)]
+    pub sources: BTreeMap<String, SourceConfig>,
+    #[serde(default)]
+    pub sinks: BTreeMap<String, SinkConfig>,
+}
+
+impl Config {
+    pub fn read_file(path: &Path) -> anyhow::Result<Config> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        Config::parse_text(&text).with_context(|| format!("{path:?} is invalid"))
+    }
+
+    fn parse_text(text: &str) -> anyhow::Result<Config> {
+        // The line is not quoted, because it may contain a password.
+        let config: Config = toml::from_str(text).map_err(|error| {
+            let position = TextPosition::from_offset(text.as_bytes(), error.span().unwrap_or_default().start);
+            anyhow!("line {}, column {}: {}", position.line, position.column, error.message())
+        })?;
+        ensure!(config.sources.len() + config.sinks.len() > 0, "it has no table [sources.NAME] or [sinks.NAME]");
+        for name in config.sources.keys().chain(config.sinks.keys()) {
+            latchdb_schema::check_name("source or sink", name)?;
+        }
+        latchdb_schema::check_name("failover keyspace", &config.failover.keyspace)?;
+        for (index, (name, sink)) in config.sinks.iter().enumerate() {
+            if let Some((other_name, _)) = config.sinks.iter().take(index).find(|other| other.1.shares_events(sink)) {
+                bail!(
+                    "sinks {other_name:?} and {name:?} have the same group for a trigger, so each would miss the \
+                     events that the other acknowledges: give each its own group"
+                );
+            }
+        }
+        Ok(config)
+    }
+}
+
+/// Returns the contents of a file without surrounding white space. The error omits `path`, which may be the secret itself.
+pub fn read_secret(parameter: &str, path: &Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {parameter}"))?;
+    let secret = text.trim_start_matches('\u{feff}').trim();
+    ensure!(!secret.is_empty(), "{parameter} is empty");
+    Ok(secret.to_owned())
+}
+
+/// Rejects the placeholders of other template languages, which would otherwise be taken as literal text.
+pub fn parse_setting_template(text: &str) -> anyhow::Result<Template<String>> {
+    let template = parse_template(text)?;
+    let has_literal_braces_only =
+        text.split("{{").skip(1).any(|rest| rest.split_once("}}").is_some_and(|(inner, _)| !inner.contains('{')));
+    ensure!(
+        !text.contains("${") && !has_literal_braces_only,
+        "the template {text:?} has ${{..}} or {{{{..}}}}: write a field as {{name}}"
+    );
+    Ok(template)
+}
+
+/// Checks the constant parts of the template of a key.
+pub fn check_key_template(text: &str) -> anyhow::Result<()> {
+    match text.split_once(':') {
+        Some((keyspace, name)) if !name.is_empty() && !keyspace.contains('{') => {
+            Ok(latchdb_schema::check_name("keyspace", keyspace)?)
+        }
+        Some((_, name)) if !name.is_empty() => Ok(()),
+        None if text.starts_with('{') => Ok(()),
+        _ => bail!("the key is {text:?}: expected keyspace:name"),
+    }
+}

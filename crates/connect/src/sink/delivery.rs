@@ -1,0 +1,107 @@
+//! One attempt to deliver an event: its verdict, its body, and the call to the destination.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use latchdb_client::{Client, FeedEvent};
+use latchdb_command::quote_bytes;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use super::destination::{DeliveryError, Destination};
+use super::event::EventSource;
+use super::verdict::VerdictDecider;
+use crate::monitoring::{Health, Monitor};
+
+pub struct Deliverer {
+    destination: Destination,
+    verdicts: Option<VerdictDecider>,
+    call_permits: Semaphore,
+    /// Fails while the destination is unreachable. One that rejects single events is healthy.
+    health: Arc<Health>,
+    delivered: Counter,
+    withheld: Counter,
+    failed: Counter,
+}
+
+impl Deliverer {
+    pub fn new(
+        name: &str,
+        destination: Destination,
+        verdicts: Option<VerdictDecider>,
+        monitor: &mut Monitor,
+    ) -> Deliverer {
+        let [delivered, withheld, failed] =
+            ["delivered", "withheld", "failed"].map(|result| monitor.add_event_counter(name, result));
+        let health = monitor.add_component(format!("sinks.{name}.destination"));
+        health.record_success();
+        let call_permits = Semaphore::new(destination.get_concurrency());
+        Deliverer { destination, verdicts, call_permits, health, delivered, withheld, failed }
+    }
+
+    pub fn is_destination_reachable(&self) -> bool {
+        !self.health.has_lasting_failure()
+    }
+
+    pub fn reset_health(&self) {
+        self.health.record_success();
+    }
+
+    /// Returns whether the event is delivered or withheld, and so must be acknowledged. `stop` interrupts everything but
+    /// the call to the destination.
+    pub async fn attempt_delivery(
+        &self,
+        client: &Client,
+        source: &EventSource,
+        event: &FeedEvent,
+        stop: &CancellationToken,
+    ) -> bool {
+        let preparation = async {
+            if let Some(verdicts) = &self.verdicts
+                && !Box::pin(verdicts.is_payable(client, event)).await?
+            {
+                return Ok(None);
+            }
+            let permit = self.call_permits.acquire().await?;
+            anyhow::Ok(Some((Box::pin(source.build_body(client, event)).await?, permit)))
+        };
+        let result = match stop.run_until_cancelled(preparation).await {
+            None => return false,
+            Some(Ok(None)) => {
+                tracing::info!("withheld event {} of key {}", event.event_id, quote_bytes(&event.key));
+                self.withheld.inc();
+                return true;
+            }
+            Some(Ok(Some((body, _permit)))) => Box::pin(self.destination.deliver_event(&body)).await,
+            Some(Err(error)) => {
+                self.record_failure(event, &error);
+                return false;
+            }
+        };
+        match &result {
+            Ok(()) => {
+                self.delivered.inc();
+                self.health.record_success();
+            }
+            Err(DeliveryError::Rejected(error)) => {
+                self.record_failure(event, error);
+                self.health.record_success();
+            }
+            Err(DeliveryError::Unreachable(error)) => {
+                self.record_failure(event, error);
+                self.health.record_failure(error);
+            }
+        }
+        result.is_ok()
+    }
+
+    pub fn record_failure(&self, event: &FeedEvent, error: &dyn Display) {
+        self.failed.inc();
+        self.health.log_warning(&format_args!(
+            "event {} of key {}: {error:#}",
+            event.event_id,
+            quote_bytes(&event.key)
+        ));
+    }
+}

@@ -1,0 +1,235 @@
+//! Selects one of the instances of a sink to deliver, through heartbeats in one key of type `max`.
+//!
+//! The election only avoids duplicate calls. Correctness rests on the idempotency key, so an instance that sees no
+//! heartbeat delivers, even if it cannot write its own. Each side of a partition has a leader. No clocks are compared.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use latchdb_client::{AdminRequest, Progress};
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use crate::cluster::Cluster;
+use crate::monitoring::format_single_line;
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A claim must stand this long, so that a simultaneous one has arrived from any region.
+const CLAIM_DELAY: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FailoverConfig {
+    #[serde(rename = "enabled")]
+    is_enabled: bool,
+    pub keyspace: String,
+}
+
+impl Default for FailoverConfig {
+    fn default() -> FailoverConfig {
+        FailoverConfig { is_enabled: true, keyspace: "connect_heartbeats".to_owned() }
+    }
+}
+
+/// The value of the key. The greatest wins, in the order of these fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Heartbeat {
+    term: i64,
+    /// 0 if the term has no leader.
+    leader_id: i64,
+    sequence: i64,
+}
+
+/// The number of leader IDs, and of sequence numbers in a term.
+const FIELD_RANGE: i64 = 1 << 16;
+
+impl Heartbeat {
+    fn decode_value(value: i64) -> Heartbeat {
+        let (upper_fields, sequence) = (value / FIELD_RANGE, value % FIELD_RANGE);
+        Heartbeat { term: upper_fields / FIELD_RANGE, leader_id: upper_fields % FIELD_RANGE, sequence }
+    }
+
+    fn encode_value(self) -> i64 {
+        (self.term * FIELD_RANGE + self.leader_id).saturating_mul(FIELD_RANGE).saturating_add(self.sequence)
+    }
+
+    fn begin_next_term(self, leader_id: i64) -> Heartbeat {
+        Heartbeat { term: self.term + 1, leader_id, sequence: 0 }
+    }
+}
+
+/// The decisions of one instance, without I/O.
+struct Candidate {
+    id: i64,
+    /// The greatest heartbeat that was read, or that this instance has tried to write.
+    latest: Heartbeat,
+    change_time: Instant,
+    claim_time: Option<Instant>,
+}
+
+impl Candidate {
+    fn new(now: Instant) -> Candidate {
+        Candidate { id: draw_leader_id(), latest: Heartbeat::default(), change_time: now, claim_time: None }
+    }
+
+    /// `observed` is `None` if the key could not be read. Returns the heartbeat to write.
+    fn plan_heartbeat(&mut self, observed: Option<Heartbeat>, can_deliver: bool, now: Instant) -> Option<Heartbeat> {
+        // A greater heartbeat is that of another instance, even if it has drawn the same ID.
+        if let Some(heartbeat) = observed.filter(|heartbeat| *heartbeat > self.latest) {
+            (self.latest, self.change_time, self.claim_time) = (heartbeat, now, None);
+        }
+        if self.claim_time.is_none() {
+            let is_vacant = observed.is_some() && self.latest.leader_id == 0;
+            if !is_vacant && now - self.change_time < LEADER_TIMEOUT {
+                return None;
+            }
+            (self.latest, self.claim_time) = (self.latest.begin_next_term(self.id), Some(now));
+        } else if !can_deliver {
+            // It keeps trying to deliver, until another instance takes over.
+            return None;
+        } else if self.latest.sequence + 1 == FIELD_RANGE {
+            self.latest = self.latest.begin_next_term(self.id);
+        } else {
+            self.latest.sequence += 1;
+        }
+        Some(self.latest)
+    }
+
+    fn is_active(&self, now: Instant) -> bool {
+        self.claim_time.is_some_and(|time| now.saturating_duration_since(time) >= CLAIM_DELAY)
+    }
+}
+
+fn draw_leader_id() -> i64 {
+    rand::random_range(1..FIELD_RANGE)
+}
+
+pub struct Election {
+    cluster: Cluster,
+    config: FailoverConfig,
+    key: String,
+    candidate: Candidate,
+    next_warning_time: Instant,
+}
+
+impl Election {
+    /// All instances with the same `name` take part in one election.
+    pub fn new(cluster: Cluster, config: FailoverConfig, name: &str) -> Election {
+        let (key, now) = (format!("{}:{name}", config.keyspace), Instant::now());
+        Election { cluster, config, key, candidate: Candidate::new(now), next_warning_time: now + LEADER_TIMEOUT }
+    }
+
+    /// Call it every `HEARTBEAT_INTERVAL`. Returns whether this instance must deliver.
+    pub async fn update_role(&mut self, can_deliver: bool) -> bool {
+        if !self.config.is_enabled {
+            return true;
+        }
+        let read_time = Instant::now();
+        let observed = self.read_heartbeat().await.inspect_err(|error| self.log_failure(error)).ok();
+        if let Some(heartbeat) = self.candidate.plan_heartbeat(observed, can_deliver, Instant::now())
+            && let Err(error) = self.write_heartbeat(heartbeat).await
+        {
+            self.log_failure(&error);
+        }
+        self.candidate.is_active(read_time)
+    }
+
+    /// Lets another instance take over without waiting for `LEADER_TIMEOUT`.
+    pub async fn resign_leadership(mut self) {
+        if self.candidate.claim_time.is_some()
+            && self.read_heartbeat().await.is_ok_and(|heartbeat| heartbeat <= self.candidate.latest)
+            && let Err(error) = self.write_heartbeat(self.candidate.latest.begin_next_term(0)).await
+        {
+            self.log_failure(&error);
+        }
+    }
+
+    async fn read_heartbeat(&self) -> anyhow::Result<Heartbeat> {
+        let (client, keyspace) = (self.cluster.create_session(), &self.config.keyspace);
+        if self.cluster.get_schema().find_keyspace(keyspace.as_bytes()).is_none() {
+            // A sealable keyspace is not shed with the statistics during an overload.
+            let schema =
+                format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX);
+            let context = format!("cannot add `{schema}` to the schema");
+            let request = client.send_admin_request(AdminRequest::ApplySchema { schema, backfill: None });
+            timeout(REQUEST_TIMEOUT, request).await.context(context.clone())?.context(context)?;
+        }
+        Ok(match timeout(REQUEST_TIMEOUT, client.get_progress(self.key.as_str())).await?? {
+            Progress::AtLeast(value) => Heartbeat::decode_value(value),
+            Progress::NotYetKnown | Progress::Never => Heartbeat::default(),
+        })
+    }
+
+    async fn write_heartbeat(&self, heartbeat: Heartbeat) -> anyhow::Result<()> {
+        let client = self.cluster.create_session();
+        Ok(timeout(REQUEST_TIMEOUT, client.raise_max(self.key.as_str(), heartbeat.encode_value()))
+            .await?
+            .into_result()?)
+    }
+
+    fn log_failure(&mut self, error: &anyhow::Error) {
+        if Instant::now() >= self.next_warning_time {
+            self.next_warning_time = Instant::now() + WARNING_INTERVAL;
+            let (key, error) = (&self.key, format_single_line(error));
+            tracing::warn!("heartbeats in key {key:?} fail, so each instance may deliver every event: {error}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Simulation {
+        candidates: [Candidate; 2],
+        value: i64,
+        now: Instant,
+    }
+
+    impl Simulation {
+        fn new() -> Simulation {
+            let now = Instant::now();
+            Simulation { candidates: [1, 2].map(|id| Candidate { id, ..Candidate::new(now) }), value: 0, now }
+        }
+
+        /// Both candidates read, and then both write. Returns which are active after each step.
+        fn run_steps(&mut self, step_count: i64, can_deliver: [bool; 2]) -> Vec<[bool; 2]> {
+            let run_step = |_| {
+                self.now += HEARTBEAT_INTERVAL;
+                let observed = Some(Heartbeat::decode_value(self.value));
+                [0, 1].map(|index| {
+                    let heartbeat = self.candidates[index].plan_heartbeat(observed, can_deliver[index], self.now);
+                    self.value = self.value.max(heartbeat.map_or(0, Heartbeat::encode_value));
+                    self.candidates[index].is_active(self.now)
+                })
+            };
+            let mut roles = Vec::from_iter((0..step_count).map(run_step));
+            roles.dedup();
+            roles
+        }
+    }
+
+    #[test]
+    fn simultaneous_claims_give_one_leader_beyond_the_last_sequence_number() {
+        assert_eq!(Simulation::new().run_steps(2 * FIELD_RANGE, [true; 2]), [[false, false], [false, true]]);
+    }
+
+    #[test]
+    fn a_leader_that_cannot_deliver_is_replaced_without_overlap() {
+        let mut simulation = Simulation::new();
+        simulation.run_steps(10, [true; 2]);
+        assert_eq!(simulation.run_steps(100, [true, false]), [[false, true], [false, false], [true, false]]);
+    }
+
+    #[test]
+    fn an_instance_that_cannot_read_heartbeats_delivers_after_the_timeout() {
+        let start_time = Instant::now();
+        let mut candidate = Candidate::new(start_time);
+        assert_eq!(candidate.plan_heartbeat(None, true, start_time + LEADER_TIMEOUT / 2), None);
+        assert!(candidate.plan_heartbeat(None, true, start_time + LEADER_TIMEOUT).is_some());
+        assert!(candidate.is_active(start_time + LEADER_TIMEOUT + CLAIM_DELAY));
+    }
+}

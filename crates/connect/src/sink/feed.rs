@@ -1,0 +1,110 @@
+//! Reads the feed of one trigger, and handles each event in a task of its own, so that none delays another.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use latchdb_client::{Answer, Client, FeedEvent, Operation, Path, Query, Update};
+use latchdb_schema::{Schema, Trigger};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::Sink;
+use super::delivery::Deliverer;
+use super::event::EventSource;
+use crate::backoff::Backoff;
+use crate::cluster::Cluster;
+use crate::monitoring::Health;
+
+const PAGE_SIZE: u32 = 1024;
+const MAX_PENDING_EVENT_COUNT: usize = 16_384;
+const FEED_WAIT: Duration = Duration::from_secs(2);
+/// After this many attempts, a task ends, and the feed returns its event again within 20 s.
+const MAX_ATTEMPT_COUNT: usize = 6;
+
+pub struct FeedReader {
+    cluster: Cluster,
+    source: EventSource,
+    group: String,
+    deliverer: Arc<Deliverer>,
+    health: Arc<Health>,
+    stop: CancellationToken,
+}
+
+impl FeedReader {
+    pub fn new(
+        sink: &Sink,
+        cluster: Cluster,
+        schema: &Schema,
+        trigger: &Trigger,
+        stop: CancellationToken,
+    ) -> Arc<FeedReader> {
+        let (deliverer, health) = (sink.deliverer.clone(), sink.feed_health.clone());
+        let (source, group) = (EventSource::new(schema, trigger), sink.group.clone());
+        Arc::new(FeedReader { cluster, source, group, deliverer, health, stop })
+    }
+
+    /// Returns after `stop`, once the deliveries in progress are acknowledged.
+    pub async fn read_events(self: Arc<Self>) {
+        let (mut client, mut cursor, mut backoff) = (self.cluster.create_session(), Vec::new(), Backoff::default());
+        let (mut tasks, mut pending_ids) = (JoinSet::<String>::new(), HashSet::new());
+        loop {
+            // IDs are removed only between queries. The session of the next query includes their acknowledgements, so
+            // no replica returns those events again.
+            while let Some(result) = match tasks.len() < MAX_PENDING_EVENT_COUNT {
+                true => tasks.try_join_next(),
+                false => tasks.join_next().await,
+            } {
+                pending_ids.remove(&result.expect("a task is never aborted, and a panic aborts the process"));
+            }
+            let Some(result) = self.stop.run_until_cancelled(self.read_page(&client, &mut cursor)).await else { break };
+            self.health.record_result(&result);
+            let Ok(events) = result else {
+                backoff.wait_for_retry().await;
+                client = self.cluster.create_session();
+                continue;
+            };
+            backoff = Backoff::default();
+            for event in events.into_iter().filter(|event| pending_ids.insert(event.event_id.clone())) {
+                let (reader, client) = (self.clone(), client.clone());
+                tasks.spawn(async move {
+                    reader.handle_event(&client, &event).await;
+                    event.event_id
+                });
+            }
+        }
+        tasks.join_all().await;
+    }
+
+    async fn read_page(&self, client: &Client, cursor: &mut Vec<u8>) -> anyhow::Result<Vec<FeedEvent>> {
+        let (trigger, group) = (self.source.trigger.as_str(), self.group.as_str());
+        let query = Query::Feed { trigger, group, shard_index: 0, shard_count: 1, cursor, count: PAGE_SIZE };
+        match client.submit_query(&query, FEED_WAIT).await.with_context(|| format!("cannot read feed {trigger:?}"))? {
+            Answer::Feed { cursor: next_cursor, events } => {
+                *cursor = next_cursor;
+                Ok(events)
+            }
+            Answer::Pending => Ok(Vec::new()),
+            _ => bail!("the replica sent an unexpected answer for feed {trigger:?}"),
+        }
+    }
+
+    async fn handle_event(&self, client: &Client, event: &FeedEvent) {
+        let (mut backoff, mut is_handled) = (Backoff::default(), false);
+        let operation = Operation::FeedAck { trigger: &self.source.trigger, group: &self.group };
+        for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
+            is_handled = is_handled || self.deliverer.attempt_delivery(client, &self.source, event, &self.stop).await;
+            if is_handled {
+                match client.submit_update(&Update { key: &event.key, path: Path::ROOT, operation }).await.into_result()
+                {
+                    Ok(()) => return,
+                    Err(error) => self.deliverer.record_failure(event, &format_args!("cannot acknowledge it: {error}")),
+                }
+            }
+            if remaining_count == 0 || self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
+                return;
+            }
+        }
+    }
+}

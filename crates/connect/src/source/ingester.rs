@@ -1,0 +1,235 @@
+//! Applies batches of messages to the cluster, and publishes the rejected ones as dead letters.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{FutureExt, Stream, StreamExt};
+use latchdb_client::{CommandError, ErrorCode, UpdateBatch};
+use latchdb_command::quote_bytes;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::mapping::{MappedUpdate, Mapping};
+use crate::cluster::Cluster;
+use crate::monitoring::{Health, Monitor, format_single_line};
+use crate::publisher::{OutgoingMessage, Publisher};
+
+/// A source stops reading while its unfinished messages have this size.
+const MAX_PENDING_BYTES: usize = 16 << 20;
+/// Each message counts as at least this many bytes.
+const MIN_MESSAGE_BYTES: usize = 256;
+const MAX_BATCH_BYTES: usize = 2048 * MIN_MESSAGE_BYTES;
+/// How long an incomplete batch waits for more messages.
+const BATCH_DELAY: Duration = Duration::from_millis(1);
+
+pub trait QueueMessage {
+    fn get_payload(&self) -> &[u8];
+    fn get_key(&self) -> Option<&[u8]>;
+    /// Identifies the message in its queue. It is the same for a redelivery.
+    fn format_position(&self) -> String;
+
+    fn get_byte_count(&self) -> usize {
+        self.get_payload().len().clamp(MIN_MESSAGE_BYTES, MAX_PENDING_BYTES - MAX_BATCH_BYTES)
+    }
+}
+
+/// The result of one attempt for a message. That of several updates is their maximum, so that a message is rejected
+/// only once each of its other updates is settled.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Disposition {
+    Applied,
+    Rejected { reason: String },
+    Retried,
+}
+
+/// The messages of a batch after one attempt.
+pub struct AttemptResult<M> {
+    /// Applied, or stored as dead letters. They must be acknowledged.
+    pub finished: Vec<M>,
+    pub unfinished: Vec<M>,
+}
+
+pub struct SourceMetrics {
+    health: Arc<Health>,
+    applied: Counter,
+    dead_lettered: Counter,
+    retried: Counter,
+}
+
+impl SourceMetrics {
+    pub fn new(name: &str, monitor: &mut Monitor) -> SourceMetrics {
+        let [applied, dead_lettered, retried] =
+            ["applied", "dead_lettered", "retried"].map(|result| monitor.add_message_counter(name, result));
+        let health = monitor.add_component(format!("sources.{name}.updates"));
+        health.record_success();
+        SourceMetrics { health, applied, dead_lettered, retried }
+    }
+}
+
+/// One request to the cluster.
+#[derive(Default)]
+struct Request {
+    batch: UpdateBatch,
+    /// The message of each update, and `MappedUpdate::is_probe`.
+    items: Vec<(usize, bool)>,
+}
+
+pub struct Ingester {
+    cluster: Cluster,
+    mapping: Mapping,
+    metrics: SourceMetrics,
+    pending_bytes: Arc<Semaphore>,
+}
+
+impl Ingester {
+    pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
+        Ingester { cluster, mapping, metrics, pending_bytes: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
+    }
+
+    /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
+    pub async fn receive_batch<M: QueueMessage>(
+        &self,
+        stream: &mut (impl Stream<Item = M> + Unpin),
+    ) -> Option<(Vec<M>, OwnedSemaphorePermit)> {
+        let mut messages = vec![stream.next().await?];
+        let mut byte_count = messages[0].get_byte_count();
+        for delay in [None, Some(BATCH_DELAY)] {
+            if let Some(delay) = delay.filter(|_| byte_count < MAX_BATCH_BYTES) {
+                tokio::time::sleep(delay).await;
+            }
+            while byte_count < MAX_BATCH_BYTES
+                && let Some(Some(message)) = tokio::task::unconstrained(stream.next()).now_or_never()
+            {
+                byte_count += message.get_byte_count();
+                messages.push(message);
+            }
+        }
+        Some((messages, self.pending_bytes.clone().acquire_many_owned(byte_count as u32).await.ok()?))
+    }
+
+    pub async fn ingest_messages<M: QueueMessage>(
+        &self,
+        messages: Vec<M>,
+        dead_letters: &Publisher,
+    ) -> AttemptResult<M> {
+        let (requests, mut dispositions) = self.build_requests(&messages);
+        let submissions = requests.into_iter().map(|request| self.submit_request(request));
+        for (index, disposition) in join_all(submissions).await.into_iter().flatten() {
+            if disposition > dispositions[index] {
+                dispositions[index] = disposition;
+            }
+        }
+
+        let mut publications = Vec::new();
+        for (message, disposition) in messages.iter().zip(&mut dispositions) {
+            if let Disposition::Rejected { reason } = disposition {
+                let reason = format_single_line(reason);
+                publications.push(async move {
+                    if let Err(error) = self.publish_dead_letter(dead_letters, message, &reason).await {
+                        self.metrics.health.record_failure(&error);
+                        *disposition = Disposition::Retried;
+                    }
+                });
+            }
+        }
+        join_all(publications).await;
+
+        let applied_count = dispositions.iter().filter(|disposition| **disposition == Disposition::Applied).count();
+        self.metrics.applied.inc_by(applied_count as u64);
+        let (mut finished, mut dispositions) = (messages, dispositions.into_iter());
+        let unfinished = Vec::from_iter(finished.extract_if(.., |_| dispositions.next() == Some(Disposition::Retried)));
+        self.metrics.retried.inc_by(unfinished.len() as u64);
+        if !finished.is_empty() {
+            self.metrics.health.record_success();
+        }
+        AttemptResult { finished, unfinished }
+    }
+
+    fn build_requests(&self, messages: &[impl QueueMessage]) -> (Vec<Request>, Vec<Disposition>) {
+        let (schema, mut requests) = (self.cluster.get_schema(), Vec::<Request>::new());
+        let mut dispositions = Vec::with_capacity(messages.len());
+        for (index, message) in messages.iter().enumerate() {
+            let add_update = |MappedUpdate { update, is_probe }: MappedUpdate<'_>| {
+                if requests.last().is_none_or(|request| request.batch.is_full()) {
+                    requests.push(Request::default());
+                }
+                let request = requests.last_mut().expect("a request was added");
+                request.batch.push(&update).expect("the update is validated, and the batch is not full");
+                request.items.push((index, is_probe));
+            };
+            dispositions.push(match self.mapping.visit_updates(message.get_payload(), &schema, add_update) {
+                Ok(()) => Disposition::Applied,
+                Err(error) => Disposition::Rejected { reason: format!("INVALID {error:#}") },
+            });
+        }
+        (requests, dispositions)
+    }
+
+    /// Returns the message index and the disposition of each update that was not applied.
+    async fn submit_request(&self, Request { batch, items }: Request) -> Vec<(usize, Disposition)> {
+        let outcome = self.cluster.create_session().submit_updates(batch).await;
+        if outcome.get_failures().is_empty() && !items.iter().any(|&(_, is_probe)| is_probe) {
+            return Vec::new();
+        }
+        let (mut failures, mut dispositions) = (outcome.get_failures().iter().peekable(), Vec::new());
+        let mut retry_reason = None;
+        for (index, (update, (message_index, is_probe))) in outcome.get_updates().iter().zip(items).enumerate() {
+            let error = failures.next_if(|failure| failure.index as usize == index).map(|failure| &failure.error);
+            if let Some(error) = error.filter(|error| is_rejection(error, is_probe)) {
+                let reason = format!("{error} (key {})", quote_bytes(update.key));
+                dispositions.push((message_index, Disposition::Rejected { reason }));
+            } else if is_probe || error.is_some() {
+                retry_reason.get_or_insert_with(|| match error.filter(|_| !is_probe) {
+                    Some(error) => format!("retrying key {}: {error}", quote_bytes(update.key)),
+                    None => format!("retrying key {}: its keyspace does not exist yet", quote_bytes(update.key)),
+                });
+                dispositions.push((message_index, Disposition::Retried));
+            }
+        }
+        if let Some(reason) = retry_reason {
+            self.metrics.health.record_failure(&reason);
+        }
+        dispositions
+    }
+
+    async fn publish_dead_letter(
+        &self,
+        publisher: &Publisher,
+        message: &impl QueueMessage,
+        reason: &str,
+    ) -> anyhow::Result<()> {
+        let position = message.format_position();
+        let (mut payload, mut reason) = (message.get_payload(), escape_non_ascii(reason));
+        if payload.len() > publisher.get_max_payload_bytes() {
+            reason += &format!(" (the payload of {} bytes is truncated)", payload.len());
+            payload = &payload[..publisher.get_max_payload_bytes().min(payload.len())];
+        }
+        let dead_letter = OutgoingMessage {
+            idempotency_key: &position,
+            key: message.get_key(),
+            headers: &[("Latchdb-Reason", &reason)],
+            payload,
+        };
+        let result = publisher.publish_message(dead_letter).await;
+        result.map_err(|error| error.context(format!("the dead letter of message {position} is not stored")))?;
+        self.metrics.dead_lettered.inc();
+        self.metrics.health.log_warning(&format_args!("message {position} is a dead letter: {reason}"));
+        Ok(())
+    }
+}
+
+/// Some clients decode a header as ASCII.
+fn escape_non_ascii(text: &str) -> String {
+    let escape_character = |character: char| match character.is_ascii() {
+        true => character.to_string(),
+        false => character.escape_unicode().to_string(),
+    };
+    text.chars().map(escape_character).collect()
+}
+
+/// Whether no later attempt can succeed. The update fits the schema, so no other error is the message's fault: a missing
+/// right can be granted, and `ERR` comes from a replica whose schema lacks the keyspace.
+fn is_rejection(error: &CommandError, is_probe: bool) -> bool {
+    error.code == ErrorCode::Retired || error.code == ErrorCode::Sealed && !is_probe
+}

@@ -1,0 +1,214 @@
+import base64
+import signal
+import threading
+
+import psycopg
+import pytest
+from local_servers import reserve_port, start_postgres, wait_until
+from queue_to_ledger import query_rows
+from standardwebhooks import Webhook
+
+import latchdb
+
+VERDICT = 'verdict = { keyspace = "verdicts", ban_key = "bans:{suffix}" }\n'
+
+
+def build_sink(destination, trigger="prize"):
+    return f'[sinks.payout]\ntrigger = "{trigger}"\ngroup = "payer"\n{destination}\n'
+
+
+def build_webhook_sink(url, trigger="prize", settings=""):
+    return build_sink(f'webhook = {{ url = "{url}"{settings} }}', trigger)
+
+
+def fire_prizes(client, keys):
+    client.submit_updates(latchdb.Tally(key, event_id) for key in keys for event_id in "12")
+    return sorted(keys)
+
+
+def list_pending_events(client, trigger="prize"):
+    return client.create_feed_consumer(trigger, "payer").receive_events()
+
+
+def wait_until_handled(client, trigger="prize"):
+    wait_until(lambda: not list_pending_events(client, trigger), f"the events of {trigger} are acknowledged")
+
+
+def wait_until_active(connector):
+    wait_until(lambda: connector.get_metric("active_triggers"), "the connector is active")
+
+
+def test_webhook_is_signed_and_has_the_event_id(client, webhook, start_connector, tmp_path):
+    secret = "whsec_" + base64.b64encode(bytes(range(32))).decode()
+    (tmp_path / "secret").write_text(secret + "\r\n", encoding="utf-8-sig")
+    fire_prizes(client, ['wins:"Zoë"\r\n'.encode(), b"wins:\xff"])
+    event_ids = {event.key: event.event_id for event in list_pending_events(client)}
+    start_connector(build_webhook_sink(webhook.url, settings=f', secret_file = "{tmp_path}/secret"'))
+    wait_until_handled(client)
+    bodies = {
+        request.headers["Idempotency-Key"]: Webhook(secret).verify(request.payload, dict(request.headers))
+        for request in webhook.requests
+    }
+    assert bodies == {
+        event_ids[key]: {"trigger": "prize", "key": json_key, "event_id": event_ids[key]}
+        for key, json_key in [('wins:"Zoë"\r\n'.encode(), 'wins:"Zoë"\r\n'), (b"wins:\xff", {"base64": "d2luczr/"})]
+    }
+
+
+def test_failing_events_delay_no_other_and_are_not_acknowledged(client, webhook, start_connector):
+    is_repaired = threading.Event()
+
+    def select_status(event):
+        if event["key"] == "wins:hangs":
+            is_repaired.wait()
+        return 200 if is_repaired.is_set() else {"wins:fails": 500, "wins:redirects": 302}.get(event["key"], 200)
+
+    webhook.select_status = select_status
+    failing_keys = fire_prizes(client, ["wins:fails", "wins:hangs", "wins:redirects"])
+    start_connector(build_webhook_sink(webhook.url, settings=", timeout_ms = 600000"))
+    wait_until(lambda: webhook.list_keys().count("wins:fails") >= 6, "the first series of attempts has ended")
+    other_keys = fire_prizes(client, [f"wins:{index}" for index in range(2000)])
+    wait_until(
+        lambda: sorted(event.key.decode() for event in list_pending_events(client)) == failing_keys,
+        "only the failing events are pending",
+    )
+    is_repaired.set()
+    wait_until_handled(client)
+    assert [key for key in webhook.list_keys() if key not in failing_keys] == other_keys
+    assert webhook.list_keys().count("wins:hangs") == 1
+
+
+def test_events_of_rounds_carry_their_outcome(client, webhook, start_connector):
+    start_connector(build_webhook_sink(webhook.url, "round_*"))
+    for key, index, value in [("1", 0, "ada"), ("1", 1, "bob"), ("2", 0, "ada"), ("2", 0, "eve"), ("2", 1, "bob")]:
+        client.fill_slot(f"rounds:{key}", index, value)
+    client.get_conflicts("rounds:2", wait_seconds=30)
+    client.submit_ruling("rounds:2", {0: "kim"})
+    wait_until(lambda: len(webhook.requests) >= 3, "three events are delivered")
+    events = [request.decode_json() for request in webhook.requests]
+    assert sorted(
+        (event["key"], event["trigger"], event.get("outcome"), event.get("conflicts")) for event in events
+    ) == [
+        ("rounds:1", "round_decided", ["ada", "bob"], None),
+        ("rounds:2", "round_conflict", None, [{"index": 0, "candidates": ["ada", "eve"]}]),
+        ("rounds:2", "round_decided", ["kim", "bob"], None),
+    ]
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
+def test_two_instances_make_one_call_for_each_event_and_fail_over(client, webhook, start_connector, stop_signal):
+    keys = fire_prizes(client, [f"wins:a{index}" for index in range(500)])
+    connectors = [start_connector(build_webhook_sink(webhook.url)) for _ in range(2)]
+    wait_until_handled(client)
+    [leader] = [connector for connector in connectors if connector.get_metric("active_triggers")]
+    leader.process.send_signal(stop_signal)
+    keys += fire_prizes(client, [f"wins:b{index}" for index in range(500)])
+    wait_until_handled(client)
+    assert webhook.list_keys() == keys
+
+
+def test_instance_that_cannot_reach_its_destination_is_replaced(client, webhook, start_connector):
+    wait_until_active(start_connector(build_webhook_sink(f"http://127.0.0.1:{reserve_port()}/")))
+    start_connector(build_webhook_sink(webhook.url))
+    keys = fire_prizes(client, ["wins:ada"])
+    wait_until_handled(client)
+    assert webhook.list_keys() == keys
+
+
+def test_broker_receives_each_event(client, broker, start_connector):
+    keys = fire_prizes(client, [f"wins:{index}" for index in range(100)])
+    start_connector(build_sink(broker.sink))
+    wait_until_handled(client)
+    messages = broker.read_messages("events")
+    assert sorted(message.decode_json()["key"] for message in messages) == keys
+    assert all(message.headers["Idempotency-Key"] == message.decode_json()["event_id"] for message in messages)
+
+
+def test_ledger_has_one_row_for_each_event_despite_two_active_instances(client, start_connector):
+    with start_postgres(reserve_port()) as url:
+        config = "[failover]\nenabled = false\n" + build_sink(f'postgres = {{ url = "{url}", table = "public.Order" }}')
+        for _ in range(2):
+            wait_until_active(start_connector(config))
+        keys = fire_prizes(client, [f"wins:'); DROP TABLE x; --{index}" for index in range(300)])
+        wait_until_handled(client)
+        assert sorted(key for (key,) in query_rows(url, 'SELECT key FROM "Order"')) == keys
+
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("""ALTER TABLE "Order" ADD CONSTRAINT no_eve CHECK (key <> 'wins:eve')""")
+            fire_prizes(client, ["wins:eve", "wins:\0"])
+            wait_until(lambda: [event.key for event in list_pending_events(client)] == [b"wins:eve"], "one is pending")
+            connection.execute('ALTER TABLE "Order" DROP CONSTRAINT no_eve')
+        wait_until_handled(client)
+        assert query_rows(url, 'SELECT count(*), count(key) FROM "Order"') == [(302, 301)]
+
+
+@pytest.mark.parametrize("broker", ["nats"], indirect=True)
+def test_two_groups_publish_one_event_to_one_stream(client, broker, start_connector, run_schema_command, schema_file):
+    schema_file.write_text(schema_file.read_text().replace('"payer"', '"payer", "mailer"'))
+    run_schema_command("apply", str(schema_file), "--backfill")
+    broker.run_request(lambda jetstream: jetstream.add_stream(name="PRIZES", subjects=["payer", "mailer"]))
+    fire_prizes(client, ["wins:ada"])
+    config = build_sink(broker.sink.replace("events", "payer")).replace("payout", "payer")
+    connector = start_connector(config + config.replace("payer", "mailer"))
+    wait_until(lambda: connector.get_metric("events_total", "delivered") == 2, "both sinks have delivered")
+    assert len(broker.read_messages("payer")) == 2
+
+
+def test_ledger_commits_durably_although_the_database_does_not_by_default(client, start_connector):
+    with start_postgres(reserve_port(), arguments=["--synchronous-commit=off"]) as url:
+        with psycopg.connect(url) as connection:
+            connection.execute(
+                "CREATE TABLE prizes (event_id text PRIMARY KEY, trigger text, key text, body jsonb, "
+                "mode text DEFAULT current_setting('synchronous_commit'))"
+            )
+        fire_prizes(client, ["wins:ada"])
+        start_connector(build_sink(f'postgres = {{ url = "{url}", table = "prizes" }}'))
+        wait_until_handled(client)
+        assert query_rows(url, "SELECT mode FROM prizes") == [("on",)]
+
+
+def test_ban_withholds_later_prizes_of_a_paid_player(client, webhook, start_connector):
+    fire_prizes(client, ["wins:ada", "wins:09/eve", "wins:kim"])
+    client.raise_max("bans:eve", 1)
+    verdict_keys = {event.key: f"verdicts:{event.event_id}" for event in list_pending_events(client)}
+    client.fill_slot(verdict_keys[b"wins:kim"], 0, "withhold")
+    connector = start_connector(build_webhook_sink(webhook.url, "*") + VERDICT)
+    wait_until_handled(client)
+    with pytest.raises(latchdb.SealedError):
+        client.fill_slot(verdict_keys[b"wins:ada"], 0, "withhold")
+
+    client.submit_updates([latchdb.Max("bans:ada", 1), latchdb.Tally("wins:ada", "3")])
+    wait_until_handled(client, "veteran")
+    assert [(event["trigger"], event["key"]) for event in (request.decode_json() for request in webhook.requests)] == [
+        ("prize", "wins:ada")
+    ]
+    assert connector.get_metric("events_total", "withheld") == 3
+
+
+def test_prize_with_a_final_verdict_is_paid_despite_a_later_ban(client, webhook, start_connector):
+    webhook.select_status = lambda event: 503
+    start_connector(build_webhook_sink(webhook.url) + VERDICT)
+    fire_prizes(client, ["wins:ada"])
+    wait_until(lambda: webhook.requests, "the first attempt has failed")
+    client.raise_max("bans:ada", 1)
+    request_count = len(webhook.requests)
+    wait_until(lambda: len(webhook.requests) >= request_count + 2, "an attempt has begun after the ban")
+    assert [event.key for event in list_pending_events(client)] == [b"wins:ada"]
+
+
+@pytest.mark.parametrize("cluster", [["eu", "us"]], indirect=True)
+def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook, start_connector):
+    config = "[failover]\nenabled = false\n" + build_webhook_sink(webhook.url) + VERDICT
+    with latchdb.Client(cluster.list_addresses("us")) as us_client:
+        fire_prizes(client, ["wins:ada", "wins:eve"])
+        us_client.join_session(client.export_session())
+        verdict_keys = [f"verdicts:{event.event_id}" for event in list_pending_events(us_client)]
+        cluster.run_action("partition", "eu", "us")
+        us_client.raise_max("bans:eve", 1)
+        for region, regional_client in [("eu", client), ("us", us_client)]:
+            start_connector(config, region)
+            wait_until(lambda: all(map(regional_client.get_filled_slots, verdict_keys)), "the verdicts are proposed")
+    assert webhook.requests == []
+    cluster.run_action("heal")
+    wait_until_handled(client)
+    assert set(webhook.list_keys()) == {"wins:ada"}
