@@ -5,6 +5,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - connect-alerts.yml
 
 scrape_configs:
   # The alert rules rely on this job name and on the region label.
@@ -18,3 +19,7 @@ scrape_configs:
       - targets: [eu-1.example.com:7380, eu-2.example.com:7380, eu-3.example.com:7380]
         labels:
           region: eu
+
+  - job_name: latchdb-connect
+    static_configs:
+      - targets: [connect-1.example.com:7381, connect-2.example.com:7381]

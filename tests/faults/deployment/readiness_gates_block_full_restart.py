@@ -1,10 +1,10 @@
 """A region starts under an orchestrator that gates on the readiness probe, as a StatefulSet does by default.
 
-Steps: take the probe from deploy/kubernetes.yml, and kill all three replicas. First check (`OrderedReady`): start each only
+Steps: take the probe from deploy/helm/latchdb/templates/replicas.yaml, and kill all three replicas. First check (`OrderedReady`): start each only
 once the previous one passes it. Second check (a headless Service): start all, but let a host name resolve only once its
 replica passes it. Third check: start a new cluster on empty volumes under both gates, and run `bootstrap`.
 CONTROL=1 has neither gate, like `podManagementPolicy: Parallel` and `publishNotReadyAddresses: true`.
-Promise: G8, docs/monitoring.md#kubernetes.
+Promise: G8, docs/deployment.md#kubernetes.
 Expected: all replicas pass `/ready` within 30 s.
 
 Tags: hang
@@ -17,7 +17,9 @@ from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_
 from mock_environment import IS_CONTROL, NamedRegion
 
 TIMEOUT_SECONDS = 30
-[PROBE_PATH] = re.findall(r"readinessProbe:\s+httpGet: \{ path: (/\w+)", Path("deploy/kubernetes.yml").read_text())
+[PROBE_PATH] = re.findall(
+    r"readinessProbe:\s+httpGet: \{ path: (/\w+)", Path("deploy/helm/latchdb/templates/replicas.yaml").read_text()
+)
 
 
 def create_stopped_region(cluster: Cluster) -> NamedRegion:
