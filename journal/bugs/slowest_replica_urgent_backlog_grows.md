@@ -9,4 +9,7 @@
 **Rejected attempt.** Shedding urgent updates too kept the backlog to 1.1 million. But the region then applied 2.0 million updates instead of 10.0 million, in one run each.
 One slow machine would thus stop most prizes and rounds, which a stopped one does not.
 
-**Tests.** `repair/slowest_replica_urgent_backlog_grows`, which is expected to fail.
+**Why no fix exists.** The backlog is what the region accepts, less what that replica applies. At 2.5% of a core, it applies under 100,000 updates a second, and a state
+delta of these uniform keys is no less work. Only refusals of urgent updates can therefore bound the backlog. Its memory is bounded, and it is not ready meanwhile.
+
+**Tests.** `repair/slowest_replica_urgent_backlog_grows` is expected to fail. `repair/slow_replica_refuses_no_urgent_update` checks what holds instead.

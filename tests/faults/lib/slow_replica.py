@@ -25,7 +25,7 @@ def count_backlog(cluster: Cluster) -> int:
     return cluster.get_counter("eu-1", "applied_updates") - cluster.get_counter("eu-3", "applied_updates")
 
 
-def check_backlog(cluster: Cluster, is_urgent: bool) -> Verdict:
+def measure_max_backlog(cluster: Cluster, is_urgent: bool, load_seconds: int = LOAD_SECONDS) -> int:
     options = build_options({"replication.inbox_bytes": 64 << 20})
     schema = cluster.run_latchdb("bench", "schema")
     if is_urgent:
@@ -34,14 +34,14 @@ def check_backlog(cluster: Cluster, is_urgent: bool) -> Verdict:
     cluster.write_file("fast.json", json.dumps({"replicas": [cluster.replicas[name] for name in ("eu-1", "eu-2")]}))
     command = (
         f"bench run --cluster=fast.json --keys=30000000 --distribution=uniform --rate={RATE} --query-rate=0 --warmup-s=0 "
-        f"--duration-s={LOAD_SECONDS} --mix=tally=0,counter=0,max=0,leaderboard=1,slots=0 --probe-rate=1 --feed-consumers=0"
+        f"--duration-s={load_seconds} --mix=tally=0,counter=0,max=0,leaderboard=1,slots=0 --probe-rate=1 --feed-consumers=0"
     )
     stop_event, backlog_counts = threading.Event(), []
     with ThreadPoolExecutor() as executor:
         throttle = executor.submit(throttle_process, cluster.replicas["eu-3"]["pid"], stop_event)
         load = executor.submit(cluster.run_latchdb, *command.split())
         try:
-            deadline = time.monotonic() + LOAD_SECONDS
+            deadline = time.monotonic() + load_seconds
             while time.monotonic() < deadline:
                 time.sleep(0.5)
                 backlog_counts.append(count_backlog(cluster))
@@ -49,8 +49,13 @@ def check_backlog(cluster: Cluster, is_urgent: bool) -> Verdict:
             stop_event.set()
         throttle.result()
         load.result()
+    return max(backlog_counts)
+
+
+def check_backlog(cluster: Cluster, is_urgent: bool) -> Verdict:
+    backlog_count = measure_max_backlog(cluster, is_urgent)
     summary = (
-        f"eu-3 lacked up to {max(backlog_counts)} updates, expected fewer than {MAX_BACKLOG_COUNT}; "
+        f"eu-3 lacked up to {backlog_count} updates, expected fewer than {MAX_BACKLOG_COUNT}; "
         f"eu-1 applied {cluster.get_counter('eu-1', 'applied_updates')} and refused {cluster.get_counter('eu-1', 'refused_updates')}"
     )
-    return Verdict(max(backlog_counts) < MAX_BACKLOG_COUNT, summary)
+    return Verdict(backlog_count < MAX_BACKLOG_COUNT, summary)

@@ -114,15 +114,21 @@ impl LoadShedder {
     fn check_joins(&mut self, state: &ReplicatedState) -> Option<Shedding> {
         let (now, replicator) = (state.get_time(), state.get_replicator());
         let is_region_backlogged = replicator.is_region_backlogged();
+        let select_updates =
+            |error| if replicator.is_inbox_backlogged() { Shedding::All(error) } else { Shedding::Bulk(error) };
+        // The other replicas have capacity, and the libraries limit only their retries after `OVERLOADED`.
+        if is_region_backlogged && replicator.is_lagging_after_absence() {
+            return Some(select_updates(Refusal::CatchingUp.to_error()));
+        }
         let is_limited = now < self.joins_overloaded_until && !replicator.is_replaying();
         let backlog_duration = if is_limited { state.get_backlog_duration() } else { 0 };
         if is_region_backlogged || self.is_queue_saturated(now) || backlog_duration >= OVERLOADED_BACKLOG_DURATION {
             self.joins_overloaded_until = now + RECOVERY_DURATION;
         }
-        if is_region_backlogged && replicator.is_inbox_backlogged() {
-            return Some(Shedding::All(BACKLOGGED));
+        if is_region_backlogged {
+            return Some(select_updates(BACKLOGGED));
         }
-        (is_region_backlogged || backlog_duration > MAX_BACKLOG_DURATION).then_some(Shedding::Bulk(BACKLOGGED))
+        (backlog_duration > MAX_BACKLOG_DURATION).then_some(Shedding::Bulk(BACKLOGGED))
     }
 
     fn check_log(&mut self, state: &ReplicatedState) -> Option<Shedding> {

@@ -40,7 +40,7 @@ pub struct PeerStatus {
     /// Whether it accepts new streams to mirror.
     pub can_mirror: bool,
     pub is_leaving: bool,
-    /// Whether it cannot apply batches as fast as the cluster commits them.
+    /// Whether it cannot apply batches as fast as the cluster commits them, unless it is catching up after an absence.
     pub is_backlogged: bool,
     /// A moving average of the upper quartile of its round trips within its region.
     pub round_trip_us: u32,
@@ -90,12 +90,18 @@ impl HealthMeter {
     }
 }
 
+/// A pause of this length is an absence. After one, probes renew the statuses of the peers within the same time.
+const ABSENCE_DURATION: Micros = SECOND;
+
 /// Measures how long this replica takes to join as much as two thirds of its peers in the region have.
 #[derive(Default)]
 pub(crate) struct LagMeter {
     /// What is being waited for, and since when.
     target: Option<(u64, Micros)>,
     lag: Micros,
+    sampled_at: Micros,
+    /// Set from an absence until there is no lag. Before this time, the statuses of the peers may be outdated.
+    earliest_catch_up_at: Option<Micros>,
 }
 
 impl LagMeter {
@@ -104,7 +110,19 @@ impl LagMeter {
         self.lag
     }
 
-    pub fn add_sample(&mut self, now: Micros, joined_bytes: u64, peer_bytes: Vec<u64>) {
+    /// Whether the lag has lasted since a start, a state delta, a pause or a partition.
+    pub fn is_catching_up(&self) -> bool {
+        self.earliest_catch_up_at.is_some()
+    }
+
+    /// `is_loading` holds until this replica serves, and during a state delta.
+    pub fn add_sample(&mut self, now: Micros, joined_bytes: u64, peer_bytes: Vec<u64>, is_loading: bool) {
+        let was_paused = now > std::mem::replace(&mut self.sampled_at, now) + ABSENCE_DURATION;
+        if is_loading {
+            self.earliest_catch_up_at = Some(now);
+        } else if was_paused || peer_bytes.is_empty() {
+            self.earliest_catch_up_at = Some(now + ABSENCE_DURATION);
+        }
         let expected_bytes = find_quantile(peer_bytes, 33);
         let (target_bytes, since) = self.target.unwrap_or((expected_bytes, now));
         // The first case also ends a wait for peers that have restarted without the target.
@@ -115,6 +133,7 @@ impl LagMeter {
         } else {
             (Some((target_bytes, since)), self.lag.max(now - since))
         };
+        self.earliest_catch_up_at.take_if(|&mut time| now > time && self.lag == 0);
     }
 }
 

@@ -80,7 +80,6 @@ impl Replicator {
         }
     }
 
-    /// A peer that catches up after its start is not `Congested`.
     fn is_backlog_lasting(&self, status: &PeerStatus) -> bool {
         let applied_bytes: u64 = self.view.table.get_region_bytes().iter().sum();
         let max_bytes = (self.view.settings.inbox_bytes / LASTING_BACKLOG_DIVISOR).max(MIN_LASTING_BACKLOG_BYTES);

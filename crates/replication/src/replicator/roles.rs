@@ -106,13 +106,19 @@ impl Replicator {
         self.get_lag() > self.view.settings.failure_timeout_ms * MILLISECOND
     }
 
+    /// Whether this replica serves, but still lags because of an absence.
+    pub fn is_lagging_after_absence(&self) -> bool {
+        self.lag.is_catching_up() && self.is_lagging()
+    }
+
     fn update_lag(&mut self) {
         let view = &self.view;
         let applied_bytes: u64 = view.table.get_region_bytes().iter().sum();
         let joined_bytes = applied_bytes.saturating_sub(self.bulk_backlog_bytes as u64);
         let statuses = view.list_local_peers().filter_map(|peer| view.get_live_status(peer));
         let peer_bytes = statuses.map(|status| status.joined_bytes).collect();
-        self.lag.add_sample(view.now, joined_bytes, peer_bytes);
+        let is_loading = !self.is_serving() || !self.inbox.get_paused_regions().is_empty();
+        self.lag.add_sample(view.now, joined_bytes, peer_bytes, is_loading);
         // Clients gain nothing by moving to a replica that has a backlog too.
         if self.bulk_backlog_bytes == 0 {
             self.view.status.joined_bytes = joined_bytes;

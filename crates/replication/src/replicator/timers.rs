@@ -99,6 +99,8 @@ impl Replicator {
         let mut statuses = Vec::from_iter(view.list_local_peers().filter_map(|peer| view.get_live_status(peer)));
         let (now, member_count) = (view.now, view.membership.get_region_members(view.region).len());
         self.health.update_rating(now, &mut self.view.status, live_round_trips, self.catch_up.is_serving());
+        // Its health keeps roles away from a replica that catches up, and no peer sheds updates for it.
+        self.view.status.is_backlogged &= !self.lag.is_catching_up();
         statuses.push(self.view.status);
         self.view.overload.add_sample(now, round_trips, &statuses, member_count);
     }

@@ -122,3 +122,38 @@ fn urgent_updates_have_a_reserve_in_the_backlog_of_a_minority() {
         assert_eq!(script.run_update(0, "wins:a", WIN), None);
     });
 }
+
+/// The others take 0.5 MB a second. The third replica joins 0.8 MB a second, and nothing for 3 s once it serves again.
+#[test]
+fn replica_that_catches_up_makes_no_other_refuse() {
+    let mut settings = build_settings();
+    settings.replication.inbox_bytes = 16 << 20;
+    for is_restarted in [true, false] {
+        run_scripts(&[3], &settings, |script| {
+            add_keyspaces(script);
+            enable_processor_model(script);
+            let run_load = |script: &mut Script, duration_ms: usize| {
+                for step in 0..duration_ms / 50 {
+                    submit_mixed_request(script, step % 2, 25);
+                    script.run_for(50 * MILLISECOND);
+                }
+            };
+            script.cut(&[0, 1], &[2]);
+            script.run_for(3 * SECOND);
+            run_load(script, 4000);
+            script.heal(&[0, 1], &[2]);
+            if is_restarted {
+                script.restart_node(2);
+            }
+            multiply_costs(script, 2, 16);
+            while !script.get_status(2).is_serving {
+                run_load(script, 100);
+            }
+            script.cluster.pause_bulk_joins(2, true);
+            run_load(script, 3000);
+            assert_eq!([0, 1].map(|node| script.get_status(node).counters.refused_updates), [0, 0]);
+            script.cluster.pause_bulk_joins(2, false);
+            script.wait_until(|script| script.get_status(2).is_ready);
+        });
+    }
+}
