@@ -6,6 +6,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, CommandError, PackedQueries, SessionToken, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
 
+use super::spanning::SkippedPositions;
 use super::{QueueEntry, REQUESTS_PER_TURN};
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
@@ -36,6 +37,8 @@ pub(super) struct LaggingQuery {
     pub token: Option<Arc<SessionToken>>,
     /// The positions of the token before this index are covered.
     position_index: usize,
+    /// The position that the last check has found the request to wait for.
+    missing_position: Option<(StreamId, u64)>,
     fetch_at: Micros,
     /// A state delta can install a key before the acknowledgement that was committed with it, so events wait for its end.
     has_feed_events: bool,
@@ -48,13 +51,19 @@ impl LaggingQuery {
         has_feed_events: bool,
         now: Micros,
     ) -> LaggingQuery {
-        LaggingQuery { entry, token, position_index: 0, fetch_at: now + FETCH_DELAY, has_feed_events }
+        LaggingQuery {
+            entry,
+            token,
+            position_index: 0,
+            missing_position: None,
+            fetch_at: now + FETCH_DELAY,
+            has_feed_events,
+        }
     }
 
-    /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
+    /// Returns the position of the token that the request waits for, once this replica has caught up after its start.
     fn find_missing_position(&self, state: &ReplicatedState) -> Option<(StreamId, u64)> {
-        let token = self.token.as_ref().filter(|_| state.get_replicator().is_serving())?;
-        token.frontier.get_positions().get(self.position_index).copied()
+        self.missing_position.filter(|_| state.get_replicator().is_serving())
     }
 
     pub fn fetch_missing_entries(&self, state: &mut ReplicatedState) {
@@ -86,15 +95,25 @@ impl LaggingQuery {
         }
     }
 
-    pub fn is_covered(&mut self, state: &ReplicatedState) -> bool {
+    pub fn is_covered(
+        &mut self,
+        state: &ReplicatedState,
+        queries: &PackedQueries,
+        skipped: &mut SkippedPositions,
+    ) -> bool {
         if !state.get_replicator().is_serving() || (self.has_feed_events && state.is_installing()) {
             return false;
         }
         let Some(token) = self.token.as_ref().filter(|token| token.issuer != state.get_issuer()) else { return true };
         let remaining = &token.frontier.get_positions()[self.position_index..];
         self.position_index += remaining.iter().take_while(|&&position| state.covers_position(position)).count();
-        self.position_index == token.frontier.get_positions().len()
-            && token.catalog_version <= state.get_catalog().get_version()
+        let remaining = &token.frontier.get_positions()[self.position_index..];
+        let has_catalog_version = token.catalog_version <= state.get_catalog().get_version();
+        self.missing_position = match has_catalog_version {
+            true => skipped.skip_positions(state, queries, remaining).err(),
+            false => remaining.first().copied(),
+        };
+        self.missing_position.is_none() && has_catalog_version
     }
 }
 

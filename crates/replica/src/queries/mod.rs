@@ -5,6 +5,7 @@
 
 mod lagging;
 mod pass;
+mod spanning;
 mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +20,7 @@ use latchdb_store::{FeedWait, QueryBudget, WatchId};
 
 use self::lagging::{LaggingQueries, LaggingQuery, has_outdated_result};
 use self::pass::Pass;
+use self::spanning::SkippedPositions;
 use self::withheld::WithheldQueries;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -55,6 +57,7 @@ struct OpenQuery {
     feed_wait: FeedWait,
     /// See `ReplicatedState::list_unjoined_tokens`.
     unjoined_tokens: Vec<Arc<SessionToken>>,
+    skipped_positions: SkippedPositions,
     /// With `wait_number`, the key of an entry in `withheld`.
     awaited_position: Option<(StreamId, u64)>,
     /// Until this time, undecided answers are not returned.
@@ -161,7 +164,8 @@ impl QueryPipeline {
         self.last_serial_number += 1;
         let serial_number = self.last_serial_number;
         let mut request = LaggingQuery::new((id, serial_number), token, false, state.get_time());
-        let is_covered = request.is_covered(state);
+        let mut skipped_positions = SkippedPositions::default();
+        let is_covered = request.is_covered(state, &queries, &mut skipped_positions);
         if self.open.len() >= self.max_waiting_requests && (wait_ms > 0 || !is_covered) {
             let error = CommandError::new_overloaded(
                 ReasonCode::WaitingLimit,
@@ -181,6 +185,7 @@ impl QueryPipeline {
             pass: Pass::default(),
             feed_wait: FeedWait::default(),
             unjoined_tokens: if is_covered { state.list_unjoined_tokens(request.token.take()) } else { Vec::new() },
+            skipped_positions,
             awaited_position: None,
             wait_until,
             lag_until,
@@ -255,7 +260,7 @@ impl QueryPipeline {
         self.lagging.check_requests(state.get_time(), |request| {
             let Some(open) = find_request(&mut self.open, request.entry) else { return false };
             let (id, _) = request.entry;
-            if request.is_covered(state) {
+            if request.is_covered(state, &open.queries, &mut open.skipped_positions) {
                 open.unjoined_tokens.extend(state.list_unjoined_tokens(request.token.take()));
                 open.queued_at = state.get_time();
                 self.queues.push_request(id, open);
@@ -405,6 +410,7 @@ impl QueryPipeline {
             }
             if let Some(results) = request.pass.add_results(&request.queries, results, budget.reply_bytes) {
                 let token = state.get_token_covering(&request.unjoined_tokens);
+                let token = request.skipped_positions.extend_token(token);
                 self.open.remove(&id);
                 outbox.push_response(id, Response { body: ResponseBody::Queries(results), token });
                 return ControlFlow::Break(());

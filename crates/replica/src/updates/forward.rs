@@ -81,7 +81,12 @@ impl Forwarder {
     ) {
         let mut members = state.list_reachable_members(home);
         members.shuffle(&mut self.random);
-        let rate_member = |member: &ReplicaId| state.get_replicator().rate_update_receiver(*member);
+        let (replicator, membership) = (state.get_replicator(), state.get_membership());
+        let rate_member = |&member: &ReplicaId| {
+            let is_same_site = membership.is_same_site(member, state.get_id());
+            let preference = membership.is_spanning(member).then(|| (replicator.is_responsive(member), is_same_site));
+            (replicator.rate_update_receiver(member), preference)
+        };
         let Some(target) = members.into_iter().max_by_key(rate_member) else {
             let message = format!(
                 "the keyspace's home region {:?} is unreachable",
@@ -177,9 +182,9 @@ impl Forwarder {
         // The sooner a client retries after the failure of an origin, the sooner it reaches another.
         let has_failed = |&SentSubRequest { ref sub_request, target, incarnation, .. }: &SentSubRequest| {
             is_expired(sub_request, now)
-                || state.is_local(target)
+                || (state.is_local(target) || state.get_membership().is_spanning(target))
                     && (replicator.is_reachable(target) == Some(false)
-                        || replicator.has_lost_streams(target)
+                        || state.is_local(target) && replicator.has_lost_streams(target)
                         || replicator.find_incarnation(target) != incarnation)
         };
         let mut failed =

@@ -103,14 +103,21 @@ impl Prober {
                 || (!is_current && partners.contains(peer))
         };
         let build_target = |replica: ReplicaId| {
-            let interval = if partners.contains(&replica) || neighbors.contains(&replica) {
+            // An origin forwards updates to the spanning member of its site.
+            let is_update_receiver =
+                view.status.role.is_origin && !view.is_local(replica) && view.is_same_site(replica);
+            let interval = if is_update_receiver || partners.contains(&replica) || neighbors.contains(&replica) {
                 base_interval
             } else if !view.is_live(replica) || is_silent(replica) {
                 slow_interval.min(3 * base_interval)
             } else {
                 slow_interval
             };
-            let timeout = if view.is_local(replica) { timeout + view.get_distance(replica) } else { 2 * timeout };
+            let timeout = if is_update_receiver || view.is_local(replica) {
+                timeout + view.get_distance(replica)
+            } else {
+                2 * timeout
+            };
             ProbeTarget { replica, interval, lease: timeout + interval - base_interval }
         };
         ProbePlan { suspects, targets: peers.into_iter().filter(needs_probes).map(build_target).collect() }

@@ -149,6 +149,12 @@ impl Store {
         }
     }
 
+    /// Whether a batch from outside the spanning region can change an answer. `keyspace_index` counts the catalog.
+    pub fn depends_on_ordinary_regions(&self, keyspace_index: u32) -> bool {
+        let keyspace = &self.keyspaces[keyspace_index as usize];
+        !keyspace.definition.is_spanning() || keyspace.is_moving || keyspace.definition.is_sealing()
+    }
+
     /// `keyspace_index` counts the catalog, as in a batch.
     pub fn is_keyspace_sealing(&self, keyspace_index: u32) -> bool {
         self.keyspaces[keyspace_index as usize].definition.is_sealing()

@@ -14,6 +14,7 @@ use crate::keyspace::{Keyspace, Target};
 
 impl Preparation<'_> {
     /// An acknowledgement changes no value, so every region accepts it, whatever the keyspace's home and sealing.
+    /// Only one that must survive a region is forwarded.
     #[inline(never)]
     pub(super) fn prepare_acknowledgement(
         &mut self,
@@ -28,6 +29,9 @@ impl Preparation<'_> {
         if keyspace.index != target.keyspace_index {
             let problem = format!("is not in keyspace {:?} of trigger {trigger_name:?}", keyspace.definition.name);
             return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
+        }
+        if self.is_acknowledged_at_home(keyspace) {
+            self.check_home_region(keyspace)?;
         }
         match self.store.observers.feeds.get_feed(group.index).get_event_state(target.key) {
             // The updates that fire the event follow, and their batch must have the acknowledgement.

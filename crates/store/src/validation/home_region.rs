@@ -10,7 +10,12 @@ impl Preparation<'_> {
     /// Whether the home region validates `update`. Waiting for a load here would separate it from the other updates of its key.
     pub(super) fn is_forwarded(&self, update: &Update<'_>, keyspace: &Keyspace) -> bool {
         keyspace.home_region.is_some_and(|region| region != self.context.region)
-            && !matches!(update.operation, Operation::FeedAck { .. })
+            && (!matches!(update.operation, Operation::FeedAck { .. }) || self.is_acknowledged_at_home(keyspace))
+    }
+
+    /// Whether a `FEEDACK` must survive a region. One of a catalog operation is followed by a barrier instead.
+    pub(super) fn is_acknowledged_at_home(&self, keyspace: &Keyspace) -> bool {
+        keyspace.definition.is_spanning() && !self.context.is_privileged
     }
 
     #[inline(always)]
@@ -19,7 +24,11 @@ impl Preparation<'_> {
             (None, _) => Ok(()),
             (_, Some(region)) if region == self.context.region => Ok(()),
             (Some(name), Some(_)) if self.context.is_baseline => {
-                let message = format!("import keyspace {:?} in its home region {name:?}", keyspace.definition.name);
+                let home = match keyspace.definition.is_spanning() {
+                    true => "at a spanning member".to_owned(),
+                    false => format!("in its home region {name:?}"),
+                };
+                let message = format!("import keyspace {:?} {home}", keyspace.definition.name);
                 Err(CommandError::new_malformed(message).into())
             }
             (_, Some(region)) => Err(ValidationOutcome::Forward(region)),

@@ -32,6 +32,7 @@ mod script;
 mod sections;
 mod shutdown_records;
 mod sites;
+mod spanning_sessions;
 mod survivors;
 mod tournament;
 mod two_copies;
