@@ -67,6 +67,40 @@ tests:
         exp_samples:
           - { labels: '{alertname="LatchdbSealsStalled", region="eu"}', value: 1 }
 
+  - name: an unreachable region pages once, and the healthy regions do not
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_region_unreachable{region="eu", peer_region="eu"}', values: 0x10 }
+      - { series: 'latchdb_region_unreachable{region="eu", peer_region="us"}', values: 1x10 }
+      - { series: 'latchdb_spanning_seal_lag_seconds{region="eu"}', values: 90x10 }
+      - { series: 'latchdb_region_unreachable{region="us", peer_region="eu"}', values: 1x10 }
+      - { series: 'latchdb_region_unreachable{region="us", peer_region="us"}', values: 0x10 }
+      - { series: 'latchdb_spanning_seal_lag_seconds{region="us"}', values: 0x10 }
+      - { series: 'latchdb_region_unreachable{region="ap", peer_region="eu"}', values: 1x10 }
+      - { series: 'latchdb_region_unreachable{region="ap", peer_region="us"}', values: 0x10 }
+      - { series: 'latchdb_spanning_seal_lag_seconds{region="ap"}', values: 0x10 }
+      - { series: 'latchdb_closed_keys{region="us"}', values: 90x10 }
+      - { series: 'latchdb_seal_lag_seconds{region="us"}', values: 90x10 }
+      - { series: 'latchdb_unreachable_members{region="us"}', values: 90x10 }
+      - { series: 'latchdb_member_lag_seconds{region="us"}', values: 90x10 }
+    promql_expr_test:
+      - expr: count by (alertname, peer_region) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbRegionUnreachable", peer_region="eu"}', value: 1 }
+
+  - name: keyspaces that survive a region page if most replicas cannot seal them
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_spanning_seal_lag_seconds{region="eu"}', values: 90x10 }
+      - { series: 'latchdb_spanning_seal_lag_seconds{region="us"}', values: 90x10 }
+      - { series: 'latchdb_spanning_seal_lag_seconds{region="ap"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbSpanningSealsStalled"}', value: 1 }
+
   - name: failed updates alert above one percent
     interval: 1m
     input_series:

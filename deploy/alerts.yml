@@ -11,11 +11,23 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes. Restart or replace it."
 
       - alert: LatchdbRegionRefusesUpdates
-        expr: count by (region) (up{job="latchdb"}) unless count by (region) (latchdb_ready == 1)
+        expr: >-
+          count by (region) (up{job="latchdb"})
+          unless count by (region) (latchdb_ready == 1 unless latchdb_spanning_member == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "No replica in {{ $labels.region }} accepts every update. Its status page gives the reason."
+
+      # One alert for each region that at least half of the replicas cannot reach. It replaces those of the healthy regions.
+      - alert: LatchdbRegionUnreachable
+        expr: avg by (peer_region) (latchdb_region_unreachable) >= 0.5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            Region {{ $labels.peer_region }} is unreachable. Seals wait for it, except in keyspaces that have
+            survives = "region" or another home_region.
 
       # One alert for each keyspace that most replicas of some region refuse.
       - alert: LatchdbKeyspaceRefusesUpdates
@@ -97,21 +109,35 @@ groups:
   - name: latchdb-replication
     rules:
       - alert: LatchdbSealsStalled
-        expr: min by (region) (latchdb_closed_keys) > 0 and min by (region) (latchdb_seal_lag_seconds) > 0
+        expr: >-
+          min by (region) (latchdb_closed_keys) > 0 and min by (region) (latchdb_seal_lag_seconds) > 0
+          unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "Closed keys are not becoming final in {{ $labels.region }}. The status page names the streams."
 
+      # The median ignores a region that is cut off.
+      - alert: LatchdbSpanningSealsStalled
+        expr: quantile(0.5, latchdb_spanning_seal_lag_seconds) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Keyspaces that survive a region are not sealing: more than one spanning member has failed."
+
       - alert: LatchdbMembersUnreachable
-        expr: max by (region) (latchdb_unreachable_members) > 0
+        expr: >-
+          max by (region) (latchdb_unreachable_members) > 0
+          unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "A replica in {{ $labels.region }} cannot reach {{ $value }} of its peers."
 
       - alert: LatchdbReplicationLagging
-        expr: max by (region) (latchdb_member_lag_seconds) > 10
+        expr: >-
+          max by (region) (latchdb_member_lag_seconds) > 10
+          unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -16,9 +16,11 @@ impl Client {
     ///
     /// A request that changes the cluster is not repeated after the error `UNKNOWN`.
     pub async fn send_admin_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
-        use AdminRequest::{CreateWriter, Explain, GetJoinCatalog, GetSchema, GetStatus};
-        let is_repeatable =
-            matches!(request, GetStatus { .. } | Explain { .. } | GetSchema | GetJoinCatalog | CreateWriter);
+        use AdminRequest::{CreateSpanningWriter, CreateWriter, Explain, GetJoinCatalog, GetSchema, GetStatus};
+        let is_repeatable = matches!(
+            request,
+            GetStatus { .. } | Explain { .. } | GetSchema | GetJoinCatalog | CreateWriter | CreateSpanningWriter
+        );
         let pool = &self.shared.pool;
         let mut schedule = RetrySchedule::new(pool, Duration::ZERO);
         loop {

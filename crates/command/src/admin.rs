@@ -22,6 +22,8 @@ pub enum AdminRequest {
     },
     /// Returns `Writer`.
     CreateWriter,
+    /// Creates a writer at the nearest spanning member, for keyspaces with `survives = "region"` only.
+    CreateSpanningWriter,
     /// Returns `Origins`.
     ListOrigins,
     /// Returns `Schema`.
@@ -88,9 +90,13 @@ pub enum AdminResponse {
     Explanation(Box<Explanation>),
     Writer {
         writer_id: String,
+        /// The region that accepts its increments, or `ANY_REGION`.
         region: String,
         /// The name of the replica that was asked. The writer belongs to its stream, or to that of its origin.
         replica: String,
+        /// The keyspaces with counters for which `CreateSpanningWriter` gives a better writer.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        spanning_keyspaces: Vec<String>,
     },
     /// The names of the replicas of this region that own streams, first the one that logs this replica's updates.
     Origins(Vec<String>),
@@ -214,6 +220,12 @@ pub struct Status {
     pub redundancy: Redundancy,
     /// The streams that hold the finality watermark back.
     pub seal_blockers: Vec<SealBlocker>,
+    /// The regions in which no member is reachable, apart from spanning ones.
+    #[serde(default)]
+    pub unreachable_regions: Vec<String>,
+    /// `None` in a cluster without spanning members.
+    #[serde(default)]
+    pub spanning: Option<SpanningStatus>,
     pub members: Vec<MemberStatus>,
     pub feed_backlogs: Vec<FeedStatus>,
     pub alarms: Vec<String>,
@@ -221,6 +233,18 @@ pub struct Status {
     /// The updates and query requests that this process has refused, by reason.
     pub refusals: BTreeMap<String, u64>,
 }
+
+/// The state of the keyspaces with `survives = "region"`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SpanningStatus {
+    /// Whether this replica reaches a spanning member that accepts updates.
+    pub accepts_updates: bool,
+    /// The streams that hold their seals back.
+    pub seal_blockers: Vec<SealBlocker>,
+}
+
+/// The `region` of a writer whose increments every region accepts.
+pub const ANY_REGION: &str = "*";
 
 /// The worst reason why clients may be better off at another replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

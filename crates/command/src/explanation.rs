@@ -19,6 +19,9 @@ pub struct Explanation {
     /// For a `closed` or `sealing` key. A keyspace seal needs every member, and so does a stream that has lost its holders.
     #[serde(default)]
     pub unreachable_members: Vec<String>,
+    /// For a `closed` or `sealing` key, the unreachable regions that it waits for.
+    #[serde(default)]
+    pub unreachable_regions: Vec<String>,
     #[serde(flatten)]
     pub summary: KeySummary,
 }

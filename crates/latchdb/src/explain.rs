@@ -36,8 +36,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn format_explanation(explanation: &Explanation) -> String {
-    let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held, unreachable_members, summary } =
-        explanation;
+    let Explanation {
+        key, state, slot_count, missing_slots, waiting_for, is_held, unreachable_members, summary, ..
+    } = explanation;
     let mut description = match (state.as_str(), slot_count) {
         ("not_sealable", _) => "is not sealable: it becomes final only through `latchdb schema seal`.".to_owned(),
         ("open", Some(slot_count)) if !missing_slots.is_empty() => format!(
@@ -59,6 +60,10 @@ fn format_explanation(explanation: &Explanation) -> String {
         ),
         (state, _) => format!("is {state}."),
     };
+    if !explanation.unreachable_regions.is_empty() {
+        description +=
+            &format!("\nIt waits for these unreachable regions: {}", explanation.unreachable_regions.join(", "));
+    }
     if !unreachable_members.is_empty() {
         description += &format!("\nUnreachable members: {}", unreachable_members.join(", "));
     }

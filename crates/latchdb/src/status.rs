@@ -29,6 +29,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Says which keyspaces an outage affects.
+fn describe_outage(status: &Status) -> String {
+    let spanning_state = match &status.spanning {
+        None => "are not available, since the cluster has no spanning members",
+        Some(spanning) if !spanning.accepts_updates => "refuse updates here",
+        Some(spanning) if !spanning.seal_blockers.is_empty() => "accept updates, but their seals wait",
+        Some(_) => "accept updates and seal",
+    };
+    format!(
+        "\nUnreachable regions: {}\n\
+         Keyspaces with survives = \"region\" {spanning_state}.\n\
+         Keyspaces with a home_region work if that is reachable. The others accept updates, but their seals wait.\n",
+        status.unreachable_regions.join(", ")
+    )
+}
+
 fn format_status(status: &Status) -> String {
     let format_bytes = |bytes: u64| indicatif::HumanBytes(bytes).to_string();
     let state = match (status.is_ready, status.is_serving) {
@@ -69,6 +85,9 @@ fn format_status(status: &Status) -> String {
     let alarms = status.alarms.iter().map(|alarm| ("ALARM", Some(alarm.clone())));
     let lines = fields.into_iter().chain(alarms).filter_map(|(name, value)| Some(format!("{name:17} {}\n", value?)));
     let mut text: String = lines.collect();
+    if !status.unreachable_regions.is_empty() {
+        text += &describe_outage(status);
+    }
 
     let member_rows = status.members.iter().cloned().map(|member| {
         let reachability = member.is_reachable.map_or("-", |is_reachable| if is_reachable { "yes" } else { "no" });

@@ -255,7 +255,7 @@ async fn leaves_no_process_behind_when_the_demo_is_interrupted_or_killed() {
         // Each process holds the lock on its pid file until it exits.
         let pid_paths = cluster_directory.join("pids").read_dir().unwrap().map(|entry| entry.unwrap().path());
         let pid_files: Vec<_> = pid_paths.map(|path| std::fs::File::open(path).unwrap()).collect();
-        assert_eq!(pid_files.iter().filter(|file| file.try_lock_shared().is_err()).count(), 10);
+        assert_eq!(pid_files.iter().filter(|file| file.try_lock_shared().is_err()).count(), 13);
 
         kill_process(Pid::from_child(&demo), signal).unwrap();
         assert!(!demo.wait().unwrap().success());

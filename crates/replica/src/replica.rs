@@ -368,6 +368,9 @@ impl Replica {
             AdminRequest::CreateWriter => {
                 return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), state.get_time());
             }
+            AdminRequest::CreateSpanningWriter => {
+                return self.updates.writer_issuer.submit_spanning_request(state, outbox, id);
+            }
             AdminRequest::ListOrigins => {
                 let origins = state.get_replicator().list_origins().into_iter();
                 Ok(AdminResponse::Origins(origins.map(|origin| state.get_member_name(origin).to_owned()).collect()))

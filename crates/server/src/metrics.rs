@@ -1,5 +1,6 @@
 //! Prometheus metrics: those that the server measures, and those of the replica's `Status`.
 
+use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::Status;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -149,6 +150,7 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
         ("unanswered_request_bytes", "Size of the requests that have no response yet", unanswered_bytes as u64),
         ("writers", "Writers in the dot tables", status.writer_count),
         ("frontier_streams", "Streams in the frontier", status.frontier_stream_count),
+        ("spanning_member", "1 if the replica has spanning = true", (status.region == SPANNING_REGION_NAME).into()),
         ("members", "Members of the cluster", status.members.len() as u64),
         ("unreachable_members", "Members that do not respond", unreachable_count as u64),
     ];
@@ -164,12 +166,23 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
             "Lag of the slowest stream that holds seals back",
             status.seal_blockers.iter().map(|blocker| blocker.lag_ms).max(),
         ),
+        (
+            "spanning_seal_lag_seconds",
+            "seal_lag_seconds for the keyspaces that survive a region",
+            status.spanning.iter().flat_map(|spanning| &spanning.seal_blockers).map(|blocker| blocker.lag_ms).max(),
+        ),
         ("seal_wait_seconds", "Age of the oldest closed key that is not final", Some(status.seal_wait_ms)),
         ("member_lag_seconds", "Lag of the slowest member", status.members.iter().map(|member| member.lag_ms).max()),
     ];
     for (name, help, lag_ms) in lags {
         registry.register(name, help, ConstGauge::new(lag_ms.unwrap_or(0) as f64 / 1e3));
     }
+    let regions = Family::<_, Gauge>::default();
+    for member in status.members.iter().filter(|member| member.region != SPANNING_REGION_NAME) {
+        let is_unreachable = status.unreachable_regions.contains(&member.region);
+        regions.get_or_create(&[("peer_region", member.region.clone())]).set(is_unreachable.into());
+    }
+    registry.register("region_unreachable", "1 for each region in which no member responds", regions);
     let backlogs = Family::<[(&str, String); 2], Gauge>::default();
     let ages = Family::<[(&str, String); 2], Gauge>::default();
     for backlog in &status.feed_backlogs {

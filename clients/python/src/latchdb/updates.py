@@ -26,7 +26,7 @@ _TALLY, _INCREMENT, _MAX, _MIN, _ADD, _SCORE, _FILL, _SEAL, _FEED_ACK, _RULE = 0
 
 @dataclass(frozen=True, slots=True)
 class Writer:
-    """A source of counter increments. Its increments are sent only to its `region`."""
+    """A source of counter increments. Its increments are sent only to its `region`, unless that is `"*"`."""
 
     writer_id: int
     region: str

@@ -126,7 +126,7 @@ impl Submission {
             && (!self.statuses[index].is_awaiting_finality() || self.finality_region.as_deref() == Some(region))
             && match self.histories[index] {
                 ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true, .. } => {
-                    self.writers[usize::from(writer_index)].region == region
+                    self.writers[usize::from(writer_index)].is_accepted_in(region)
                 }
                 _ => true,
             }

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::admin::{ANY_REGION, AdminRequest, AdminResponse};
 use latchdb_command::limits::MAX_AMOUNT;
-use latchdb_command::{CommandError, ErrorCode, ReasonCode, WriterId};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, SPANNING_REGION_NAME, WriterId};
 use tokio::time::Instant;
 
 use crate::admin::exchange_admin_request;
@@ -26,8 +26,8 @@ const MIN_RETIREMENT_AGE: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub(super) struct Writer {
     pub(super) id: WriterId,
-    /// The only region to which this writer's increments are sent.
-    pub(super) region: String,
+    /// The only region to which this writer's increments are sent, or `ANY_REGION`.
+    region: String,
     home_region: Option<String>,
     connection: ConnectionId,
     created_at: Instant,
@@ -36,6 +36,10 @@ pub(super) struct Writer {
 }
 
 impl Writer {
+    pub(super) fn is_accepted_in(&self, region: &str) -> bool {
+        self.region == region || self.region == ANY_REGION
+    }
+
     /// Returns `count` sequences that have never been returned.
     pub(super) fn reserve_sequences(&self, count: usize) -> Range<u64> {
         let first = self.next_sequence.fetch_add(count as u64, Ordering::Relaxed);
@@ -126,7 +130,11 @@ impl WriterRegistry {
                     self.store_schema(send_request(AdminRequest::GetSchema, LatencyClass::Read).await)?
                 }
                 CacheMiss::Writer { home_region } => {
-                    let response = send_request(AdminRequest::CreateWriter, LatencyClass::Update).await?;
+                    let request = match home_region.as_deref() {
+                        Some(SPANNING_REGION_NAME) => AdminRequest::CreateSpanningWriter,
+                        _ => AdminRequest::CreateWriter,
+                    };
+                    let response = send_request(request, LatencyClass::Update).await?;
                     let writer = parse_writer(response, route, home_region).ok_or_else(build_unexpected_reply_error)?;
                     let writers = &mut lock_mutex(&self.cache).writers;
                     writers.retain(|writer| !writer.is_retired());
@@ -150,7 +158,7 @@ impl WriterRegistry {
 }
 
 fn parse_writer(response: AdminResponse, route: &Route, home_region: Option<String>) -> Option<Writer> {
-    let AdminResponse::Writer { writer_id, region, replica } = response else { return None };
+    let AdminResponse::Writer { writer_id, region, replica, .. } = response else { return None };
     Some(Writer {
         id: WriterId(writer_id.parse().ok().filter(|&id| id <= MAX_AMOUNT)?),
         region,
@@ -166,7 +174,7 @@ fn parse_writer(response: AdminResponse, route: &Route, home_region: Option<Stri
 fn parse_home_regions(schema: &str) -> Option<HashMap<Vec<u8>, Option<String>>> {
     let schema: toml::Table = schema.parse().ok()?;
     let get_home_region = |keyspace: &toml::Value| match keyspace.get("survives").and_then(toml::Value::as_str) {
-        Some("region") => Some(latchdb_command::SPANNING_REGION_NAME.to_owned()),
+        Some("region") => Some(SPANNING_REGION_NAME.to_owned()),
         _ => Some(keyspace.get("home_region")?.as_str()?.to_owned()),
     };
     let keyspaces = schema.get("keyspaces")?.as_table()?;

@@ -240,6 +240,7 @@ fn answer_setup_request(state: &mut State, request: &BatchRequest) -> Option<Adm
                 writer_id: writer_id.to_string(),
                 region: state.identity.region.clone(),
                 replica: state.identity.name.clone(),
+                spanning_keyspaces: Vec::new(),
             })
         }
         _ => None,

@@ -19,6 +19,7 @@ const CRASHED_REPLICA: &str = "eu-1";
 const PLAYER_KEY: &str = "wins:ada";
 const SEALED_ROUND_KEY: &str = "rounds:1";
 const DISPUTED_ROUND_KEY: &str = "rounds:2";
+const FINAL_ROUND_KEY: &str = "finals:1";
 const LAST_SLOT_INDEX: u32 = 63;
 
 /// The wait for an answer that must come.
@@ -41,6 +42,7 @@ pub async fn play_tournament(binary: &Path, round_trip_ms: u32) -> anyhow::Resul
     tournament.seal_round_despite_crash().await?;
     tournament.dispute_round_across_partition().await?;
     tournament.recover_crashed_replica(prize_event_id).await?;
+    tournament.seal_round_without_region().await?;
     tournament.narrator.print_summary();
     Ok(())
 }
@@ -64,6 +66,7 @@ impl Tournament {
         let mut narrator = Narrator::default();
         narrator.print_section(&format!("Start a cluster: three regions, {round_trip_ms} ms round trips between them"));
         let mut options = ClusterOptions::new(&REGIONS, SCHEMA);
+        options.has_spanning_members = true;
         options.conditions.round_trip_ms = round_trip_ms;
         let cluster = Cluster::start_temporary(binary, &options).await?;
         let manifest = cluster.load_manifest()?;
@@ -100,7 +103,8 @@ impl Tournament {
         self.narrator.print_step("Ada wins match 100, in ap.");
         let start_time = Instant::now();
         self.record_win(100, 2).await?;
-        self.narrator.print_step(&format!("It is on two disks after {} ms.", start_time.elapsed().as_millis()));
+        self.narrator
+            .print_step(&format!("It is on disk in two regions after {} ms.", start_time.elapsed().as_millis()));
         let check_prize = async |client: &Client| client.check_at_least(PLAYER_KEY, 100, ANSWER_WAIT).await;
         self.check_replicas("ATLEAST wins:ada 100", check_prize, Verdict::Yes, "yes").await?;
         self.narrator.print_step(&format!("Every region knew after {} ms.", start_time.elapsed().as_millis()));
@@ -166,6 +170,25 @@ impl Tournament {
         }
         let claim = format!("digest {:.16}", digest.as_deref().unwrap_or_default());
         self.narrator.check_answers("latchdb status", &answers, &digest, &claim)
+    }
+
+    async fn seal_round_without_region(&mut self) -> anyhow::Result<()> {
+        self.narrator.print_section("Seal a round while a whole region is cut off");
+        self.narrator.print_step("The keyspace finals has survives = \"region\". 63 results arrive from all regions.");
+        self.record_first_results(FINAL_ROUND_KEY).await?;
+        self.narrator.print_fault("partition ap | eu, us");
+        self.cluster.partition_network(&["ap", "eu,us"]).await?;
+        let cut_off_observers = Vec::from_iter(self.observers.extract_if(.., |(name, _)| name.starts_with("ap-")));
+        self.narrator.print_step("The 64th result arrives in us.");
+        let start_time = Instant::now();
+        self.record_result(FINAL_ROUND_KEY, LAST_SLOT_INDEX, &format_winner(LAST_SLOT_INDEX), 1).await?;
+        self.check_round(FINAL_ROUND_KEY, build_sealed_outcome(), "sealed without ap").await?;
+        self.narrator.print_step(&format!("eu and us knew after {} ms.", start_time.elapsed().as_millis()));
+
+        self.narrator.print_fault("heal");
+        self.cluster.heal_network().await?;
+        self.observers.extend(cut_off_observers);
+        self.check_round(FINAL_ROUND_KEY, build_sealed_outcome(), "the same 64 winners in ap").await
     }
 
     async fn add_observer(&mut self, name: &str) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 pub(crate) mod alarms;
 pub(crate) mod memory;
+mod outage;
 pub(crate) mod overload_alarm;
 pub(crate) mod replication_alarms;
 pub(crate) mod status;

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, Status};
+use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, SpanningStatus, Status};
 use latchdb_command::explanation::Explanation;
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
+use super::outage::{has_working_origin, list_unreachable_regions};
 use crate::recovery::disk_losses::DiskLossTracker;
 use crate::state::ReplicatedState;
 
@@ -92,12 +93,17 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
     let unreachable_regions = Vec::from_iter(
         regions.filter_map(|(region, name)| state.list_reachable_members(region).is_empty().then_some(name)),
     );
+    let is_spanning_region_refusing =
+        state.get_membership().get_spanning_region().is_some_and(|region| !has_working_origin(state, region));
     let find_reason = |keyspace: &Keyspace| match keyspace {
         _ if keyspace.is_retired => None,
         _ if keyspace.is_receiving_keys() || keyspace.moved_to.is_some() => Some("moving"),
         _ if keyspace.is_retiring => Some("retiring"),
         _ if keyspace.is_sealing() || state.get_store().get_requested_seals().contains(&keyspace.name) => {
             Some("sealing")
+        }
+        Keyspace { seal_state: SealState::Open, .. } if keyspace.is_spanning() => {
+            is_spanning_region_refusing.then_some("no_second_region")
         }
         Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } => {
             unreachable_regions.contains(&name).then_some("home_region_unreachable")
@@ -188,6 +194,11 @@ pub(crate) fn build_status(
         writer_count: statistics.writer_count,
         frontier_stream_count: table.list_active_streams().count() as u64,
         seal_blockers: list_seal_blockers(state, arrivals, blocked_timestamp, None),
+        unreachable_regions: list_unreachable_regions(state),
+        spanning: state.get_membership().get_spanning_region().map(|region| SpanningStatus {
+            accepts_updates: has_working_origin(state, region),
+            seal_blockers: list_seal_blockers(state, arrivals, blocked_timestamp, Some(region)),
+        }),
         members: list_member_statuses(state, arrivals),
         feed_backlogs: state.get_store().list_feed_statuses().collect(),
         ..Status::default()
@@ -213,7 +224,14 @@ pub(crate) fn explain_key(
         KeyState::Incomplete { missing_slots } => ("final", missing_slots, Vec::new()),
         KeyState::Final => ("final", Vec::new(), Vec::new()),
     };
+    let is_awaited = |region: &String| {
+        let mut origins = waiting_for.iter().filter_map(|blocker| state.get_catalog().find_member(&blocker.replica));
+        let get_site =
+            |origin| &state.get_catalog().get_regions()[usize::from(state.get_membership().get_site(origin).0)];
+        key_state == "sealing" || origins.any(|origin| get_site(origin) == region)
+    };
     Ok(Explanation {
+        unreachable_regions: list_unreachable_regions(state).into_iter().filter(is_awaited).collect(),
         key,
         state: key_state.to_owned(),
         slot_count: report.slot_count,

@@ -44,6 +44,32 @@ fn count_losses(state: &ReplicatedState) -> usize {
     state.get_membership().get_removed_count() + state.get_table().list_lossy_closes().count()
 }
 
+/// Returns the member of another region `home` to which a request is forwarded. Of the spanning members, the one in this
+/// site is preferred.
+pub(super) fn select_receiver(
+    state: &ReplicatedState,
+    home: RegionId,
+    random: &mut ChaCha8Rng,
+) -> Result<ReplicaId, CommandError> {
+    let mut members = state.list_reachable_members(home);
+    members.shuffle(random);
+    let (replicator, membership) = (state.get_replicator(), state.get_membership());
+    let is_spanning = membership.get_spanning_region() == Some(home);
+    let rate_member = |&member: &ReplicaId| {
+        let is_same_site = membership.is_same_site(member, state.get_id());
+        (replicator.rate_update_receiver(member), is_spanning.then(|| (replicator.is_responsive(member), is_same_site)))
+    };
+    members.into_iter().max_by_key(rate_member).ok_or_else(|| {
+        if is_spanning {
+            let message = "no spanning member is reachable, so the update could not survive this region";
+            return CommandError::new_refused(ReasonCode::HomeRegionUnreachable, message);
+        }
+        let name = &state.get_catalog().get_regions()[usize::from(home.0)];
+        CommandError::new(ErrorCode::WrongRegion, format!("the keyspace's home region {name:?} is unreachable"))
+            .with_reason(ReasonCode::HomeRegionUnreachable)
+    })
+}
+
 pub(crate) struct Forwarder {
     sent: BTreeMap<u64, SentSubRequest>,
     answered: Vec<AnsweredSubRequest>,
@@ -79,27 +105,10 @@ impl Forwarder {
         sub_request: SubRequest,
         home: RegionId,
     ) {
-        let mut members = state.list_reachable_members(home);
-        members.shuffle(&mut self.random);
-        let (replicator, membership) = (state.get_replicator(), state.get_membership());
-        let rate_member = |&member: &ReplicaId| {
-            let is_same_site = membership.is_same_site(member, state.get_id());
-            let preference = membership.is_spanning(member).then(|| (replicator.is_responsive(member), is_same_site));
-            (replicator.rate_update_receiver(member), preference)
-        };
-        let Some(target) = members.into_iter().max_by_key(rate_member) else {
-            let message = format!(
-                "the keyspace's home region {:?} is unreachable",
-                state.get_catalog().get_regions()[usize::from(home.0)]
-            );
-            return open.fail_sub_request(
-                state,
-                outbox,
-                &sub_request,
-                &CommandError::new(ErrorCode::WrongRegion, message).with_reason(ReasonCode::HomeRegionUnreachable),
-            );
-        };
-        self.send_sub_request(state, outbox, open, sub_request, target);
+        match select_receiver(state, home, &mut self.random) {
+            Ok(target) => self.send_sub_request(state, outbox, open, sub_request, target),
+            Err(error) => open.fail_sub_request(state, outbox, &sub_request, &error),
+        }
     }
 
     pub fn send_sub_request(

@@ -2,17 +2,18 @@
 //!
 //! A writer ID is random, and is returned only once the batch that registers it is applied. Whichever replica comes to
 //! own the writer can therefore tell it from an invented one, and knows that its unlogged dots have not counted.
-//! A learner asks its origin for one.
+//! A learner asks its origin for one. A spanning writer comes from the spanning member that will receive its increments.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use latchdb_command::admin::AdminResponse;
+use latchdb_command::admin::{ANY_REGION, AdminResponse};
 use latchdb_command::{CommandError, ReasonCode, ReplicaId, StreamId, WriterId};
 use latchdb_replication::{Micros, Refusal};
 use latchdb_stream::BatchOutcome;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use super::forward::select_receiver;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::{OpenBatch, ReplicatedState};
@@ -39,11 +40,16 @@ struct WriterBatch {
 #[derive(Clone, Copy)]
 pub(crate) enum WriterRequester {
     Client(RequestId),
-    Peer { source: ReplicaId, id: u64 },
+    /// A client that has sent `CreateSpanningWriter`.
+    SpanningClient(RequestId),
+    Peer {
+        source: ReplicaId,
+        id: u64,
+    },
 }
 
 struct ForwardedRequest {
-    client_id: RequestId,
+    requester: WriterRequester,
     deadline: Micros,
     target: ReplicaId,
 }
@@ -66,6 +72,31 @@ impl WriterIssuer {
         self.requests.push_back((requester, now + REQUEST_TIMEOUT));
     }
 
+    pub fn submit_spanning_request(&mut self, state: &ReplicatedState, outbox: &mut Outbox, client_id: RequestId) {
+        let (requester, now) = (WriterRequester::SpanningClient(client_id), state.get_time());
+        let target = match state.get_membership().get_spanning_region() {
+            None => {
+                Err(CommandError::new_refused(ReasonCode::WriterUnavailable, "this replica knows no spanning member"))
+            }
+            Some(region) if region == state.get_region() => return self.submit_request(requester, now),
+            Some(region) => select_receiver(state, region, &mut self.random),
+        };
+        match target {
+            Ok(target) => self.send_request(
+                state,
+                outbox,
+                ForwardedRequest { requester, deadline: now + REQUEST_TIMEOUT, target },
+            ),
+            Err(error) => send_result(state, outbox, requester, Err(error)),
+        }
+    }
+
+    fn send_request(&mut self, state: &ReplicatedState, outbox: &mut Outbox, request: ForwardedRequest) {
+        let id = self.random.random();
+        outbox.send_message(state, request.target, PeerMessage::RequestWriter { id });
+        self.forwarded.insert(id, request);
+    }
+
     pub fn handle_reply(
         &mut self,
         state: &ReplicatedState,
@@ -74,7 +105,7 @@ impl WriterIssuer {
         result: Result<WriterId, CommandError>,
     ) {
         if let Some(request) = self.forwarded.remove(&id) {
-            send_result(state, outbox, WriterRequester::Client(request.client_id), result);
+            send_result(state, outbox, request.requester, result);
         }
     }
 
@@ -113,10 +144,19 @@ impl WriterIssuer {
         let (now, replicator) = (state.get_time(), state.get_replicator());
         let target = replicator.find_forwarding_target();
         // A writer that is never used costs nothing, so a request is simply repeated at the next origin.
-        for (_, request) in self.forwarded.extract_if(.., |_, sent| Some(sent.target) != target || now >= sent.deadline)
-        {
+        let has_failed = |receiver| match state.is_local(receiver) {
+            true => Some(receiver) != target,
+            false => replicator.is_reachable(receiver) != Some(true),
+        };
+        for (_, request) in self.forwarded.extract_if(.., |_, sent| has_failed(sent.target) || now >= sent.deadline) {
+            if !state.is_local(request.target) {
+                let error =
+                    CommandError::new_refused(ReasonCode::WriterUnavailable, "the spanning member did not reply");
+                send_result(state, outbox, request.requester, Err(error));
+                continue;
+            }
             let index = self.requests.partition_point(|queued| queued.1 <= request.deadline);
-            self.requests.insert(index, (WriterRequester::Client(request.client_id), request.deadline));
+            self.requests.insert(index, (request.requester, request.deadline));
         }
         self.last_batch.take_if(|batch| now >= batch.expires_at || replicator.get_own_stream() != Some(batch.stream));
         if let Some(batch) = &mut self.last_batch
@@ -139,11 +179,9 @@ impl WriterIssuer {
     }
 
     fn forward_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
-        for (requester, deadline) in self.requests.drain(..) {
-            if let WriterRequester::Client(client_id) = requester {
-                let id = self.random.random();
-                self.forwarded.insert(id, ForwardedRequest { client_id, deadline, target });
-                outbox.send_message(state, target, PeerMessage::RequestWriter { id });
+        for (requester, deadline) in std::mem::take(&mut self.requests) {
+            if !matches!(requester, WriterRequester::Peer { .. }) {
+                self.send_request(state, outbox, ForwardedRequest { requester, deadline, target });
             } else {
                 send_result(state, outbox, requester, Err(Refusal::NoOrigin.to_error()));
             }
@@ -159,12 +197,17 @@ fn send_result(
 ) {
     match requester {
         WriterRequester::Peer { source, id } => outbox.send_message(state, source, PeerMessage::Writer { id, result }),
-        WriterRequester::Client(id) => {
+        WriterRequester::Client(id) | WriterRequester::SpanningClient(id) => {
+            let is_spanning = matches!(requester, WriterRequester::SpanningClient(_));
+            let keyspaces = (state.get_store().get_schema().get_keyspaces().iter()).filter(|keyspace| {
+                !keyspace.is_retired && keyspace.is_spanning() && keyspace.lattice_type.has_counter()
+            });
             let member = state.get_catalog().get_member(state.get_id());
             let build_response = |writer_id: WriterId| AdminResponse::Writer {
                 writer_id: writer_id.0.to_string(),
-                region: member.region.clone(),
+                region: if is_spanning { ANY_REGION } else { &member.region }.to_owned(),
                 replica: member.name.clone(),
+                spanning_keyspaces: keyspaces.map(|keyspace| keyspace.name.clone()).collect(),
             };
             outbox.send_admin_response(id, result.map(build_response));
         }

@@ -98,8 +98,10 @@ impl Rights {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
             }
             AdminRequest::Explain { key } => self.require_right(Right::Read, get_keyspace(key)),
-            AdminRequest::CreateWriter if self.can_write_some_keyspace() => Ok(()),
-            AdminRequest::CreateWriter => self.require_right(Right::Write, ALL_KEYSPACES.as_bytes()),
+            AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter if self.can_write_some_keyspace() => Ok(()),
+            AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter => {
+                self.require_right(Right::Write, ALL_KEYSPACES.as_bytes())
+            }
             AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } => {
                 self.require_right(Right::Admin, keyspace.as_bytes())
             }

@@ -33,7 +33,7 @@ from .encoding import Reader
 from .routing import Route, Router, is_awaiting_finality
 from .session import Session, SessionToken, parse_token
 from .transport import UnusableTransportError
-from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
+from .writers import ANY_REGION, DotAllocator, WriterRegistry, parse_writer
 
 # Every command replies within this time.
 _REPLY_TIMEOUT_SECONDS = 5.0
@@ -108,7 +108,7 @@ class UpdateItem:
         return not self.is_finished and not all(item.is_finished for item in self.predecessors)
 
     def is_sendable(self, region: str) -> bool:
-        return not self.is_finished and (self.dot is None or self.dot.writer.region == region)
+        return not self.is_finished and (self.dot is None or self.dot.writer.region in (region, ANY_REGION))
 
     def record_result(self, error: CommandError | None) -> None:
         if self.allocator is not None and error is not None:
@@ -342,9 +342,13 @@ class _UpdateOperation:
     async def _get_allocator(self, route: Route, keyspace: bytes) -> DotAllocator | CommandError:
         if (allocator := self._writers.find_allocator(route.address, route.region, keyspace)) is not None:
             return allocator
-        reply = await route.exchange_request(CREATE_WRITER_REQUEST)
+        request = self._writers.get_writer_request(keyspace)
+        reply = await route.exchange_request(request)
+        self._writers.record_spanning_keyspaces(reply.results[0])
+        if (better_request := self._writers.get_writer_request(keyspace)) is not request:
+            reply = await route.exchange_request(better_request)
         try:
-            return self._writers.add_writer(route.address, keyspace, parse_writer(reply.results[0]))
+            return self._writers.add_writer(route.address, route.region, keyspace, parse_writer(reply.results[0]))
         except (UnknownOutcomeError, ProtocolError) as error:
             # Only a request for a writer ID was lost, not an update.
             return RefusedError(f"cannot create a writer: {error}")

@@ -15,6 +15,8 @@ from .batch import AdminRequest
 from .process_local import ProcessLocal
 from .transport import Address
 
+ANY_REGION = "*"
+_CREATE_SPANNING_WRITER_REQUEST = AdminRequest({"request": "create_spanning_writer"})
 CREATE_WRITER_REQUEST = AdminRequest({"request": "create_writer"})
 # The reasons that concern a key or its keyspace. A new writer would get them too.
 _KEY_SPECIFIC_REASONS = ("keyspace_unavailable", "not_admitted", "lagging", "earlier_update", "awaiting_finality")
@@ -61,12 +63,22 @@ class WriterRegistry:
     def __init__(self) -> None:
         # After a fork, two processes that shared a writer would give one dot to different increments.
         self._allocators: ProcessLocal[dict[tuple[Address, str, bytes], DotAllocator]] = ProcessLocal(dict)
+        self._spanning_keyspaces: frozenset[bytes] = frozenset()
+
+    def get_writer_request(self, keyspace: bytes) -> AdminRequest:
+        return _CREATE_SPANNING_WRITER_REQUEST if keyspace in self._spanning_keyspaces else CREATE_WRITER_REQUEST
+
+    def record_spanning_keyspaces(self, result: object) -> None:
+        """The `result` of a request for a writer names the keyspaces that survive a region."""
+        match result:
+            case {"writer": {"spanning_keyspaces": list(names)}}:
+                self._spanning_keyspaces = frozenset(str(name).encode() for name in names)
 
     def find_allocator(self, address: Address, region: str, keyspace: bytes) -> DotAllocator | None:
         """`region` is the one to which `address` leads now."""
         allocator = self._allocators.get_value().get((address, region, keyspace))
         return None if allocator is None or allocator.is_retired else allocator
 
-    def add_writer(self, address: Address, keyspace: bytes, writer: Writer) -> DotAllocator:
-        allocator = self._allocators.get_value()[address, writer.region, keyspace] = DotAllocator(writer)
+    def add_writer(self, address: Address, region: str, keyspace: bytes, writer: Writer) -> DotAllocator:
+        allocator = self._allocators.get_value()[address, region, keyspace] = DotAllocator(writer)
         return allocator

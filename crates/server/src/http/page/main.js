@@ -31,6 +31,12 @@ function createNotice(color, title, text) {
   return createElement("p", `notice ${color}`, createElement("b", {}, title), " ", text);
 }
 
+function describeSpanning({ spanning }) {
+  if (!spanning) return null;
+  if (!spanning.accepts_updates) return "They refuse updates here.";
+  return spanning.seal_blockers.length > 0 ? "They accept updates, but their seals wait." : "They accept updates and seal.";
+}
+
 /** Returns the color, the title and the text of each notice. */
 function listNotices(status) {
   const unreachable = listUnreachable(status);
@@ -38,6 +44,7 @@ function listNotices(status) {
   return [
     ...status.alarms.map((alarm) => ["red", "Alarm", alarm]),
     ["red", "Unreachable regions", unreachable.regions.join(", ")],
+    ["amber", "Keyspaces that survive a region", unreachable.regions.length > 0 && describeSpanning(status)],
     ["red", "Unreachable replicas", unreachable.replicas.join(", ")],
     ["red", "Seals stalled", describeStalledSeals(status)],
     ["red", "Feed stalled", describeStalledFeeds(status)],
