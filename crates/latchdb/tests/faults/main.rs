@@ -17,6 +17,7 @@ mod operator;
 mod process;
 mod random;
 mod recovery;
+mod region_outage;
 mod removal;
 mod run;
 mod session_tokens;
