@@ -120,16 +120,6 @@ pub enum Operation<'a> {
     },
 }
 
-impl Operation<'_> {
-    /// Whether it can close or decide its key, or needs an event that an update of its key can fire. Any two other
-    /// operations have the same effect in either order.
-    #[inline]
-    pub fn is_order_sensitive(&self) -> bool {
-        use Operation::{ConcurrentFill, FeedAck, Fill, Rule, Seal};
-        matches!(self, Seal | Rule(_) | Fill { .. } | ConcurrentFill { .. } | FeedAck { .. })
-    }
-}
-
 /// A monotone predicate: once it holds, it holds for every larger value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Threshold<'a> {

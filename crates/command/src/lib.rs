@@ -17,7 +17,7 @@ mod request;
 mod ruling;
 mod token;
 mod update_codec;
-mod update_order;
+pub mod update_order;
 mod update_tokens;
 
 pub use error::{
@@ -32,5 +32,5 @@ pub use refusal::{BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL, QUEUE_FULL, QUEUE_TI
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use ruling::Ruling;
 pub use token::SessionToken;
-pub use update_order::{EARLIER_UPDATE_FAILED, RetryBarrier};
+pub use update_order::{EARLIER_UPDATE_FAILED, RetryBarrier, RetryBarriers};
 pub use update_tokens::UpdateTokens;

@@ -1,8 +1,9 @@
 //! Limits the work and the size of a batch, which its origin validates in one turn and every replica joins in one turn.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use latchdb_command::{Operation, PackedUpdates, get_keyspace};
+use latchdb_command::get_keyspace;
+use latchdb_command::update_order::divide_updates;
 use latchdb_schema::{Keyspace, Schema};
 
 use super::{MAX_BATCH_UPDATE_COUNT, UpdatePipeline};
@@ -38,49 +39,6 @@ fn measure_prefix(schema: &Schema, sub_request: &SubRequest) -> (u32, u32) {
         update_count += 1;
     }
     (update_count, cost)
-}
-
-/// The offsets of the updates of a divided sub-request.
-#[derive(Default)]
-struct Division {
-    /// For the next batch.
-    first: Vec<u32>,
-    /// They must follow an update of their key in `first`.
-    blocked: Vec<u32>,
-    independent: Vec<u32>,
-}
-
-/// A key whose updates have to keep their order.
-#[derive(Default)]
-struct OrderedKey {
-    is_in_prefix: bool,
-    /// A `ConcurrentFill` disputes a last slot only in the batch that fills it, so no division may precede this offset.
-    indivisible_end: u32,
-}
-
-fn divide_updates(schema: &Schema, updates: &PackedUpdates, prefix_count: u32) -> Division {
-    let is_round = |key| schema.find_keyspace(get_keyspace(key)).and_then(Keyspace::get_slot_count).is_some();
-    let mut ordered_keys = HashMap::<&[u8], OrderedKey>::new();
-    for (update, offset) in updates.iter().zip(0..).filter(|(update, _)| update.operation.is_order_sensitive()) {
-        let key = ordered_keys.entry(update.key).or_default();
-        if matches!(update.operation, Operation::ConcurrentFill { .. }) && is_round(update.key) {
-            key.indivisible_end = offset + 1;
-        }
-    }
-    let mut division = Division::default();
-    for (update, offset) in updates.iter().zip(0..) {
-        let offsets = match ordered_keys.get_mut(update.key) {
-            Some(key) if offset < prefix_count || key.is_in_prefix && offset < key.indivisible_end => {
-                key.is_in_prefix = true;
-                &mut division.first
-            }
-            Some(key) if key.is_in_prefix => &mut division.blocked,
-            _ if offset < prefix_count => &mut division.first,
-            _ => &mut division.independent,
-        };
-        offsets.push(offset);
-    }
-    division
 }
 
 impl UpdatePipeline {
@@ -127,7 +85,10 @@ impl UpdatePipeline {
 
     /// The updates after the first `prefix_count` move to the end of the queue, or are blocked if their order matters.
     fn divide_first_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, prefix_count: u32) {
-        let division = divide_updates(state.get_store().get_schema(), &self.queue[0].updates, prefix_count);
+        let schema = state.get_store().get_schema();
+        let is_round =
+            |key: &[u8]| schema.find_keyspace(get_keyspace(key)).and_then(Keyspace::get_slot_count).is_some();
+        let division = divide_updates(&self.queue[0].updates, prefix_count, is_round);
         let first = self.open.select_updates(&self.queue[0], &division.first);
         self.queue_bytes += first.updates.as_bytes().len();
         let whole = std::mem::replace(&mut self.queue[0], first);

@@ -10,6 +10,7 @@ pub(crate) mod open_requests;
 mod overdue;
 mod repetitions;
 mod shedding;
+mod sub_request_order;
 mod token_waits;
 mod writer_issuer;
 mod writer_routing;

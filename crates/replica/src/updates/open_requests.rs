@@ -2,9 +2,6 @@
 //!
 //! A request starts as one *sub-request*. Validation may split off sub-requests that wait for finality or go to another
 //! replica. The response leaves when every sub-request is resolved.
-//!
-//! A *blocked* sub-request depends on earlier updates of its request. It is validated once no other sub-request is in
-//! progress, apart from those that wait for the finality of other keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +9,7 @@ use std::sync::Arc;
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
     CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, PackedUpdates, ReasonCode, ReplicaId, Response,
-    ResponseBody, RetryBarrier, UpdatePacker, UpdateTokens, get_keyspace,
+    ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
 use serde::{Deserialize, Serialize};
@@ -22,6 +19,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::RULING_TIMEOUT;
 use crate::updates::TOKEN_TIMEOUT;
+use crate::updates::sub_request_order::{NextStep, SubRequestOrder};
 use crate::wire::PeerMessage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,34 +70,11 @@ struct OpenRequest {
     requester: Requester,
     updates: PackedUpdates,
     failures: Vec<(u32, CommandError)>,
-    open_sub_request_count: u32,
+    order: SubRequestOrder,
     /// Whether an acknowledgement reveals that a ruling has won.
     has_ruling: bool,
     /// Whether another replica has answered a sub-request.
     has_forwarded_sub_request: bool,
-    /// A stack: a sub-request that is blocked later was split from updates that precede those of the sub-requests below
-    /// it.
-    blocked_sub_requests: Vec<SubRequest>,
-    /// The sub-requests that wait for finality, and the number of their updates to each key.
-    awaiting_sub_request_count: u32,
-    awaited_keys: BTreeMap<Vec<u8>, u32>,
-}
-
-impl OpenRequest {
-    /// Returns the index of the first failure with each key and barrier.
-    fn list_retry_barriers(&self) -> BTreeMap<(&[u8], RetryBarrier), u32> {
-        let failures = self.failures.iter().filter(|failure| failure.1.code.is_transient());
-        let errors = BTreeMap::from_iter(failures.map(|(index, error)| (*index, error)));
-        let mut barriers = BTreeMap::new();
-        for (update, index) in self.updates.iter().zip(0..errors.keys().last().map_or(0, |last| last + 1)) {
-            if let Some(barrier) =
-                errors.get(&index).and_then(|error| RetryBarrier::from_failure(&update.operation, error))
-            {
-                barriers.entry((update.key, barrier)).or_insert(index);
-            }
-        }
-        barriers
-    }
 }
 
 /// Returns the names of the home regions of the keyspaces of `updates`.
@@ -162,6 +137,41 @@ impl SubRequest {
         self.excluded.push(offset);
     }
 
+    /// Returns a new sub-request with the updates at the sorted `offsets`. Adds those that do not fit it to `failures`.
+    /// `SubRequestOrder` must count the result, so other modules call `OpenRequests::select_updates`.
+    pub(super) fn select_updates(&self, offsets: &[u32], failures: &mut Vec<(u32, CommandError)>) -> SubRequest {
+        let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
+        let mut result = Ok(());
+        let mut remaining_offsets = offsets.iter().peekable();
+        for (update, offset) in self
+            .updates
+            .iter()
+            .zip(0..)
+            .filter(|(_, offset)| remaining_offsets.next_if(|&next| next == offset).is_some())
+        {
+            // A selection can be larger than the whole, since it breaks runs of dots. No later update overtakes one that
+            // does not fit.
+            result = result.and_then(|()| packer.push(&update));
+            match result.clone() {
+                Ok(()) => indexes.push(self.get_index(offset)),
+                Err(error) => failures.push((
+                    self.get_index(offset),
+                    CommandError::new(ErrorCode::Refused, error.message).with_reason(ReasonCode::RequestBudget),
+                )),
+            }
+        }
+        SubRequest {
+            updates: packer.finish(),
+            tokens: self.tokens.select_tokens(offsets.iter().copied()),
+            indexes: Some(indexes),
+            excluded: Vec::new(),
+            after: self.after.clone(),
+            is_awaiting_finality: false,
+            is_urgent_remainder: false,
+            ..*self
+        }
+    }
+
     fn get_index(&self, offset: u32) -> u32 {
         self.indexes.as_ref().map_or(offset, |indexes| indexes[offset as usize])
     }
@@ -214,12 +224,9 @@ impl OpenRequests {
             requester,
             updates: updates.clone(),
             failures: Vec::new(),
-            open_sub_request_count: 1,
+            order: SubRequestOrder::new(),
             has_ruling: false,
             has_forwarded_sub_request: false,
-            blocked_sub_requests: Vec::new(),
-            awaiting_sub_request_count: 0,
-            awaited_keys: BTreeMap::new(),
         };
         self.requests.insert(self.next_key, request);
         SubRequest {
@@ -270,37 +277,8 @@ impl OpenRequests {
     /// Returns a new sub-request with the updates of `sub_request` at the sorted `offsets`.
     pub fn select_updates(&mut self, sub_request: &SubRequest, offsets: &[u32]) -> SubRequest {
         let request = self.get_request(sub_request);
-        request.open_sub_request_count += 1;
-        let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
-        let mut result = Ok(());
-        let mut remaining_offsets = offsets.iter().peekable();
-        for (update, offset) in sub_request
-            .updates
-            .iter()
-            .zip(0..)
-            .filter(|(_, offset)| remaining_offsets.next_if(|&next| next == offset).is_some())
-        {
-            // A selection can be larger than the whole, since it breaks runs of dots. No later update overtakes one that
-            // does not fit.
-            result = result.and_then(|()| packer.push(&update));
-            match result.clone() {
-                Ok(()) => indexes.push(sub_request.get_index(offset)),
-                Err(error) => request.failures.push((
-                    sub_request.get_index(offset),
-                    CommandError::new(ErrorCode::Refused, error.message).with_reason(ReasonCode::RequestBudget),
-                )),
-            }
-        }
-        SubRequest {
-            updates: packer.finish(),
-            tokens: sub_request.tokens.select_tokens(offsets.iter().copied()),
-            indexes: Some(indexes),
-            excluded: Vec::new(),
-            after: sub_request.after.clone(),
-            is_awaiting_finality: false,
-            is_urgent_remainder: false,
-            ..*sub_request
-        }
+        request.order.add_running_sub_request();
+        sub_request.select_updates(offsets, &mut request.failures)
     }
 
     /// Fails the bulk updates of a new `sub_request` with `error`, and returns the urgent ones. All updates of a key are of one
@@ -345,18 +323,13 @@ impl OpenRequests {
     /// Keeps `sub_request`, which was selected from an unresolved sub-request, until `take_unblocked_sub_requests`
     /// returns it.
     pub fn block_sub_request(&mut self, sub_request: SubRequest) {
-        self.get_request(&sub_request).blocked_sub_requests.push(sub_request);
+        self.get_request(&sub_request).order.block_sub_request(sub_request);
     }
 
     /// Records that `sub_request` waits for seals, which can take its whole timeout. It then blocks only the updates of
     /// its keys.
     pub fn begin_finality_wait(&mut self, mut sub_request: SubRequest) -> SubRequest {
-        let request = self.get_request(&sub_request);
-        request.awaiting_sub_request_count += 1;
-        sub_request
-            .updates
-            .iter()
-            .for_each(|update| *request.awaited_keys.entry(update.key.to_vec()).or_default() += 1);
+        self.get_request(&sub_request).order.begin_finality_wait(&sub_request.updates);
         sub_request.is_awaiting_finality = true;
         sub_request
     }
@@ -368,49 +341,20 @@ impl OpenRequests {
     }
 
     fn forget_awaited_keys(&mut self, sub_request: &SubRequest) {
-        if !sub_request.is_awaiting_finality {
-            return;
+        if sub_request.is_awaiting_finality {
+            self.get_request(sub_request).order.end_finality_wait(&sub_request.updates);
         }
-        let request = self.get_request(sub_request);
-        request.awaiting_sub_request_count -= 1;
-        for update in sub_request.updates.iter() {
-            *request.awaited_keys.get_mut(update.key).expect("begin_finality_wait has counted the key") -= 1;
-        }
-    }
-
-    /// Removes the updates of the last blocked sub-request that has any to keys for which no sub-request of
-    /// `request_key` waits.
-    fn take_independent_updates(&mut self, request_key: u64) -> Option<SubRequest> {
-        let request = self.requests.get_mut(&request_key).expect("a request outlives its sub-requests");
-        let is_awaited = |key: &[u8]| request.awaited_keys.get(key).is_some_and(|&count| count > 0);
-        let has_independent_update =
-            |sub_request: &SubRequest| sub_request.updates.iter().any(|update| !is_awaited(update.key));
-        let index = request.blocked_sub_requests.iter().rposition(has_independent_update)?;
-        let (mut dependent_offsets, mut independent_offsets) = (Vec::new(), Vec::new());
-        for (update, offset) in request.blocked_sub_requests[index].updates.iter().zip(0..) {
-            if is_awaited(update.key) { &mut dependent_offsets } else { &mut independent_offsets }.push(offset);
-        }
-        let mut sub_request = request.blocked_sub_requests.remove(index);
-        if !dependent_offsets.is_empty() {
-            request.open_sub_request_count -= 1;
-            let dependent = self.select_updates(&sub_request, &dependent_offsets);
-            self.get_request(&sub_request).blocked_sub_requests.insert(index, dependent);
-            sub_request = self.select_updates(&sub_request, &independent_offsets);
-        }
-        Some(sub_request)
     }
 
     /// Refuses the updates that would overtake the retry of an earlier update of their key.
     fn unblock_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
-        let barriers = self.get_request(&sub_request).list_retry_barriers();
+        let request = self.get_request(&sub_request);
+        let barriers = RetryBarriers::from_failures(&request.updates, &request.failures);
         if barriers.is_empty() {
             return self.unblocked_sub_requests.push(sub_request);
         }
         let blocked_offsets = RetryBarrier::list_blocked_offsets(sub_request.updates.iter(), |offset, update| {
-            let is_earlier = |&index: &u32| index < sub_request.get_index(offset);
-            [RetryBarrier::AllUpdates, RetryBarrier::Seals]
-                .into_iter()
-                .find(|&barrier| barriers.get(&(update.key, barrier)).is_some_and(is_earlier))
+            barriers.find_barrier(update.key, sub_request.get_index(offset))
         });
         let offsets =
             Vec::from_iter(sub_request.list_offsets().filter(|offset| blocked_offsets.binary_search(offset).is_err()));
@@ -442,20 +386,13 @@ impl OpenRequests {
         self.forget_awaited_keys(sub_request);
         let request = self.get_request(sub_request);
         request.failures.extend(failures.into_iter().map(|(offset, error)| (sub_request.get_index(offset), error)));
-        request.open_sub_request_count -= 1;
-        if (request.open_sub_request_count - request.awaiting_sub_request_count) as usize
-            > request.blocked_sub_requests.len()
-        {
-            return;
-        }
-        if request.awaiting_sub_request_count > 0 {
-            if let Some(independent) = self.take_independent_updates(sub_request.request) {
-                self.unblock_sub_request(state, outbox, independent);
+        match request.order.resolve_sub_request(&mut request.failures) {
+            NextStep::Wait => {}
+            NextStep::Unblock(unblocked) => self.unblock_sub_request(state, outbox, unblocked),
+            NextStep::Respond => {
+                let request = self.requests.remove(&sub_request.request).expect("a request outlives its sub-requests");
+                self.send_response(state, outbox, request);
             }
-        } else if let Some(blocked) = request.blocked_sub_requests.pop() {
-            self.unblock_sub_request(state, outbox, blocked);
-        } else if let Some(request) = self.requests.remove(&sub_request.request) {
-            self.send_response(state, outbox, request);
         }
     }
 
