@@ -34,6 +34,7 @@ from region_probes import (
     Sample,
     compute_floor_ms,
     compute_percentile,
+    list_ordinary_replicas,
 )
 
 import latchdb
@@ -95,7 +96,7 @@ class Deployment:
             self.directory / "loaded.json",
             self.directory / "bench.json",
         )
-        manifest_path.write_text(json.dumps({"replicas": self.list_replicas(regions)}))
+        manifest_path.write_text(json.dumps({"replicas": list_ordinary_replicas(self.replicas, regions)}))
         dataset = [f"--cluster={manifest_path}", f"--keys={options.keys}"]
         await asyncio.to_thread(run_command, options.binary, "bench", "preload", *dataset)
         preloaded_count = await self.count_acknowledged_updates(regions)

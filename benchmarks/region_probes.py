@@ -42,6 +42,11 @@ def compute_floor_ms(origin: str, reader: str) -> float:
     return min(get_delay_ms(origin, mirror) + get_delay_ms(mirror, reader) for mirror in mirrors)
 
 
+def list_ordinary_replicas(replicas: Sequence[JsonObject], regions: Sequence[str]) -> list[JsonObject]:
+    """Clients connect to no spanning member."""
+    return [replica for replica in replicas if replica["region"] in regions and not replica.get("spanning")]
+
+
 def compute_percentile(samples: Iterable[float], percent: float) -> float:
     ordered = sorted(samples)
     return ordered[math.ceil(percent / 100 * len(ordered)) - 1]
@@ -96,7 +101,7 @@ class Prober:
         return self.clients[-1]
 
     def connect_region(self, region: str) -> latchdb.AsyncClient:
-        return self.connect_replicas(replica for replica in self.replicas if replica["region"] == region)
+        return self.connect_replicas(list_ordinary_replicas(self.replicas, [region]))
 
     async def close_clients(self) -> None:
         await asyncio.gather(*(client.close() for client in self.clients))
@@ -109,8 +114,7 @@ class Prober:
         writers = {region: self.connect_region(region) for region in regions}
         observers = [
             (replica["region"], self.connect_replicas([replica]))
-            for replica in self.replicas
-            if observes and replica["region"] in regions and not replica.get("spanning")
+            for replica in list_ordinary_replicas(self.replicas, regions if observes else [])
         ]
 
         async def complete_sample(sample: Sample) -> Sample:

@@ -245,6 +245,8 @@ class Outages:
         (reply,) = await session.execute_pipeline(replica, [["FILL", key, 0, "a"]], REFUSAL_TIMEOUT_S)
         if get_error_code(reply) not in ("REFUSED", "WRONGREGION"):
             raise ProbeTimeoutError(f"FILL {key} at {replica.name} -> {reply}, expected a refusal")
+        if replica.is_spanning:  # It logs every update in two regions.
+            return
         await self.repeat_until(
             f"an ordinary update at {replica.name}",
             lambda: self.write_ordinary_key(session, replica),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use latchdb_checker::history::{Event, Header, Operation, Outcome, Request, Retirement};
 use latchdb_client::AdminRequest;
+use latchdb_command::SPANNING_REGION_NAME;
 use tokio::task::JoinSet;
 
 use crate::convert::convert_error_code;
@@ -17,6 +18,7 @@ use crate::generator::PlannedUpdate;
 use crate::log::HistoryLog;
 use crate::recorder::{Recorder, lock_mutex};
 use crate::scan::ShardScan;
+use crate::schema::keep_ordinary_keyspaces;
 use crate::session::Session;
 use crate::setup::{announce_phase, install_schema, register_recorder, settle_updates, wait_for_recorders};
 use crate::{WorkloadError, WorkloadOptions, build_schema};
@@ -40,8 +42,12 @@ impl Workload {
         let regions: BTreeSet<_> = endpoints.iter().map(|endpoint| &endpoint.region).collect();
         let connections = regions.into_iter().map(|region| Endpoint::connect_failover(&options, region, &endpoints));
         let failover_endpoints = try_join_all(connections).await?;
-        let home_region = region_lists.into_iter().flatten().min().unwrap_or_default();
-        let schema = build_schema(&options.run_name, &home_region);
+        let mut cluster_regions = BTreeSet::from_iter(region_lists.into_iter().flatten());
+        let has_spanning_members = cluster_regions.remove(SPANNING_REGION_NAME);
+        let mut schema = build_schema(&options.run_name, &cluster_regions.pop_first().unwrap_or_default());
+        if has_spanning_members {
+            schema = keep_ordinary_keyspaces(schema, &options.run_name);
+        }
         let header = Header::new(&schema, options.clock_uncertainty.as_micros() as u64);
         let log = HistoryLog::create(&options.history_path, &header)
             .map_err(|cause| WorkloadError::History { path: options.history_path.clone(), cause })?;
