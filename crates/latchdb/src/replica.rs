@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_client::{CommandError, ErrorCode};
-use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, Status};
+use latchdb_command::SPANNING_REGION_NAME;
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, MemberStatus, Status};
 use latchdb_server::{ClusterDirectory, JoinOptions, ListenConfig, Topology, TopologyReplica};
 
 use crate::bootstrap::print_start_steps;
@@ -132,9 +133,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 );
                 require_confirmation(&warning, &region)?;
             }
-            let requests =
-                [AdminRequest::DrainRegion { region: region.clone() }, AdminRequest::RemoveRegion { region }];
-            removal.send_requests(&connection, &requests)?
+            let requests = [
+                AdminRequest::DrainRegion { region: region.clone() },
+                AdminRequest::RemoveRegion { region: region.clone() },
+            ];
+            let mut spanning_members = connection.get_status()?.members;
+            spanning_members.retain(|member| member.region == SPANNING_REGION_NAME && member.failure_group == region);
+            removal.send_requests(&connection, &requests)?;
+            for MemberStatus { name, .. } in spanning_members {
+                println!("The spanning member {name} remains. To remove it, stop it and run `latchdb replica remove`.");
+            }
         }
         Action::Remove { name, removal } => {
             removal.send_requests(&connection, &[AdminRequest::RemoveReplica { name }])?

@@ -25,6 +25,7 @@ def list_missing_reports(cluster: Cluster) -> list[str]:
         reports[f"metric of {name}"] = cluster.get_metric(name, 'latchdb_region_unreachable{peer_region="eu"}') == 1
     for name in ("eu-1", "eu-spanning"):
         reports[f"keyspaces of {name}"] = cluster.list_refusing_keyspaces(name) == ["duels", "points", "rounds", "wins"]
+    reports["eu-spanning is not routable"] = not cluster.get_status("eu-spanning")["is_routable"]
     return [subject for subject, is_reported in reports.items() if is_reported == IS_CONTROL]
 
 

@@ -130,9 +130,12 @@ impl BackupHeader {
                 && members.iter().all(|member| member.region != *home)
             {
                 let name = &keyspace.name;
-                return Err(StartError::Failed(format!(
-                    "the topology lacks region {home:?}, the home of keyspace {name:?}"
-                )));
+                return Err(StartError::Failed(match keyspace.is_spanning() {
+                    true => {
+                        format!("the topology lacks replicas with spanning = true, which keyspace {name:?} requires")
+                    }
+                    false => format!("the topology lacks region {home:?}, the home of keyspace {name:?}"),
+                }));
             }
         }
         let genesis = Genesis { cluster_id, members, ..self.genesis.clone() };

@@ -29,6 +29,8 @@ pub enum Refusal {
     RegionNotStarted,
     #[strum(to_string = "no replica in another failure group of this region is reachable")]
     NoMirror,
+    #[strum(to_string = "no spanning member in another region is reachable")]
+    NoSpanningMirror,
     #[strum(to_string = "no origin of this region is available, and this replica has not become one yet")]
     NoOrigin,
     #[strum(to_string = "this region has only one failure group left; add replicas in other failure groups")]
@@ -86,7 +88,7 @@ impl Replicator {
         } else if self.origin.is_unmirrored() {
             Some(Refusal::SingleFailureGroup)
         } else if !self.origin.has_mirror(&self.view) {
-            Some(Refusal::NoMirror)
+            Some(if self.view.is_spanning() { Refusal::NoSpanningMirror } else { Refusal::NoMirror })
         } else if self.is_minority_backlog_full() {
             Some(Refusal::MinorityBacklog)
         } else {

@@ -60,7 +60,7 @@ impl Refusal {
             Refusal::Leaving | Refusal::Draining => ReasonCode::ShuttingDown,
             Refusal::CatchingUp => ReasonCode::CatchingUp,
             Refusal::RegionNotStarted => ReasonCode::RegionNotStarted,
-            Refusal::NoMirror => ReasonCode::NoMirror,
+            Refusal::NoMirror | Refusal::NoSpanningMirror => ReasonCode::NoMirror,
             Refusal::NoOrigin => ReasonCode::NoOrigin,
             Refusal::SingleFailureGroup => ReasonCode::SingleFailureGroup,
             Refusal::MinorityBacklog => ReasonCode::MinorityBacklog,
@@ -109,7 +109,8 @@ impl Replicator {
 
     /// Whether a load balancer should send traffic to this replica.
     pub fn is_routable(&self) -> bool {
-        self.readiness.is_routable(self.get_service_level())
+        // The ordinary replicas in its site still accept the updates of other keyspaces.
+        self.readiness.is_routable(self.get_service_level()) && self.find_refusal() != Some(Refusal::NoSpanningMirror)
     }
 
     pub(super) fn update_readiness(&mut self) {

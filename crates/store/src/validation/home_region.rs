@@ -23,12 +23,8 @@ impl Preparation<'_> {
         match (&keyspace.definition.home_region, keyspace.home_region) {
             (None, _) => Ok(()),
             (_, Some(region)) if region == self.context.region => Ok(()),
-            (Some(name), Some(_)) if self.context.is_baseline => {
-                let home = match keyspace.definition.is_spanning() {
-                    true => "at a spanning member".to_owned(),
-                    false => format!("in its home region {name:?}"),
-                };
-                let message = format!("import keyspace {:?} {home}", keyspace.definition.name);
+            (Some(name), Some(_)) if self.context.is_baseline && !keyspace.definition.is_spanning() => {
+                let message = format!("import keyspace {:?} in its home region {name:?}", keyspace.definition.name);
                 Err(CommandError::new_malformed(message).into())
             }
             (_, Some(region)) => Err(ValidationOutcome::Forward(region)),

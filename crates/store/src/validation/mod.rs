@@ -118,7 +118,10 @@ impl<'a> Preparation<'a> {
             }
             false => self.prepare_update(update, target),
         };
-        self.order.record_result((index, update), keyspace, target, &mut result);
+        // The acknowledgements of a baseline must stay in one request with its rows. Their receiver orders them.
+        if !(self.context.is_baseline && matches!(result, Err(ValidationOutcome::Forward(_)))) {
+            self.order.record_result((index, update), keyspace, target, &mut result);
+        }
         result
     }
 
