@@ -42,8 +42,8 @@ therefore has runs of updates with one token each, which is `UpdateTokens`.
 seconds after every partition. Instead, each message of a state delta has its source's highest timestamp, and the receiver's next batch exceeds it. With that, the
 model holds in 7.4 million states of two replicas, and in 50,000 random executions of three.
 
-That timestamp is not stored. A replica that restarts from a checkpoint with a part of a state delta relies on the clock that it takes from
-its peers until the repair ends, and can [reorder finishers](bugs/restart_during_delta_reorders_finishers.md).
+Checkpoints store that timestamp. Without it, a replica that restarted with a part of a state delta relied on the clock of
+its peers, and could [reorder finishers](bugs/restart_during_delta_reorders_finishers.md).
 
 During a replay, an acknowledgement's token omits other regions, one of which may have logged the key's claim. The acknowledgement of a key
 whose position is undecided now has the whole token. This was found by reading, and the model does not have it.

@@ -10,7 +10,6 @@
 **Fix.** A change is final only after every counted origin has applied its proposal. An origin that is behind a token's catalog therefore reads the
 proposals, and refuses that session's updates to a keyspace to which one adds a race.
 
-**Limit.** A minority whose streams were closed before the proposal does not have it, and cannot tell a new race from any other change. It would have
-to refuse every update of such a session, in every keyspace, after any change of the schema or the members. It [accepts them](minority_without_new_race_reorders_finishers.md) instead.
+A minority whose streams were closed before the proposal does not have it, which needed [another fix](minority_without_new_race_reorders_finishers.md).
 
 **Tests.** `races/region_without_new_race_reorders_finishers`.

@@ -1,6 +1,6 @@
 # A second restart of a learner hides that two disks were rolled back
 
-**Found by** the project itself, by reading. An independent tester (a model) wrote its script. The bug is open.
+**Found by** the project itself, by reading. An independent tester (a model) wrote its script.
 
 **Symptom.** An origin and a learner acknowledged 100 wins while the third holder was down, and another region read 99 of them. Both disks were
 rolled back. The learner restarted once more before the third holder returned. `schema seal` then turned the yes into `NEVER` at all six replicas, with no alarm.
@@ -11,9 +11,12 @@ Without the second restart, `logs_lost` is raised, so the rollback is detectable
 at the start is only in memory, as `WitnessSurvey::initial_lengths`. The next process therefore finds no missing batch. Only the origin records a rollback, which
 counts as one lost disk.
 
-**Proposed fix, untried.** For each open stream that names an earlier process, store the length at the first start in `peer_logs`, before the catch-up
-writes anything. Later processes report the greater of that length and what they have since logged as mirrors, until the stream is closed. Change the model first.
+**Fix.** Each checkpoint has a `CheckpointProvenance`, which lists the stored length of every open stream that names an earlier process. The next
+process takes that length instead of the stream's position. The closing model needed no change: its holders already report only what they have logged.
 
-**Rejected by reasoning.** A verdict without the third holder. The origin may have committed with that holder alone, so one old disk and one restart would raise a false alarm.
+| Rejected option | Reason |
+|---|---|
+| Store the lengths in `peer_logs` | The catch-up would have to wait for that write. The checkpoint is what erases the evidence, so keeping it there is atomic. |
+| A verdict without the third holder | The origin may have committed with that holder alone, so one old disk and one restart would raise a false alarm. |
 
-**Tests.** `recovery/restarted_learner_hides_rollback`, which is expected to fail.
+**Tests.** `recovery/restarted_learner_hides_rollback`, `rollback_of_a_learner_is_detected_after_its_catch_up_and_another_restart`.

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use crate::{CommandError, Operation, PackedUpdates, ReasonCode, Update};
+use crate::{CommandError, ErrorCode, Operation, PackedUpdates, ReasonCode, Update};
 
 impl Operation<'_> {
     /// Whether it can close or decide its key, or needs an event that an update of its key can fire. Any two other
@@ -31,7 +31,12 @@ pub const EARLIER_UPDATE_FAILED: CommandError = CommandError::new_refused(
     "an earlier update of the key has failed: retry that one first",
 );
 
-/// The later updates of its key that are refused after an update has had a transient error.
+/// Whether an update can still take effect after `error`. An expired increment needs another writer for that.
+fn is_retryable(error: &CommandError) -> bool {
+    error.code.is_transient() || error.code == ErrorCode::Expired
+}
+
+/// The later updates of its key that are refused after an update has had a retryable error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RetryBarrier {
     /// A `SEAL` would omit the update from the final value.
@@ -44,7 +49,7 @@ impl RetryBarrier {
     /// Returns the barrier of an `operation` that has failed with `error`.
     pub fn from_failure(operation: &Operation<'_>, error: &CommandError) -> Option<RetryBarrier> {
         match operation {
-            _ if !error.code.is_transient() => None,
+            _ if !is_retryable(error) => None,
             // Neither is part of the final value, and a `RULE` succeeds only after the `SEAL`.
             Operation::FeedAck { .. } | Operation::Rule(_) => None,
             Operation::Seal | Operation::Fill { .. } => Some(RetryBarrier::AllUpdates),
@@ -79,7 +84,7 @@ pub struct RetryBarriers<'a> {
 impl<'a> RetryBarriers<'a> {
     /// `failures` has indexes into `updates`, in any order.
     pub fn from_failures(updates: &'a PackedUpdates, failures: &[(u32, CommandError)]) -> RetryBarriers<'a> {
-        let failures = failures.iter().filter(|failure| failure.1.code.is_transient());
+        let failures = failures.iter().filter(|failure| is_retryable(&failure.1));
         let errors = BTreeMap::from_iter(failures.map(|(index, error)| (*index, error)));
         let mut first_indexes = BTreeMap::new();
         for (update, index) in updates.iter().zip(0..errors.keys().last().map_or(0, |last| last + 1)) {

@@ -31,7 +31,14 @@ fn build_first_batch(descriptor: Descriptor, admitted: Vec<Descriptor>) -> Entry
 
 fn build_close(descriptor: Descriptor, length: u64) -> Entry {
     let successor = Some(build_descriptor(descriptor.stream.get_origin().0, descriptor.generation + 1));
-    Entry::Close(Box::new(Close { descriptor, length, successor, loss: None, admitted: Vec::new() }))
+    Entry::Close(Box::new(Close {
+        descriptor,
+        length,
+        successor,
+        loss: None,
+        is_unverified: false,
+        admitted: Vec::new(),
+    }))
 }
 
 /// Applies each of `entries` in a turn of its own. Returns the mean time in microseconds.

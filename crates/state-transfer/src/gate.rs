@@ -5,7 +5,7 @@
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_replication::Micros;
-use latchdb_stream::get_urgent_alias;
+use latchdb_stream::{get_close_alias, get_urgent_alias};
 
 use crate::host::Host;
 use crate::position::SnapshotPosition;
@@ -71,9 +71,16 @@ pub(crate) fn count_missing_entries<'a>(
             return 0;
         }
         let Some(snapshot) = find_snapshot(host.get_membership().get_stream_region(id)) else { return last - applied };
+        // The alias of an unverified `Close` accompanies the position of the last batch.
+        let (closed, length) = (get_close_alias(id), visible.get_sequence(get_close_alias(id)));
+        if host.get_replicator().has_entry(closed, length + 1)
+            || snapshot.streams.iter().any(|state| state.descriptor.stream == closed && state.close.is_some())
+        {
+            return 0;
+        }
         let streams = [id, get_urgent_alias(id)];
         let state = snapshot.streams.iter().find(|state| streams.contains(&state.descriptor.stream));
-        // A lossy `Close` appears only in `visible`, under an alias.
+        // A stale stream appears only in `visible`, under an alias.
         let adopted = state.map_or_else(|| snapshot.visible.get_sequence(id), |state| state.sequence).max(applied);
         let is_received =
             |&sequence: &u64| streams.iter().any(|&stream| host.get_replicator().has_entry(stream, sequence));

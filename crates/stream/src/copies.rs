@@ -270,7 +270,8 @@ mod tests {
         let StreamState { descriptor, sequence: length, .. } = *table.list_open_streams(RegionId(0)).next().unwrap();
         let generation = descriptor.generation + 1;
         let next = Descriptor { stream: StreamId::new(ReplicaId(0), generation), generation, ..descriptor };
-        let close = Close { descriptor, length, successor: Some(next), loss: None, admitted: Vec::new() };
+        let close =
+            Close { descriptor, length, successor: Some(next), loss: None, is_unverified: false, admitted: Vec::new() };
         table.apply_entry(&Entry::Close(close.into()), membership);
         let control = Control { descriptor: Some(next), admitted: Vec::new(), retired: vec![descriptor.stream] };
         let batch = Batch {

@@ -121,12 +121,17 @@ pub struct Close {
     pub successor: Option<Descriptor>,
     /// Why committed batches may have followed `length`, if they may.
     pub loss: Option<Loss>,
+    /// Whether `length` rests on the disks of restarted holders, so that an undetected rollback may have shortened the
+    /// stream. A `Close` with a `loss`, of a genesis stream, or from before wire version 6 is never marked.
+    pub is_unverified: bool,
     /// The streams of the same region that lost entries may have named. Like the successor, they inherit this stream's
     /// bounds, so that finality waits for their updates.
     pub admitted: Vec<Descriptor>,
 }
 
 impl Close {
+    /// The wire version that introduces `is_unverified`.
+    pub const UNVERIFIED_WIRE_VERSION: u16 = 6;
     /// The approximate size in memory, without `admitted`. Replicas of all releases add it to a stream's byte count.
     const OVERHEAD_BYTES: usize = 152;
 
@@ -170,6 +175,8 @@ enum EncodedEnding {
     Lossy(Loss, Option<Descriptor>),
     /// Since wire version 5.
     Admitting(Option<Loss>, Option<Descriptor>, Vec<Descriptor>),
+    /// Since wire version 6.
+    Unverified(Option<Descriptor>),
 }
 
 impl From<Close> for EncodedClose {
@@ -178,6 +185,7 @@ impl From<Close> for EncodedClose {
             (loss, successor) if !close.admitted.is_empty() => {
                 EncodedEnding::Admitting(loss, successor, close.admitted)
             }
+            (None, successor) if close.is_unverified => EncodedEnding::Unverified(successor),
             (None, None) => EncodedEnding::NoSuccessor,
             (None, Some(successor)) => EncodedEnding::Successor(successor),
             (Some(loss), successor) => EncodedEnding::Lossy(loss, successor),
@@ -188,13 +196,15 @@ impl From<Close> for EncodedClose {
 
 impl From<EncodedClose> for Close {
     fn from(EncodedClose(descriptor, length, ending): EncodedClose) -> Close {
+        let is_unverified = matches!(ending, EncodedEnding::Unverified(_));
         let (loss, successor, admitted) = match ending {
+            EncodedEnding::Unverified(successor) => (None, successor, Vec::new()),
             EncodedEnding::NoSuccessor => (None, None, Vec::new()),
             EncodedEnding::Successor(successor) => (None, Some(successor), Vec::new()),
             EncodedEnding::Lossy(loss, successor) => (Some(loss), successor, Vec::new()),
             EncodedEnding::Admitting(loss, successor, admitted) => (loss, successor, admitted),
         };
-        Close { descriptor, length, successor, loss, admitted }
+        Close { descriptor, length, successor, loss, is_unverified, admitted }
     }
 }
 

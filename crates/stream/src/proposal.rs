@@ -83,7 +83,14 @@ impl Proposal {
     /// No other proposal for `descriptor` has used `ballot`.
     pub fn new(ballot: Ballot, quorum: Quorum, descriptor: Descriptor) -> Proposal {
         let value = CloseValue {
-            close: Close { descriptor, length: 0, successor: None, loss: None, admitted: Vec::new() },
+            close: Close {
+                descriptor,
+                length: 0,
+                successor: None,
+                loss: None,
+                is_unverified: false,
+                admitted: Vec::new(),
+            },
             tail: Vec::new(),
         };
         Proposal {
@@ -209,6 +216,13 @@ impl Proposal {
         ProposalStep::SendRequest
     }
 
+    /// Sets `Close::is_unverified` from the promises. Call it before `propose_successor`, if the wire version allows that.
+    pub fn mark_unverified_length(&mut self) {
+        let original_count = self.votes.values().filter(|&&is_original| is_original).count();
+        let close = &mut self.value.close;
+        close.is_unverified = original_count < 2 && close.loss.is_none() && !close.descriptor.is_genesis();
+    }
+
     /// Follows `ProposalStep::SelectSuccessor`. `build_request` then has a new result.
     pub fn propose_successor(&mut self, membership: &Membership, successor: Option<Descriptor>) {
         let descriptor = self.value.close.descriptor;
@@ -265,7 +279,14 @@ mod tests {
         for (length, expected) in [(5, ProposalStep::Withdraw), (4, ProposalStep::SelectSuccessor)] {
             let mut proposal = Proposal::new_superseding(
                 ballot,
-                Close { descriptor, length: 5, successor: None, loss: None, admitted: Vec::new() },
+                Close {
+                    descriptor,
+                    length: 5,
+                    successor: None,
+                    loss: None,
+                    is_unverified: false,
+                    admitted: Vec::new(),
+                },
             );
             let promise = Promise {
                 stream,
@@ -293,8 +314,14 @@ mod tests {
             holders,
         });
         members[..2].iter().for_each(|&lost| assert!(membership.remove_member(lost)));
-        let close =
-            Close { descriptor, length: 0, successor: Some(accepted_successor), loss: None, admitted: Vec::new() };
+        let close = Close {
+            descriptor,
+            length: 0,
+            successor: Some(accepted_successor),
+            loss: None,
+            is_unverified: false,
+            admitted: Vec::new(),
+        };
         let ballot = Ballot { round: 3, ..Ballot::default() };
         let promise = Box::new(Promise {
             stream: descriptor.stream,

@@ -19,7 +19,7 @@ use latchdb_command::{RegionId, ReplicaId, StreamId, Timestamp};
 pub use self::finality::BlockingStream;
 pub use self::forgotten::StreamIdSet;
 pub(crate) use self::frontiers::FORGOTTEN_SEQUENCE;
-pub use self::frontiers::get_urgent_alias;
+pub use self::frontiers::{get_close_alias, get_urgent_alias};
 pub use self::merging::{RegionReport, RegionState, RegionSurvey};
 pub use self::state::{StreamState, are_valid_streams};
 use crate::counted::CountedStreams;
@@ -125,8 +125,8 @@ impl StreamTable {
             Some(state) if sequence <= state.get_batch_count() => BatchOutcome::Applied,
             Some(state) if state.close.is_some() => BatchOutcome::Discarded,
             None if self.is_forgotten(stream) => BatchOutcome::Forgotten,
-            // The alias of a lossy `Close` reaches a barrier through the positions of a state delta.
-            None if self.has_lossy_close_alias(stream) => BatchOutcome::Discarded,
+            // The alias of a `Close` reaches a barrier through the positions of a state delta.
+            None if self.is_applied_close_alias(stream) => BatchOutcome::Discarded,
             _ => BatchOutcome::Undecided,
         }
     }

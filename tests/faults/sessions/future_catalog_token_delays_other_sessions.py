@@ -35,6 +35,7 @@ async def measure_latencies(cluster: Cluster, token: str) -> list[float]:
             other_update = asyncio.create_task(client.create_session(token).tally_event("wins:eve", f"match-{index}"))
             await asyncio.create_task(client.create_session().tally_event("wins:ada", f"match-{index}"))
             latencies.append(round(time.monotonic() - start_time, 2))
+            other_update.cancel()  # It is refused, and would be retried until its timeout.
             await asyncio.gather(other_update, return_exceptions=True)
     return latencies
 

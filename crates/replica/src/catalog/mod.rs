@@ -88,6 +88,11 @@ impl CatalogChange {
         matches!(self, CatalogChange::Activate { changes, .. } if are_finishing_seals(changes))
     }
 
+    fn is_voter_change(&self) -> bool {
+        use CatalogChange::{BeginTieLoserChange, BeginVoterChange, FinishVoterChange};
+        matches!(self, BeginVoterChange { .. } | BeginTieLoserChange { .. } | FinishVoterChange(_))
+    }
+
     /// A `FinishMove` can follow a `Void` without another barrier.
     fn may_finish_move(&self) -> bool {
         match self {
@@ -140,6 +145,8 @@ pub(crate) struct Catalog {
     voters: BTreeMap<RegionId, Voters>,
     /// Increases whenever `members` changes.
     member_version: usize,
+    /// The number of changes of the voters that follow the last other change.
+    trailing_voter_change_count: u32,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
     is_restored: bool,
     /// 0 until the first `ActivateWireVersion`.
@@ -210,6 +217,11 @@ impl Catalog {
             store.apply_schema_change(&change).map_err(describe_schema_error)?;
         }
         Ok((catalog, membership, store))
+    }
+
+    /// Returns the version for session tokens. No answer depends on the voters, which a partition changes by itself.
+    pub fn get_session_version(&self) -> u32 {
+        self.get_version() - self.trailing_voter_change_count
     }
 
     pub fn get_version(&self) -> u32 {
@@ -427,6 +439,8 @@ impl Catalog {
     /// validated it against the same catalog; one that is invalid nevertheless has the same effect everywhere.
     pub fn apply_change(&mut self, change: CatalogChange, store: &mut Store) -> Vec<(RegionId, String)> {
         let mut added_members = Vec::new();
+        self.trailing_voter_change_count =
+            if change.is_voter_change() { self.trailing_voter_change_count + 1 } else { 0 };
         match &change {
             CatalogChange::Void | CatalogChange::HoldSeals => {}
             CatalogChange::Schema(changes) => apply_schema_changes(changes, store),
@@ -518,17 +532,22 @@ pub(crate) fn is_key_filled(store: &mut Store, key: &[u8]) -> bool {
     matches!(answer, Some(Ok(Answer::Filled(indexes))) if !indexes.is_empty())
 }
 
-/// Returns the version and the keyspace of each race that a proposal for a catalog after `version` adds.
-pub(crate) fn list_proposed_races(store: &Store, version: u32) -> Vec<(u32, String)> {
+/// Returns the version and the keyspace of each race that a proposal for a catalog after `version` adds. The last
+/// item has the first version without a proposal in `store`, and no keyspace, since it may add a race to any.
+pub(crate) fn list_possible_races(store: &Store, version: u32) -> Vec<(u32, Option<String>)> {
     let mut races = Vec::new();
     let proposals = (version + 1..).map(|version| (version, store.list_catalog_values(&format_catalog_key(version))));
-    for (version, values) in proposals.take_while(|(_, values)| !values.is_empty()) {
+    for (version, values) in proposals {
+        if values.is_empty() {
+            races.push((version, None));
+            break;
+        }
         // Several proposals for one version are void.
         let [value] = &values[..] else { continue };
         let Ok(CatalogChange::Schema(changes)) = postcard::from_bytes(value) else { continue };
         races.extend(changes.windows(2).filter_map(|pair| match pair {
             [SchemaChange::AddTrigger { keyspace, .. }, SchemaChange::LimitTrigger { .. }] => {
-                Some((version, keyspace.clone()))
+                Some((version, Some(keyspace.clone())))
             }
             _ => None,
         }));

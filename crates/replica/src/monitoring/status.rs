@@ -81,9 +81,12 @@ fn describe_restart_blocker(state: &ReplicatedState, loss_tracker: &DiskLossTrac
         Some(format!("{name} has yet to replace its streams, which could not reveal a rollback of its disk"))
     } else if let Some(name) = loss_tracker.find_uncopied_peer(state).map(|peer| state.get_member_name(peer)) {
         Some(format!("this replica has yet to record in peer_logs that it has copied the log of {name}"))
+    } else if !replicator.is_majority_without_self() {
+        Some("the other replicas of this region are no majority of its voters".to_owned())
     } else {
-        (!replicator.is_majority_without_self())
-            .then(|| "the other replicas of this region are no majority of its voters".to_owned())
+        (replicator.is_awaiting_voter_change()).then(|| {
+            "the running members are not the voters yet, and every majority needs one failure group".to_owned()
+        })
     }
 }
 

@@ -76,10 +76,11 @@ impl LaggingQuery {
     /// Returns why the request is refused, unless it may keep waiting until `lag_until`.
     pub fn find_refusal(&self, state: &ReplicatedState, lag_until: Micros) -> Option<&'static str> {
         let table = state.get_table();
-        // Only a forced close can end a stream before a batch that some replica has applied.
+        // Only a forced close or a rollback can end a stream before a batch that some replica has applied.
         let is_lost = |(id, sequence)| {
             table.resolve_stream(id).is_some_and(|stream| stream.close.is_some())
                 || table.is_stale_position(id, sequence)
+                || table.is_rolled_back_position(id, sequence)
         };
         if self.find_missing_position(state).is_some_and(is_lost) {
             Some("the session token covers updates that were lost with destroyed disks: start a new session")

@@ -11,7 +11,7 @@ use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use super::bulk_queue::BulkQueue;
-use crate::catalog::list_proposed_races;
+use crate::catalog::list_possible_races;
 use crate::updates::ObservedPositions;
 
 const ALIAS_STREAM_WIRE_VERSION: u16 = 5;
@@ -119,10 +119,12 @@ impl OpenBatch<'_> {
         let is_token_applied = self.observed_positions.build_token_test(tokens);
         context.is_token_applied = &is_token_applied;
         let has_newer_catalog = tokens.iter_tokens().any(|token| token.catalog_version > self.catalog_version);
-        let races = if has_newer_catalog { list_proposed_races(self.store, self.catalog_version) } else { Vec::new() };
+        let races = if has_newer_catalog { list_possible_races(self.store, self.catalog_version) } else { Vec::new() };
         let may_lack_race = |offset, keyspace: &str| {
             let token_version = tokens.find_token(offset).map_or(0, |token| token.catalog_version);
-            races.iter().any(|(version, name)| *version <= token_version && name == keyspace)
+            races
+                .iter()
+                .any(|(version, name)| *version <= token_version && name.as_ref().is_none_or(|name| name == keyspace))
         };
         context.may_lack_race = if races.is_empty() { None } else { Some(&may_lack_race) };
         let is_behind_sender = after.is_some_and(|frontier| !self.table.dominates(frontier));

@@ -20,7 +20,7 @@ impl ReplicatedState {
             cluster_id: self.get_cluster_id(),
             // A state delta brings only a part of the unapplied batches, so this state does not cover such a token.
             issuer: if self.unapplied_positions.is_empty() { self.issuer } else { 0 },
-            catalog_version: self.catalog.get_version(),
+            catalog_version: self.catalog.get_session_version(),
             frontier: self.get_session_frontier(),
         });
         self.token = Some((version, token.clone()));

@@ -253,6 +253,7 @@ mod tests {
                 length: 0,
                 successor: None,
                 loss: None,
+                is_unverified: false,
                 admitted: Vec::new(),
             }))],
         )

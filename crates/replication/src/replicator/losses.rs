@@ -267,7 +267,14 @@ mod tests {
             let holders = [0, 1, 2]
                 .map(|index| Holder { replica: ReplicaId(index), incarnation: incarnations[usize::from(index)] });
             let descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 7), generation: 1, holders };
-            let close = Close { descriptor, length: 5, successor: None, loss: None, admitted: Vec::new() };
+            let close = Close {
+                descriptor,
+                length: 5,
+                successor: None,
+                loss: None,
+                is_unverified: false,
+                admitted: Vec::new(),
+            };
             replicator.held.apply_record(Record::Close(Box::new(close)));
             replicator.run_timers();
             assert_eq!(replicator.closer.list_open_streams().any(|open| *open == descriptor), expected, "{holders:?}");

@@ -285,7 +285,11 @@ impl Replicator {
     /// Joins the table `streams` of a snapshot into this one in `region`, and reports that as a loss.
     pub(super) fn merge_streams(&mut self, streams: &[StreamState], region: RegionId) {
         tracing::warn!(region = region.0, "merged two states that each had batches which no log has");
-        let merged = self.view.table.merge_streams(streams, region);
+        let collected = self.merging.collected.get(&region);
+        let merged = self.view.table.merge_streams(streams, region, |range| {
+            collected
+                .is_some_and(|batches| batches.list_batches(range).count() as u64 > range.1.end() - range.1.start())
+        });
         let lost = Descriptor::new_recovery_dependency(&self.view.membership, region, self.random.random());
         self.view.table.adopt_streams(&merged, RegionSet::from_iter([region]));
         self.view

@@ -365,6 +365,7 @@ mod tests {
                 length: 3,
                 successor: None,
                 loss: None,
+                is_unverified: false,
                 admitted: Vec::new(),
             });
         }
@@ -379,8 +380,14 @@ mod tests {
         replicator.set_wire_version(5);
         let (stream, mut prepare) = (descriptor.stream, build_prepare(descriptor, vec![ReplicaId(0)], false));
         if let Message::Request(Request::Prepare { forced: Some(forced), .. }) = &mut prepare {
-            let close =
-                latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None, admitted: Vec::new() };
+            let close = latchdb_stream::Close {
+                descriptor,
+                length: 3,
+                successor: None,
+                loss: None,
+                is_unverified: false,
+                admitted: Vec::new(),
+            };
             forced.unapplied_close = Some(close);
         }
         replicator.handle_message(PEER, prepare);
@@ -411,7 +418,14 @@ mod tests {
         let (mut replicator, genesis) = build_holder();
         let mut descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 1), generation: 1, ..genesis };
         descriptor.holders[0].incarnation = 1;
-        let close = latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None, admitted: Vec::new() };
+        let close = latchdb_stream::Close {
+            descriptor,
+            length: 3,
+            successor: None,
+            loss: None,
+            is_unverified: false,
+            admitted: Vec::new(),
+        };
         assert!(replicator.replay_record(Record::Close(close.into())));
         for (now, removed) in [(crate::SECOND, vec![]), (2 * crate::SECOND, vec![ReplicaId(0)])] {
             replicator.remove_members(&removed);
@@ -426,7 +440,14 @@ mod tests {
         let (mut replicator, genesis) = build_holder();
         let mut descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 1), generation: 1, ..genesis };
         descriptor.holders[0].incarnation = 1;
-        let close = latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None, admitted: Vec::new() };
+        let close = latchdb_stream::Close {
+            descriptor,
+            length: 3,
+            successor: None,
+            loss: None,
+            is_unverified: false,
+            admitted: Vec::new(),
+        };
         assert!(replicator.replay_record(Record::Close(close.into())));
         for (removed, start) in [(ReplicaId(0), 0), (PEER, 10)] {
             assert!(!replicator.get_table().is_closed(descriptor.stream));

@@ -29,3 +29,16 @@ impl Replicator {
         self.load_inherited_lengths(provenance.stored_lengths);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::replicator::testing::build_replicator;
+
+    #[test]
+    fn next_process_issues_timestamps_above_those_of_a_partial_state_delta() {
+        let [mut earlier, mut later] = [(); 2].map(|()| build_replicator(&[3]));
+        earlier.observe_delta_timestamp(1 << 40);
+        later.load_checkpoint_provenance(earlier.build_checkpoint_provenance());
+        assert!(later.origin.clock.get_next_timestamp(0) > 1 << 40);
+    }
+}

@@ -106,10 +106,14 @@ impl Replicator {
     }
 
     fn run_minority_copier(&mut self, has_majority: bool) {
-        if has_majority {
+        let (view, log_limit_bytes) = (&self.view, self.view.settings.log_limit_bytes);
+        if view.membership.is_strict_majority(view.region, |member| view.is_live(member)) {
             self.minority_copier.expire_batches(&self.view);
         } else if self.has_probed_peers() && self.disk.is_log_working() {
-            self.minority_copier.write_copies(&self.view, &mut self.outbox, &mut self.held);
+            // The rest of the log is reserved for commits, which `minority_backlog_bytes` does not bound for the winner of a tie.
+            let limit_bytes = log_limit_bytes / 4 * if has_majority { 1 } else { 3 };
+            let (outbox, held, disk) = (&mut self.outbox, &mut self.held, &mut self.disk);
+            self.minority_copier.write_copies(view, &self.cache, limit_bytes, outbox, held, disk);
         }
     }
 

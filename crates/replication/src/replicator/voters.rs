@@ -90,12 +90,14 @@ impl Replicator {
         if is_single_failure { SINGLE_FAILURE_DELAY } else { TIE_BREAKER_DELAY }
     }
 
-    /// Whether the votes of removed members keep this region from losing a failure group.
+    /// Whether this region cannot lose a failure group yet, because removed members have votes or running ones have none.
     pub fn is_awaiting_voter_change(&self) -> bool {
         let (membership, region) = (&self.view.membership, self.view.region);
-        let mut voters = membership.get_voters(region).into_iter().flat_map(|voters| &voters.current);
+        let Some(Voters { current: voters, .. }) = membership.get_voters(region) else { return false };
+        let lacks_vote = |member: &ReplicaId| !voters.contains(member) && self.view.is_live(*member);
         let is_needed = |group: &Vec<ReplicaId>| !membership.is_majority(region, |member| !group.contains(&member));
-        voters.any(|&voter| !membership.is_member(voter))
+        (voters.iter().any(|&voter| !membership.is_member(voter))
+            || membership.get_region_members(region).iter().any(lacks_vote))
             && membership.list_failure_groups(region).iter().any(is_needed)
     }
 

@@ -40,6 +40,18 @@ impl StreamTable {
         !self.indexes.contains_key(&stream) && self.find_forgotten_region(stream).is_some()
     }
 
+    /// Returns the length of `stream` if its `Close` is unverified, even if the stream is forgotten.
+    pub(super) fn find_unverified_length(&self, stream: StreamId) -> Option<u64> {
+        match self.get_stream(stream) {
+            Some(state) => state.close.as_ref().filter(|close| close.is_unverified).map(|close| close.length),
+            None => self
+                .get_forgotten_streams(self.find_forgotten_region(stream)?)?
+                .unverified_lengths
+                .get(&stream)
+                .copied(),
+        }
+    }
+
     /// Returns the forgotten streams of each region that has any.
     pub fn list_forgotten_sets(&self) -> impl Iterator<Item = &StreamIdSet> {
         self.list_regions().filter_map(|region| Some(&self.get_forgotten_streams(region)?.ids))
@@ -143,6 +155,8 @@ impl StreamTable {
         }
         let mut forgotten = self.get_forgotten_streams(region).cloned().unwrap_or_default();
         streams.iter().for_each(|&stream| forgotten.ids.insert_stream(stream));
+        let lengths = streams.iter().filter_map(|&stream| Some((stream, self.find_unverified_length(stream)?)));
+        forgotten.unverified_lengths.extend(lengths);
         self.add_roots(&mut forgotten, &streams);
         self.bypass_successors(&mut forgotten, &streams);
         let genesis_index = self.genesis_indexes[usize::from(region.0)];

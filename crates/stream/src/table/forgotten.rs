@@ -15,6 +15,9 @@ pub(super) struct ForgottenStreams {
     pub roots: BTreeMap<StreamId, [Option<StreamBounds>; 2]>,
     /// For each forgotten successor of a remaining stream, the first remaining stream on its chain of successors.
     pub successors: BTreeMap<StreamId, StreamId>,
+    /// The length of each stream whose `Close` was unverified. `EncodedEnding` stores it.
+    #[serde(skip)]
+    pub unverified_lengths: BTreeMap<StreamId, u64>,
 }
 
 /// An exact set. A process gives its streams consecutive IDs, so they take one range.

@@ -8,9 +8,9 @@ use crate::stream_map::StreamMap;
 /// The position of a forgotten stream. No message may carry it, since a receiver would take its batches as committed.
 pub(crate) const FORGOTTEN_SEQUENCE: u64 = 1 << 62;
 
-/// Returns the ID under which session tokens name the lossy `Close` of `stream`, and conversely. No stream has that
-/// ID; see `is_unused_id`.
-fn get_close_alias(stream: StreamId) -> StreamId {
+/// Returns the ID under which session tokens name the lossy or unverified `Close` of `stream`, and conversely. No stream
+/// has that ID; see `is_unused_id`.
+pub fn get_close_alias(stream: StreamId) -> StreamId {
     StreamId(stream.0 ^ (1 << 35))
 }
 
@@ -38,17 +38,17 @@ impl StreamTable {
         self.is_forgotten(id) || self.is_forgotten(get_urgent_alias(id))
     }
 
-    /// An urgent or stale alias has the sequence of its stream. The alias of a lossy `Close` is at 1 once that is applied.
+    /// An urgent or stale alias has the sequence of its stream. The alias of a `Close` is at 1 once that is applied.
     pub fn get_sequence(&self, stream: StreamId) -> u64 {
         match self.resolve_stream(stream) {
             Some(state) => state.sequence,
             None if self.is_forgotten_id(stream) => FORGOTTEN_SEQUENCE,
-            None => self.has_lossy_close_alias(stream).into(),
+            None => self.is_applied_close_alias(stream).into(),
         }
     }
 
-    pub(super) fn has_lossy_close_alias(&self, id: StreamId) -> bool {
-        self.get_close(get_close_alias(id)).is_some_and(|close| close.loss.is_some())
+    pub(super) fn is_applied_close_alias(&self, id: StreamId) -> bool {
+        self.is_closed(get_close_alias(id))
     }
 
     /// Whether a new stream may have the ID `stream`: it is not that of a known stream, or an alias of one.
@@ -76,11 +76,23 @@ impl StreamTable {
             })
     }
 
+    /// Whether `sequence`, from a session frontier, is that of a batch beyond an unverified `Close`, which only an undetected
+    /// rollback can have lost.
+    pub fn is_rolled_back_position(&self, id: StreamId, sequence: u64) -> bool {
+        let length = match self.resolve_stream(id) {
+            Some(state) if state.close.is_none() => None,
+            Some(state) => self.find_unverified_length(state.descriptor.stream),
+            None => self.find_unverified_length(id).or_else(|| self.find_unverified_length(get_urgent_alias(id))),
+        };
+        length.is_some_and(|length| sequence > length)
+    }
+
     /// Whether this table has every batch that `sequence`, from a session frontier, covers or implies.
     pub fn covers_session_position(&self, stream: StreamId, sequence: u64) -> bool {
         self.get_sequence(stream) >= sequence
             && !self.is_lost_position(stream, sequence)
             && !self.is_stale_position(stream, sequence)
+            && !self.is_rolled_back_position(stream, sequence)
     }
 
     /// Whether `sequence`, from an expanded frontier, includes the `Close` of `stream`.
@@ -93,15 +105,21 @@ impl StreamTable {
         self.list_active_streams().map(StreamState::get_position).collect()
     }
 
-    /// Returns the frontier for a session token. A lossy `Close` may have the sequence of a lost batch that some session
-    /// has seen, so it appears under an alias instead. So does a stale stream.
+    /// Returns the frontier for a session token. A lossy or unverified `Close` may have the sequence of a lost batch that
+    /// some session has seen, so it appears under an alias instead. So does a stale stream.
     pub fn get_session_frontier(&self) -> Frontier {
         let get_position = |state: &StreamState| match &state.close {
             Some(close) if close.loss.is_some() => (get_close_alias(state.descriptor.stream), 1),
             _ if state.first_stale_sequence.is_some() => (get_stale_alias(state.descriptor.stream), state.sequence),
             _ => (state.descriptor.stream, state.sequence),
         };
-        self.list_active_streams().map(get_position).collect()
+        let list_positions = |state: &StreamState| {
+            let (id, sequence) = get_position(state);
+            let unverified = state.close.as_ref().filter(|close| close.is_unverified);
+            let close_position = unverified.map(|close| (get_close_alias(close.descriptor.stream), 1));
+            close_position.into_iter().chain([(id, unverified.map_or(sequence, |close| close.length))])
+        };
+        self.list_active_streams().flat_map(list_positions).collect()
     }
 
     /// Returns the position of every stream that is not forgotten.

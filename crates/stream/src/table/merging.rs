@@ -7,6 +7,9 @@
 //!
 //! If no two states allow that, the others first add a merge dependency. None of those can then adopt the result before
 //! it is merged too.
+//!
+//! A session may have read the exact sum from a process that had both sides, and has ended. If each side has updates that
+//! no batch supplies, the excess of one side therefore becomes stale. Every token that remains valid is within the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -24,6 +27,7 @@ use crate::watermark::StreamBounds;
 const MAX_SAMPLE_SIZE: usize = 256;
 
 type Position = (StreamId, u64);
+type BatchRange = (StreamId, RangeInclusive<u64>);
 
 /// The streams of one region in one table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,12 +83,27 @@ impl RegionState {
     }
 
     /// Returns the batches that this state has applied, and `other` has not, except those of forgotten streams.
-    pub fn list_excess_batches(&self, other: &RegionState) -> impl Iterator<Item = (StreamId, RangeInclusive<u64>)> {
+    pub fn list_excess_batches(&self, other: &RegionState) -> impl Iterator<Item = BatchRange> {
         self.states.iter().filter_map(|state| {
             let stream = state.descriptor.stream;
             let sequences = other.get_sequence(stream).checked_add(1)?..=state.get_batch_count().min(state.sequence);
             (!sequences.is_empty()).then_some((stream, sequences))
         })
+    }
+
+    /// Whether this state may have an update that `other` lacks, in a range for which `has_batches` is false.
+    fn has_unavailable_updates(&self, other: &RegionState, has_batches: impl Fn(&BatchRange) -> bool) -> bool {
+        let has_updates = |stream| {
+            let [own, other] =
+                [self, other].map(|state| state.find_stream(stream).map_or(0, StreamState::get_update_timestamp));
+            own > other
+        };
+        self.list_excess_batches(other).any(|range| has_updates(range.0) && !has_batches(&range))
+            || self.find_forgotten().is_some_and(|forgotten| {
+                let empty = StreamIdSet::default();
+                let mut excess = forgotten.ids.list_difference(other.find_forgotten().map_or(&empty, |own| &own.ids));
+                excess.any(|stream| other.find_stream(stream).is_none_or(|state| state.close.is_none()))
+            })
     }
 
     /// Lowers the positions of `frontier` that this state has not applied. A state with a merge dependency may have
@@ -238,7 +257,13 @@ fn count_region_bytes<'a>(streams: impl IntoIterator<Item = &'a StreamState>, re
 
 impl StreamTable {
     /// Returns the table `streams` of a snapshot, in which `region` has every entry of this table too.
-    pub fn merge_streams(&self, streams: &[StreamState], region: RegionId) -> Vec<StreamState> {
+    /// `has_batches` tells whether the counters were completed with a range of batches.
+    pub fn merge_streams(
+        &self,
+        streams: &[StreamState],
+        region: RegionId,
+        has_batches: impl Fn(&BatchRange) -> bool,
+    ) -> Vec<StreamState> {
         let inputs = [streams, &self.streams].map(|streams| RegionState::select(streams, region));
         let mut merged = BTreeMap::from_iter(streams.iter().map(|state| (state.descriptor.stream, state.clone())));
         for own in self.streams.iter().filter(|own| own.region == region) {
@@ -247,9 +272,23 @@ impl StreamTable {
                 state.clone_from(own);
             }
         }
+        let pairs = [(&inputs[0], &inputs[1]), (&inputs[1], &inputs[0])];
+        if pairs.iter().all(|(input, other)| input.has_unavailable_updates(other, &has_batches)) {
+            let [first, second] = pairs.map(|(input, other)| Vec::from_iter(input.list_excess_batches(other)));
+            for (stream, sequences) in std::cmp::min_by_key(first, second, Vec::len) {
+                if let Some(state) = merged
+                    .get_mut(&stream)
+                    .filter(|state| !state.descriptor.is_genesis() && !state.descriptor.is_placeholder())
+                {
+                    state.first_stale_sequence =
+                        state.first_stale_sequence.into_iter().chain([*sequences.start()]).min();
+                }
+            }
+        }
         let mut forgotten = ForgottenStreams::default();
         for input in inputs.iter().filter_map(RegionState::find_forgotten) {
             forgotten.ids.insert_streams(&input.ids);
+            forgotten.unverified_lengths.extend(&input.unverified_lengths);
             for (&root, inherited) in &input.roots {
                 for (lowest, bounds) in forgotten.roots.entry(root).or_default().iter_mut().zip(inherited) {
                     *lowest = lowest.iter().chain(bounds).copied().reduce(StreamBounds::meet);

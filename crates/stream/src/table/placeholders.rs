@@ -47,7 +47,14 @@ impl Close {
     /// Every replica that finds `stream` lost builds the same `Close`, so it needs no ballot.
     pub fn new_lost_stream(stream: StreamId) -> Close {
         let descriptor = Descriptor::new_placeholder(stream);
-        Close { descriptor, length: 0, successor: None, loss: Some(Loss::Detected), admitted: Vec::new() }
+        Close {
+            descriptor,
+            length: 0,
+            successor: None,
+            loss: Some(Loss::Detected),
+            is_unverified: false,
+            admitted: Vec::new(),
+        }
     }
 }
 
@@ -55,7 +62,14 @@ impl StreamState {
     pub fn new_recovery_dependency(descriptor: Descriptor, region: RegionId) -> StreamState {
         StreamState {
             sequence: RECOVERY_DEPENDENCY_SEQUENCE,
-            close: Some(Close { descriptor, length: 1, successor: None, loss: None, admitted: Vec::new() }),
+            close: Some(Close {
+                descriptor,
+                length: 1,
+                successor: None,
+                loss: None,
+                is_unverified: false,
+                admitted: Vec::new(),
+            }),
             byte_count: 1,
             ..StreamState::new(descriptor, region)
         }

@@ -59,7 +59,14 @@ mod tests {
     const REGION: RegionId = RegionId(0);
 
     fn build_close(descriptor: Descriptor, length: u64, loss: Option<Loss>) -> Entry {
-        Entry::Close(Box::new(Close { descriptor, length, successor: None, loss, admitted: Vec::new() }))
+        Entry::Close(Box::new(Close {
+            descriptor,
+            length,
+            successor: None,
+            loss,
+            is_unverified: false,
+            admitted: Vec::new(),
+        }))
     }
 
     /// Returns the first batch of `descriptor`, which retires the closed streams of `table`.

@@ -1,6 +1,6 @@
 //! The applied state of one stream, as checkpoints and state deltas carry it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::{RegionId, StreamId, Timestamp};
@@ -30,7 +30,8 @@ pub struct StreamState {
     pub(super) admissions: Vec<(StreamId, [StreamBounds; 2])>,
     /// The streams that this one retired, with the sequence of that batch.
     pub(super) retirements: Vec<(u64, StreamId)>,
-    /// The first batch that has retired a stream of which updates were lost afterwards.
+    /// The first batch that has retired a stream of which updates were lost afterwards, or whose increments a merge may
+    /// have dropped.
     pub(super) first_stale_sequence: Option<u64>,
     /// Only in a genesis stream, whose size and update timestamps then include those of the forgotten streams.
     pub(super) forgotten: Option<Arc<ForgottenStreams>>,
@@ -53,6 +54,8 @@ enum EncodedEnding {
     ClosedGenesis(Close, ForgottenStreams),
     /// Since wire version 6. No genesis stream is stale.
     Stale(Option<Close>, u64),
+    /// Since wire version 6.
+    ClosedGenesisWithLengths(Close, ForgottenStreams, BTreeMap<StreamId, u64>),
 }
 
 impl From<StreamState> for EncodedState {
@@ -61,6 +64,10 @@ impl From<StreamState> for EncodedState {
             (close, None) if let Some(sequence) = state.first_stale_sequence => EncodedEnding::Stale(close, sequence),
             (None, _) => EncodedEnding::Open,
             (Some(close), None) => EncodedEnding::Closed(close),
+            (Some(close), Some(forgotten)) if !forgotten.unverified_lengths.is_empty() => {
+                let lengths = forgotten.unverified_lengths.clone();
+                EncodedEnding::ClosedGenesisWithLengths(close, Arc::unwrap_or_clone(forgotten), lengths)
+            }
             (Some(close), Some(forgotten)) => EncodedEnding::ClosedGenesis(close, Arc::unwrap_or_clone(forgotten)),
         };
         EncodedState {
@@ -82,6 +89,9 @@ impl From<EncodedState> for StreamState {
             EncodedEnding::Open => (None, None),
             EncodedEnding::Closed(close) => (Some(close), None),
             EncodedEnding::ClosedGenesis(close, forgotten) => (Some(close), Some(Arc::new(forgotten))),
+            EncodedEnding::ClosedGenesisWithLengths(close, forgotten, unverified_lengths) => {
+                (Some(close), Some(Arc::new(ForgottenStreams { unverified_lengths, ..forgotten })))
+            }
             EncodedEnding::Stale(close, sequence) => {
                 state.first_stale_sequence = Some(sequence);
                 (close, None)

@@ -35,6 +35,7 @@ fn draw_entry(table: &StreamTable, random: &mut ChaCha8Rng, timestamp: Timestamp
                 length: state.sequence,
                 successor: Some(new),
                 loss: None,
+                is_unverified: false,
                 admitted: Vec::new(),
             }));
         }
@@ -240,7 +241,14 @@ fn build_aged_table(membership: &Membership, stream_count: u64) -> StreamTable {
     for number in 1..=stream_count {
         let next = Descriptor { stream: StreamId(number), generation: number, ..previous };
         let length = table.get_sequence(previous.stream);
-        let close = Close { descriptor: previous, length, successor: Some(next), loss: None, admitted: Vec::new() };
+        let close = Close {
+            descriptor: previous,
+            length,
+            successor: Some(next),
+            loss: None,
+            is_unverified: false,
+            admitted: Vec::new(),
+        };
         let control = Control { descriptor: Some(next), retired: vec![previous.stream], ..Control::default() };
         let batch = Batch {
             stream: next.stream,
@@ -307,8 +315,14 @@ fn every_position_of_a_session_frontier_is_decided_after_a_lossy_close() {
     let membership = build_membership();
     let [lagging, mut table] = [(); 2].map(|()| StreamTable::new(&membership, 1));
     let descriptor = membership.get_genesis_descriptor(RegionId(0));
-    let close =
-        Close { descriptor, length: 0, successor: None, loss: Some(crate::Loss::Detected), admitted: Vec::new() };
+    let close = Close {
+        descriptor,
+        length: 0,
+        successor: None,
+        loss: Some(crate::Loss::Detected),
+        is_unverified: false,
+        admitted: Vec::new(),
+    };
     table.apply_entry(&Entry::Close(Box::new(close)), &membership);
     let [(alias, sequence)] = table.get_session_frontier().get_positions()[..] else { panic!("expected one position") };
     let outcomes = [lagging, table].map(|table| table.get_batch_outcome(alias, sequence));
@@ -321,7 +335,14 @@ fn table_without_a_history_is_bound_to_the_first_that_it_meets() {
     let genesis = membership.get_genesis_descriptor(RegionId(0));
     let closes = [1, 2].map(|number| {
         let successor = Descriptor { stream: StreamId::new(ReplicaId(0), number), generation: 1, ..genesis };
-        Close { descriptor: genesis, length: 0, successor: Some(successor), loss: None, admitted: Vec::new() }
+        Close {
+            descriptor: genesis,
+            length: 0,
+            successor: Some(successor),
+            loss: None,
+            is_unverified: false,
+            admitted: Vec::new(),
+        }
     });
     let [first, second] = closes.clone().map(|close| {
         let mut table = StreamTable::new(&membership, 1);
@@ -347,14 +368,28 @@ fn lossy_close_counts_an_added_region_whose_admission_is_lost() {
     let [first, added] = [0, 1].map(|region| {
         let descriptor = membership.get_genesis_descriptor(RegionId(region));
         let next = Descriptor { stream: StreamId::new(descriptor.stream.get_origin(), 1), generation: 1, ..descriptor };
-        let close = Close { descriptor, length: 0, successor: Some(next), loss: None, admitted: Vec::new() };
+        let close = Close {
+            descriptor,
+            length: 0,
+            successor: Some(next),
+            loss: None,
+            is_unverified: false,
+            admitted: Vec::new(),
+        };
         table.apply_entry(&Entry::Close(close.into()), &membership);
         next
     });
     assert!(!table.is_counted(added.stream, Scope::Global));
 
     let admitted = HeldStreams::new(false).list_surviving_streams(&table, &membership, first.stream);
-    let close = Close { descriptor: first, length: 0, successor: None, loss: Some(crate::Loss::Detected), admitted };
+    let close = Close {
+        descriptor: first,
+        length: 0,
+        successor: None,
+        loss: Some(crate::Loss::Detected),
+        is_unverified: false,
+        admitted,
+    };
     assert!(membership.is_valid_close(&close));
     table.apply_entry(&Entry::Close(close.into()), &membership);
     assert!(table.is_counted(added.stream, Scope::Global));

@@ -603,7 +603,8 @@ fn tail_of_an_accepted_value_commits_no_batch() {
     let (stream, table) = (descriptor.stream, StreamTable::new(&membership, 1));
     let mut own = OwnStream::new(descriptor, &membership);
     let [batch, accepted] = [(); 2].map(|()| own.append_batch(&table, BatchContent::default()).clone());
-    let close = Close { descriptor, length: 2, successor: None, loss: None, admitted: Vec::new() };
+    let close =
+        Close { descriptor, length: 2, successor: None, loss: None, is_unverified: false, admitted: Vec::new() };
     let mut held = HeldStreams::new(true);
     held.apply_record(Record::Batch { batch, committed: 0, descriptor: None });
     let value = Box::new(CloseValue { close, tail: vec![accepted] });

@@ -37,7 +37,14 @@ struct ForgettingModel {
 
 fn build_close(table: &StreamTable, descriptor: Descriptor, successor: Descriptor) -> Entry {
     let length = table.get_sequence(descriptor.stream);
-    Entry::Close(Box::new(Close { descriptor, length, successor: Some(successor), loss: None, admitted: Vec::new() }))
+    Entry::Close(Box::new(Close {
+        descriptor,
+        length,
+        successor: Some(successor),
+        loss: None,
+        is_unverified: false,
+        admitted: Vec::new(),
+    }))
 }
 
 fn build_batch(table: &StreamTable, descriptor: Descriptor, timestamp: u64, control: Control) -> Entry {

@@ -224,6 +224,7 @@ impl SealingModel {
             length,
             successor: Some(self.descriptors[successor]),
             loss: None,
+            is_unverified: false,
             admitted: Vec::new(),
         };
         self.commit_close(committed, index, close)

@@ -64,7 +64,11 @@ fn finish_key(script: &mut Script, node: NodeIndex, key: &str, token: Option<&Ar
 fn list_refusals(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<'_>]) -> (Vec<u32>, Micros) {
     let id = submit_updates(script, node, updates);
     let duration = time_reply(script, id);
-    let ResponseBody::Updates { failures } = script.wait_for_response(id).body else { panic!("the request failed") };
+    let failures = match script.wait_for_response(id).body {
+        ResponseBody::Updates { failures } => failures,
+        ResponseBody::Failed(error) => (0..updates.len() as u32).map(|index| (index, error.clone())).collect(),
+        body => panic!("the updates got {body:?}"),
+    };
     assert!(failures.iter().all(|failure| failure.1.code == ErrorCode::Refused), "{failures:?}");
     (failures.into_iter().map(|failure| failure.0).collect(), duration)
 }
@@ -145,16 +149,19 @@ fn token_of_a_cut_off_region_fails_only_its_finishers_and_their_seals() {
 
 #[test]
 fn token_of_an_unknown_replica_delays_only_its_first_request() {
-    run_races(&[3, 3], |script| {
-        let frontier = vec![(StreamId(u64::MAX), 1)].into();
-        let token = Arc::new(SessionToken { frontier, catalog_version: u32::MAX, ..SessionToken::default() });
-        let updates = [("laps:ada", LAP, Some(&token)), ("laps:bob", FINISH, Some(&token))];
-        for max_duration in [2_300 * MILLISECOND, 200 * MILLISECOND] {
-            let (refusals, duration) = list_refusals(script, 0, &updates);
-            assert_eq!(refusals, [1]);
-            assert!(duration < max_duration, "the reply took {duration} us");
-        }
-    });
+    // An unknown catalog may have a race that the first update finishes.
+    for (catalog_version, expected_refusals) in [(0, &[1][..]), (u32::MAX, &[0, 1])] {
+        run_races(&[3, 3], |script| {
+            let frontier = vec![(StreamId(u64::MAX), 1)].into();
+            let token = Arc::new(SessionToken { frontier, catalog_version, ..SessionToken::default() });
+            let updates = [("laps:ada", LAP, Some(&token)), ("laps:bob", FINISH, Some(&token))];
+            for max_duration in [2_300 * MILLISECOND, 200 * MILLISECOND] {
+                let (refusals, duration) = list_refusals(script, 0, &updates);
+                assert_eq!(refusals, expected_refusals);
+                assert!(duration < max_duration, "the reply took {duration} us");
+            }
+        });
+    }
 }
 
 #[test]
@@ -178,5 +185,32 @@ fn state_delta_advances_the_clock_before_it_installs_a_key() {
             }
         };
         assert!(get_timestamp(script, receiver) >= min_key_timestamp, "a claim could precede the updates of its key");
+    });
+}
+
+#[test]
+fn minority_without_the_proposal_of_a_race_refuses_only_the_sessions_that_know_it() {
+    run_scripts(&[6, 3], &Settings::default(), |script| {
+        let apply_schema = |script: &mut Script, schema: &str| {
+            let request = AdminRequest::ApplySchema { schema: schema.to_owned(), backfill: Some(true) };
+            script.wait_until(|script| script.run_admin_request(0, request.clone()).is_ok());
+            script.run_for(2 * SECOND);
+        };
+        let finish_key = |script: &mut Script, key| {
+            let id = submit_updates(script, 0, &[(key, Operation::Max(2), None)]);
+            script.wait_for_acknowledgement(id)
+        };
+        apply_schema(script, r#"keyspaces.speed = { type = "max" }"#);
+        let (pair, others) = ([4, 5], [0, 1, 2, 3, 6, 7, 8]);
+        script.isolate_pair(pair, &others);
+        let earlier_token = finish_key(script, "speed:ada");
+        apply_schema(script, SCHEMA);
+        let token = finish_key(script, "speed:bob");
+        let updates =
+            [("speed:cy", Operation::Max(2), Some(&token)), ("speed:dan", Operation::Max(1), Some(&earlier_token))];
+        assert_eq!(list_refusals(script, 4, &updates).0, [0]);
+        script.heal(&pair, &others);
+        script.wait_until(|script| list_refusals(script, 4, &updates).0.is_empty());
+        assert_winners(script, "speed", &["speed:ada", "speed:bob", "speed:cy"].map(String::from));
     });
 }

@@ -14,6 +14,7 @@ use super::backups::download_backup;
 use super::counters::{commit_increment, create_counter_dot, submit_increment};
 use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
+use super::witnesses::is_session_ended;
 use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_member;
 use crate::time::{MILLISECOND, SECOND};
@@ -212,6 +213,10 @@ fn survivors_merge_states_that_differ_in_both_directions() {
             }
             script.run_for(8 * SECOND);
             assert!(has_hits(script, 0, 5) && has_hits(script, 1, 3) && !has_hits(script, 1, 4));
+            let tokens = [0, 1].map(|node| {
+                let query = script.submit_query(node, Default::default());
+                script.wait_for_response(query).token
+            });
             let declaration = destroy_region(script, 1);
             script.heal(sides[0], sides[1]);
             // No survivor can catch up with the others before their states are merged.
@@ -221,6 +226,13 @@ fn survivors_merge_states_that_differ_in_both_directions() {
             check_recovery(script);
             assert!(script.list_statuses().all(|status| status.key_count >= 22));
             assert!((0..3).all(|node| has_hits(script, node, 5) && !has_hits(script, node, 6)));
+            // The sequence of seed 50018274 at `a359362`: this token promises all 8 increments.
+            let mut joined_token = tokens[0].clone();
+            Arc::make_mut(&mut joined_token).join(&tokens[1]);
+            for node in 0..3 {
+                assert!(is_session_ended(script, node, &joined_token));
+                assert!(tokens.iter().any(|token| !is_session_ended(script, node, token)));
+            }
         });
     }
 }
@@ -311,6 +323,36 @@ fn survivors_keep_the_increments_that_they_have_only_applied() {
 
             check_recovery(script);
             assert!((0..6).all(|node| has_hits(script, node, 4) && !has_hits(script, node, 5)));
+        });
+    }
+}
+
+/// No checkpoint has the batches before the first copy. The first side wins the tie.
+#[test]
+fn either_half_of_a_region_can_replay_its_copies_after_a_power_loss() {
+    for (cache_bytes, writing_side) in [(1 << 20, 0), (1 << 20, 1), (0, 1)] {
+        let mut settings = Settings { checkpoint_interval_ms: 600_000, ..Settings::default() };
+        settings.replication.cache_bytes_per_region = cache_bytes;
+        run_scripts(&[6], &settings, |script| {
+            create_counter_dot(script);
+            let sides = [[0, 1, 2], [3, 4, 5]];
+            let lost_nodes = &sides[writing_side][..2];
+            lost_nodes.iter().for_each(|&node| write_scores(script, node, 1));
+            script.run_for(5 * SECOND);
+            script.cut(&sides[0], &sides[1]);
+            script.run_for(4 * SECOND);
+            for &node in lost_nodes {
+                let dot = create_dot(script, node);
+                commit_increment(script, node, dot);
+            }
+            script.run_for(3 * SECOND);
+            stop_nodes(script, &Vec::from_iter((0..6).filter(|node| !lost_nodes.contains(node))));
+            lose_disks(script, lost_nodes);
+            script.heal(&sides[0], &sides[1]);
+            start_nodes(script, &sides.concat());
+
+            check_recovery(script);
+            assert!((0..6).all(|node| has_hits(script, node, 2)), "side {writing_side}, cache_bytes {cache_bytes}");
         });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{ReplicaId, ResponseBody, SessionToken};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Settings;
 
@@ -67,6 +67,26 @@ fn witnessed_rollback_is_remembered_after_the_catch_up_and_another_restart() {
         script.run_for(8 * SECOND);
         stop_nodes(script, &PAIR);
         start_nodes(script, &LOCAL_NODES);
+        check_suspension_and_accept_loss(script);
+    });
+}
+
+#[test]
+fn rollback_of_a_learner_is_detected_after_its_catch_up_and_another_restart() {
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 1_000, ..Settings::default() }, |script| {
+        let normal_latency = std::mem::replace(&mut script.cluster.get_node_mut(1).max_disk_latency, SECOND / 4);
+        script.wait_until(|script| {
+            script.submit_round(0);
+            !script.get_status(1).is_origin
+        });
+        script.run_for(3 * SECOND);
+        lose_witnessed_update(script);
+        script.cluster.get_node_mut(1).max_disk_latency = normal_latency;
+        start_nodes(script, &PAIR);
+        script.run_for(8 * SECOND);
+        script.restart_node(1);
+        script.run_for(3 * SECOND);
+        start_nodes(script, &[2]);
         check_suspension_and_accept_loss(script);
     });
 }
@@ -232,4 +252,45 @@ fn every_stream_of_two_rolled_back_holders_closes_with_a_loss() {
             assert!(losses.iter().all(Option::is_some), "{losses:?} with start_delay {start_delay}");
         });
     }
+}
+
+/// Returns whether `node` tells the session with `token` that its updates are lost. Otherwise it must answer.
+pub fn is_session_ended(script: &mut Script, node: NodeIndex, token: &Arc<SessionToken>) -> bool {
+    let query = script.submit_query(node, token.clone());
+    match script.wait_for_response(query).body {
+        ResponseBody::Queries(_) => false,
+        ResponseBody::Failed(error) if error.message.contains("covers updates that were lost") => true,
+        body => panic!("n{node} replied {body:?}"),
+    }
+}
+
+#[test]
+fn undetected_rollback_of_one_batch_ends_its_session_even_after_its_stream_is_forgotten() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.retained_stream_count = 0;
+    run_scripts(&[3], &settings, |script| {
+        stop_nodes(script, &[2]);
+        script.run_for(3 * SECOND);
+        let update = script.submit_scores(0, 1);
+        let earlier_token = script.wait_for_acknowledgement(update);
+        script.run_for(15 * SECOND);
+        let snapshots = take_snapshots(script, &PAIR);
+        let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
+        let update = script.submit_scores(0, 1);
+        let lost_token = script.wait_for_acknowledgement(update);
+        roll_back_pair(script, snapshots);
+        start_nodes(script, &LOCAL_NODES);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        for is_forgotten in [false, true] {
+            script.wait_until(|script| {
+                let table = script.cluster.get_replica(0).unwrap().get_replicator().get_table();
+                table.dominates(&lost_token.frontier) && table.is_forgotten(stream) == is_forgotten
+            });
+            for node in LOCAL_NODES {
+                assert!(is_session_ended(script, node, &lost_token), "n{node}, is_forgotten {is_forgotten}");
+                assert!(!is_session_ended(script, node, &earlier_token));
+            }
+        }
+        assert_eq!(count_loss_alarms(script), 0);
+    });
 }

@@ -36,12 +36,12 @@ impl Simulation {
         self.finish_round()
     }
 
-    /// Until the votes of removed replicas have moved, `check-restart` fails, and the loss of a failure group can leave a minority.
+    /// Until the running members are the voters, `check-restart` fails, and the loss of a failure group can leave a minority.
     pub(super) fn wait_for_voters(&mut self) -> Result<Micros, Violation> {
         self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
             let replica =
                 simulation.list_replicas().find(|replica| replica.get_replicator().is_awaiting_voter_change())?;
-            Some(violation!("schema_change_stalled", "{:?} still counts removed voters", replica.get_id()))
+            Some(violation!("schema_change_stalled", "{:?} still has its earlier voters", replica.get_id()))
         })
     }
 
