@@ -104,10 +104,12 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
 }
 
 impl Submission {
-    /// Whether some item is `OVERLOADED`, and giving up would leave no outcome unknown that a retry could settle.
+    /// Whether some item was shed, and giving up would leave no outcome unknown that a retry could settle.
     fn is_refused_as_overloaded(&self) -> bool {
-        let is_overloaded =
-            |status: &ItemStatus| matches!(status, ItemStatus::Failed(error) if error.code == ErrorCode::Overloaded);
+        let is_overloaded = |status: &ItemStatus| {
+            matches!(status, ItemStatus::Failed(error) if error.code == ErrorCode::Overloaded
+                || error.reason == Some(ReasonCode::MinorityBacklog))
+        };
         let is_unsettled =
             |(status, history): (&ItemStatus, &ItemHistory)| history.may_have_effect && status.is_retryable();
         self.statuses.iter().any(is_overloaded) && !self.statuses.iter().zip(&self.histories).any(is_unsettled)
@@ -292,9 +294,14 @@ impl Submission {
                     join_optional_token(&mut self.token, &token);
                 }
                 let mut failures = failures.into_iter().peekable();
+                // Under overload, most items have the same error.
+                let mut last_error: Option<Arc<CommandError>> = None;
                 for (position, &index) in indexes.iter().enumerate() {
                     match failures.next_if(|failure| failure.0 as usize == position) {
-                        Some((_, error)) => self.record_failure(index, &Arc::new(error)),
+                        Some((_, error)) => {
+                            last_error.take_if(|last| **last != error);
+                            self.record_failure(index, last_error.get_or_insert_with(|| Arc::new(error)))
+                        }
                         None => self.statuses[index] = ItemStatus::Acknowledged,
                     }
                 }

@@ -22,6 +22,26 @@ pub(crate) const NOT_CONFIRMED: CommandError = CommandError::new_static(
     "the update was forwarded and has not been confirmed; retry the same update",
 );
 
+/// In a `ForwardReply`, it stands for the previous error. The text of a refusal is several times as large as its update.
+const REPEATED_ERROR: CommandError = CommandError::new_static(ErrorCode::Unknown, "");
+const REPEATED_ERROR_WIRE_VERSION: u16 = 6;
+
+pub(crate) fn abbreviate_repeated_errors(failures: &mut [(u32, CommandError)], wire_version: u16) {
+    if wire_version >= REPEATED_ERROR_WIRE_VERSION {
+        for run in failures.chunk_by_mut(|left, right| left.1 == right.1) {
+            run[1..].iter_mut().for_each(|failure| failure.1 = REPEATED_ERROR);
+        }
+    }
+}
+
+fn restore_repeated_errors(failures: &mut [(u32, CommandError)]) {
+    for index in 1..failures.len() {
+        if failures[index].1 == REPEATED_ERROR {
+            failures[index].1 = failures[index - 1].1.clone();
+        }
+    }
+}
+
 /// A sub-request that its target has answered. It is resolved once its batches are applied here too, so that the
 /// client's next query at this replica sees it.
 struct AnsweredSubRequest {
@@ -162,6 +182,7 @@ impl Forwarder {
         if let Some(sent) = self.sent.remove(&id) {
             let sub_request = &sent.sub_request;
             self.sent_bytes -= sub_request.updates.as_bytes().len();
+            restore_repeated_errors(&mut failures);
             failures.retain(|failure| failure.0 < sub_request.updates.get_count());
             failures.dedup_by_key(|failure| failure.0);
             // `SEALED` reveals that the key is final, so the session's next query must not read it as pending.
@@ -230,6 +251,21 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn repeated_errors_are_abbreviated_only_after_the_activation() {
+        use latchdb_command::{BACKLOGGED, NOT_FINAL};
+        let failures = Vec::from_iter((0..100).map(|index| (index, if index == 50 { NOT_FINAL } else { BACKLOGGED })));
+        for (wire_version, is_abbreviated) in [(5, false), (6, true)] {
+            let mut sent = failures.clone();
+            abbreviate_repeated_errors(&mut sent, wire_version);
+            let encoded = postcard::to_extend(&sent, Vec::new()).unwrap();
+            assert_eq!(encoded.len() < 600, is_abbreviated);
+            let mut received: Vec<(u32, CommandError)> = postcard::from_bytes(&encoded).unwrap();
+            restore_repeated_errors(&mut received);
+            assert_eq!(received, failures);
+        }
+    }
 
     #[test]
     fn detects_copies_from_recent_processes_and_forgets_the_others() {

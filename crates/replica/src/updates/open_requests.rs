@@ -19,6 +19,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::RULING_TIMEOUT;
 use crate::updates::TOKEN_TIMEOUT;
+use crate::updates::forward::abbreviate_repeated_errors;
 use crate::updates::sub_request_order::{NextStep, SubRequestOrder};
 use crate::wire::PeerMessage;
 
@@ -463,6 +464,7 @@ impl OpenRequests {
                         state.is_local(stream.get_origin()) || is_in_home_region(stream.get_origin())
                     });
                 }
+                abbreviate_repeated_errors(&mut failures, state.get_wire_version());
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
             Requester::Baseline(id) | Requester::Import(id) => {
