@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p latchdb-store --example measure_store -- --keys 30000000 --distribution zipf`
 
+mod aging;
 mod partition;
 mod timer;
 mod workload;
@@ -14,7 +15,9 @@ use latchdb_command::{
     ClusterId, Condition, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, StreamId, Threshold, Timestamp,
 };
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Epoch, MemoryPressure, OriginContext, PayloadBuilder, SnapshotStep, Store, UpdateBatch};
+use latchdb_store::{
+    Epoch, MemoryPressure, OriginContext, PayloadBuilder, SnapshotStep, Store, UpdateBatch, ValidationOutcome,
+};
 
 use crate::timer::Timer;
 use crate::workload::{REGIONS, WRITER_COUNT, Workload, get_writer_id};
@@ -83,6 +86,12 @@ struct Arguments {
     /// Measures the repair after one region was partitioned for this many seconds at 2 million updates/s.
     #[arg(long)]
     partition_s: Option<u64>,
+    /// Measures only the costs of checkpoints, while the store ages for this many hours at peak.
+    #[arg(long)]
+    age_hours: Option<u64>,
+    /// Keeps all data in memory meanwhile.
+    #[arg(long, requires = "age_hours")]
+    no_routine_eviction: bool,
 }
 
 fn create_store() -> Store {
@@ -124,6 +133,11 @@ fn prepare_payload(
     };
     let mut exceptions = Vec::new();
     store.prepare_updates(updates, &context, builder, &mut exceptions);
+    if exceptions.iter().any(|(_, outcome)| *outcome == ValidationOutcome::Loading) {
+        store.finish_cold_work();
+        builder.take_payload();
+        return prepare_payload(store, region, updates, builder);
+    }
     assert_eq!(exceptions, []);
     builder.get_unapplied_dots().record_append(STREAM, 1);
     builder.get_unapplied_dots().remove_decided_batches(|_, _| true);
@@ -287,6 +301,9 @@ fn main() {
     }
     let mut store = create_store();
     update_all_keys(&mut store, &mut workload, "insert");
+    if let Some(hour_count) = workload.arguments.age_hours {
+        return aging::measure_aging(&mut store, &mut workload, hour_count);
+    }
     if let Some(partition_s) = workload.arguments.partition_s {
         partition::measure_repair(&mut store, &mut workload, partition_s);
     }

@@ -31,6 +31,7 @@ pub struct Workload {
     pub random: ChaCha8Rng,
     sequences: Vec<u64>,
     fill_count: u64,
+    acknowledged_round_count: u64,
     update_count: u64,
     pub packer: UpdatePacker,
 }
@@ -38,7 +39,15 @@ pub struct Workload {
 impl Workload {
     pub fn new(arguments: Arguments) -> Workload {
         let (random, sequences) = (ChaCha8Rng::seed_from_u64(1), vec![0; WRITER_COUNT]);
-        Workload { arguments, random, sequences, fill_count: 0, update_count: 0, packer: UpdatePacker::default() }
+        Workload {
+            arguments,
+            random,
+            sequences,
+            fill_count: 0,
+            acknowledged_round_count: 0,
+            update_count: 0,
+            packer: UpdatePacker::default(),
+        }
     }
 
     pub fn count_keys(&self, keyspace: &str) -> u64 {
@@ -142,6 +151,17 @@ impl Workload {
             }
         };
         self.packer.push(&Update { key: &key, path, operation }).unwrap();
+    }
+
+    /// Acknowledges the events of the rounds that have been filled since the last call.
+    pub fn push_round_acknowledgements(&mut self) {
+        let filled_count = self.fill_count / OPEN_ROUND_COUNT / 64 * OPEN_ROUND_COUNT;
+        // Round 0 lacks its first fill.
+        for round in std::mem::replace(&mut self.acknowledged_round_count, filled_count).max(1)..filled_count {
+            let operation = Operation::FeedAck { trigger: "sealed", group: "brackets" };
+            let key = &format!("rounds:player:0:{round}").into_bytes();
+            self.packer.push(&Update { key, path: Path::ROOT, operation }).unwrap();
+        }
     }
 
     pub fn generate_batches(&mut self) -> Vec<(RegionId, PackedUpdates)> {
