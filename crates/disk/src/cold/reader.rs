@@ -143,7 +143,7 @@ impl<'a> ColdLookup<'a> {
             if *cached_index != Some(block_index) {
                 (*block, *cached_index) = (file.read_block(block_index)?, Some(block_index));
             }
-            if let Some(record) = block.iter_records().find(|record| record.get_key() == (hash, name)) {
+            if let Some(record) = block.find_record(hash, name) {
                 return Ok(Some(record));
             }
         }

@@ -2,6 +2,8 @@
 
 use latchdb_encoding::{Reader, put_bytes, put_fixed, put_varint};
 
+const TYPICAL_RECORD_COUNT: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ColdRecord<'a> {
     pub hash: u64,
@@ -39,7 +41,7 @@ pub struct ColdBlock {
 
 impl ColdBlock {
     pub(super) fn decode(bytes: Vec<u8>) -> Option<ColdBlock> {
-        let (mut reader, mut record_offsets) = (Reader::new(&bytes), Vec::new());
+        let (mut reader, mut record_offsets) = (Reader::new(&bytes), Vec::with_capacity(TYPICAL_RECORD_COUNT));
         while !reader.is_empty() {
             record_offsets.push(bytes.len() - reader.get_remainder().len());
             ColdRecord::decode(&mut reader)?;
@@ -54,6 +56,13 @@ impl ColdBlock {
 
     pub(super) fn get_record(&self, index: usize) -> Option<ColdRecord<'_>> {
         ColdRecord::decode(&mut Reader::new(&self.bytes[*self.record_offsets.get(index)?..]))
+    }
+
+    pub(super) fn find_record(&self, hash: u64, name: &[u8]) -> Option<ColdRecord<'_>> {
+        let read_hash = |offset: usize| Reader::new(&self.bytes[offset..]).read_fixed();
+        let start = self.record_offsets.partition_point(|&offset| read_hash(offset) < Some(hash));
+        let records = (start..).map_while(|index| self.get_record(index));
+        records.take_while(|record| record.hash == hash).find(|record| record.name == name)
     }
 
     pub fn iter_records(&self) -> impl Iterator<Item = ColdRecord<'_>> {

@@ -16,7 +16,7 @@ use latchdb_lattice::LatticeType;
 use latchdb_schema::{SealState, Trigger};
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
-use super::routine::{ABANDONMENT_PERIOD_COUNT, is_routine_victim};
+use super::routine::{ABANDONMENT_PERIOD_COUNT, DORMANCY_PERIOD_COUNT, is_routine_victim};
 use super::{ColdLane, Series, Task};
 use crate::finality::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::cell::Cell;
@@ -229,8 +229,14 @@ impl Store {
             _ if !keyspace.is_final(cell) && self.has_undecided_race(keyspace, entry.name) => (false, false),
             // As a stub, a key costs no read in a digest or at a start.
             LatticeType::Tally { .. } => {
+                let is_dormant = residency != Residency::Unstored
+                    && !cell.is_bottom()
+                    && entry.epoch < self.cold.routine.get_idle_epoch(DORMANCY_PERIOD_COUNT);
                 let min_bytes = if self.cold.eviction.is_full_scan { 1 } else { MIN_TALLY_BYTES };
-                (residency == Residency::Stored || freed_bytes >= min_bytes, self.can_open_keys_leave(keyspace))
+                (
+                    residency == Residency::Stored || is_dormant || freed_bytes >= min_bytes,
+                    self.can_open_keys_leave(keyspace),
+                )
             }
             _ if !self.can_open_keys_leave(keyspace) => (false, self.is_round_abandoned(keyspace, cell, entry.epoch)),
             _ if keyspace.layout != Layout::Cell => (false, true),

@@ -16,9 +16,12 @@ use crate::{Epoch, Store};
 const MIN_PERIOD: Timestamp = 30_000_000;
 /// An incomplete round counts as abandoned after this many periods without a change.
 pub const ABANDONMENT_PERIOD_COUNT: usize = 10;
+/// After this many, even a single later event joins the record of its tally, which then costs a digest no read.
+pub const DORMANCY_PERIOD_COUNT: usize = 60;
 /// The load of a larger value, such as a final leaderboard, would delay its next query noticeably.
 const MAX_VALUE_BYTES: usize = 1 << 20;
-/// The eviction of a tally rewrites its record, so it waits until the later events are this fraction of that.
+/// The eviction of a tally rewrites its record, so above this total it waits until the later events are this fraction.
+const SMALL_TALLY_TOTAL: u32 = 512;
 const TALLY_GROWTH_DIVISOR: i64 = 16;
 
 #[derive(Default)]
@@ -49,7 +52,10 @@ impl Routine {
 /// Whether a routine rotation may take `cell`, if eviction can take it at all.
 pub fn is_routine_victim(keyspace: &Keyspace, cell: &Cell, residency: Residency) -> bool {
     let has_grown_enough = match (keyspace.get_type(), residency) {
-        (lattice_type @ LatticeType::Tally { .. }, Residency::Stub(Summary::Tally { total })) => {
+        (
+            lattice_type @ LatticeType::Tally { .. },
+            Residency::Stub(Summary::Tally { total: total @ SMALL_TALLY_TOTAL.. }),
+        ) => {
             keyspace.is_final(cell)
                 || cell.value.get_number(lattice_type).unwrap_or(0) >= i64::from(total) / TALLY_GROWTH_DIVISOR
         }
@@ -69,7 +75,7 @@ impl Store {
             return;
         }
         let (epoch, key_count, routine) = (self.advance_epoch(), self.get_key_count(), &mut self.cold.routine);
-        routine.period_epochs.truncate(ABANDONMENT_PERIOD_COUNT);
+        routine.period_epochs.truncate(DORMANCY_PERIOD_COUNT);
         routine.period_epochs.push_front(epoch);
         routine.period_end = self.wall_clock.saturating_add(MIN_PERIOD + key_count);
         routine.is_rotation_due |= routine.min_memory_bytes.is_some_and(|bytes| self.cold.memory_bytes >= bytes);

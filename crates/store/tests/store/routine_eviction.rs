@@ -111,6 +111,22 @@ fn large_tally_is_not_rewritten_for_a_few_events() {
 }
 
 #[test]
+fn digest_reads_no_record_of_a_dormant_tally() {
+    let mut fixture = Fixture::new(0);
+    fixture.add_events("prizes:ada", 0..50);
+    fixture.run_periods(2);
+    fixture.add_events("prizes:ada", 50..51);
+    let has_read = [2, 60].map(|period_count| {
+        fixture.run_periods(period_count);
+        let scan = fixture.replica.begin_digest();
+        let digest = fixture.replica.poll_digest(scan);
+        assert_eq!(digest.unwrap_or_else(|| fixture.replica.finish_digest(scan)), fixture.reference.compute_digest());
+        digest.is_none()
+    });
+    assert_eq!(has_read, [true, false]);
+}
+
+#[test]
 fn rotation_waits_for_a_scan_and_then_frees_the_entries() {
     let mut fixture = Fixture::new(0);
     fixture.complete_rounds(0..1000);

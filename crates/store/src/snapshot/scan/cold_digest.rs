@@ -16,9 +16,12 @@ use crate::feed::Feeds;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout};
 
-/// A job reads its records in the order of the files, so a large one reads few blocks twice.
-const KEYS_PER_JOB: usize = 64 << 10;
-const BYTES_PER_JOB: usize = 8 << 20;
+/// A job reads its records in the order of the files, so a large one reads few blocks twice. It has this fraction of the
+/// keys in memory, which takes about 3% of the store's size.
+const JOB_DIVISOR: usize = 64;
+const MIN_KEYS_PER_JOB: usize = 64 << 10;
+/// A job has fewer keys if their values are larger than this.
+const JOB_BYTES_PER_KEY: usize = 128;
 const MAX_JOB_COUNT: usize = 2;
 
 /// What memory has of a key that may have a record.
@@ -56,12 +59,16 @@ pub struct ColdDigest {
     new_keys: Vec<(u32, Vec<u8>, Cell)>,
     /// A job that has found damage never finishes.
     tasks: Vec<Task<u128>>,
+    keys_per_job: usize,
     sum: u128,
 }
 
 impl ColdDigest {
     pub fn new(schema: &Schema, keyspaces: &Keyspaces) -> ColdDigest {
-        let mut digest = ColdDigest { keyspaces: BTreeMap::new(), new_keys: Vec::new(), tasks: Vec::new(), sum: 0 };
+        let key_count: u64 = keyspaces.iter_resident().map(|keyspace| keyspace.table.get_key_count()).sum();
+        let keys_per_job = MIN_KEYS_PER_JOB.max(key_count as usize / JOB_DIVISOR);
+        let mut digest =
+            ColdDigest { keyspaces: BTreeMap::new(), new_keys: Vec::new(), tasks: Vec::new(), keys_per_job, sum: 0 };
         for keyspace in keyspaces.iter_with_cold_files() {
             let series = Arc::new((Series::new(keyspace), KeyHasher::new(schema, keyspace)));
             digest.keyspaces.insert(keyspace.index, KeyspaceParts { series, parts: Vec::new(), heap_bytes: 0 });
@@ -114,7 +121,9 @@ impl ColdDigest {
             }
         }
         for KeyspaceParts { series, parts, heap_bytes } in self.keyspaces.values_mut() {
-            if parts.len() >= if is_walk_finished { 1 } else { KEYS_PER_JOB } || *heap_bytes >= BYTES_PER_JOB {
+            if parts.len() >= if is_walk_finished { 1 } else { self.keys_per_job }
+                || *heap_bytes >= self.keys_per_job * JOB_BYTES_PER_KEY
+            {
                 let (series, parts) = (series.clone(), std::mem::take(parts));
                 self.tasks.push(jobs.spawn_job(ColdLane::Background, move || compute_correction(&series, parts)));
                 *heap_bytes = 0;
