@@ -13,6 +13,11 @@ const RESERVE_PERCENT: u64 = 90;
 pub(crate) const MAX_INSTALL_PERCENT: u64 = RESERVE_PERCENT - 2;
 /// Cached rankings may take this much of the limit even in a full store.
 const MIN_RANKING_PERCENT: u64 = 5;
+/// About the share of the caches, the buffers and the allocator's free memory in a process at peak load.
+const OVERHEAD_PERCENT: u64 = 10;
+/// The log may take this much even in a full store, and in a small one. Less would make checkpoints continuous.
+const MIN_LOG_PERCENT: u64 = 15;
+const MIN_LOG_BYTES: u64 = 16 << 20;
 
 /// Raises or clears the alarm, and returns which updates must be refused.
 pub(crate) fn check_memory(
@@ -27,6 +32,8 @@ pub(crate) fn check_memory(
     state.limit_ranking_memory(
         limit / 100 * 100u64.saturating_sub(compute_percent(data_bytes)).max(MIN_RANKING_PERCENT),
     );
+    let log_percent = (100 - OVERHEAD_PERCENT).saturating_sub(compute_percent(data_bytes)).max(MIN_LOG_PERCENT);
+    state.set_log_memory_budget(MIN_LOG_BYTES.max(limit / 100 * log_percent));
     let percent = compute_percent(data_bytes.saturating_sub(state.get_store().get_read_cache_bytes()));
     let (pressure, description) = match percent {
         100.. => (

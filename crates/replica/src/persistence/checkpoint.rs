@@ -107,6 +107,8 @@ pub(crate) struct Checkpointer {
     /// Set when the state first differs from the last checkpoint.
     due_at: Option<Micros>,
     retry_at: Micros,
+    /// When the last checkpoint of this process was complete.
+    finished_at: Option<Micros>,
     /// When the shutdown began, and what was applied when this replica stopped serving.
     shutdown: Option<(Micros, Option<Frontier>)>,
     checkpointed_version: u64,
@@ -140,6 +142,7 @@ impl Checkpointer {
             running: None,
             due_at: None,
             retry_at: 0,
+            finished_at: None,
             shutdown: None,
             checkpointed_version: 0,
             retirement_version: 0,
@@ -230,7 +233,9 @@ impl Checkpointer {
         if is_saving_unreachable_region(state) {
             (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
         } else if state.get_replicator().is_checkpoint_urgent() {
-            self.request_checkpoint(state.get_time());
+            // A truncation needs several checkpoints in a row, whose delays add up while the log grows.
+            let delay_start = self.finished_at.filter(|_| state.get_replicator().is_truncation_overdue());
+            self.request_checkpoint(delay_start.unwrap_or(state.get_time()));
         }
         // A start deletes the cold files that its checkpoint does not name, and has to evict their keys again.
         let flushed_bytes = state.get_store().get_cold_statistics().flushed_bytes - self.checkpointed_flush_bytes;
@@ -348,6 +353,7 @@ impl Checkpointer {
         tracing::debug!("wrote a checkpoint");
         alarms.clear_alarm("checkpoint_failed");
         self.checkpoint_count += 1;
+        self.finished_at = Some(state.get_time());
         (self.was_cancelled, self.is_awaited) = (false, self.due_at.is_some());
         self.checkpointed_bytes = finished.chunk_bytes;
         self.checkpointed_version = finished.table_version;

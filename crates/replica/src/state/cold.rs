@@ -116,6 +116,10 @@ impl ReplicatedState {
         self.store.measure_memory()
     }
 
+    pub fn set_log_memory_budget(&mut self, byte_count: u64) {
+        self.replicator.set_log_memory_budget(byte_count as usize);
+    }
+
     pub fn take_cold_jobs(&mut self) -> Vec<ColdJob> {
         self.store.take_cold_jobs()
     }

@@ -101,6 +101,15 @@ impl Replicator {
         self.disk.is_checkpoint_urgent(self.view.now)
     }
 
+    pub fn is_truncation_overdue(&self) -> bool {
+        self.truncator.is_overdue(&self.view, &self.held)
+    }
+
+    /// The untruncated log is also in memory. Truncation aims to keep it below `byte_count`, which causes no refusal.
+    pub fn set_log_memory_budget(&mut self, byte_count: usize) {
+        self.truncator.set_memory_budget(byte_count);
+    }
+
     /// At 100, an origin whose batches this replica holds refuses updates.
     pub fn get_log_fill_percent(&self) -> u64 {
         compute_log_fill_percent(&self.view, &self.held)

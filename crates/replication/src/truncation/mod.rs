@@ -27,6 +27,7 @@ const MAX_RETAINED_BYTES: usize = 64 << 20;
 const ROTATION_LENGTH: usize = 8;
 /// Checkpoints are requested at this share of a limit. A lower one costs disk writes, and a higher one leaves them less time.
 const FILLING_PERCENT: u64 = 40;
+const OVERDUE_PERCENT: u64 = 50;
 
 #[derive(Default)]
 pub(crate) struct Truncator {
@@ -39,9 +40,30 @@ pub(crate) struct Truncator {
     /// Only the coordinator of a voter change has one.
     handover: Option<VoterHandover>,
     retained_until: Micros,
+    memory_budget_bytes: Option<usize>,
 }
 
 impl Truncator {
+    pub fn set_memory_budget(&mut self, byte_count: usize) {
+        self.memory_budget_bytes = Some(byte_count);
+    }
+
+    /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.
+    fn is_log_filling(&self, view: &ClusterView, held: &HeldStreams) -> bool {
+        self.has_log_reached(view, held, FILLING_PERCENT)
+    }
+
+    /// Whether the log has grown well beyond the size at which it asked for checkpoints.
+    pub fn is_overdue(&self, view: &ClusterView, held: &HeldStreams) -> bool {
+        self.has_log_reached(view, held, OVERDUE_PERCENT)
+    }
+
+    fn has_log_reached(&self, view: &ClusterView, held: &HeldStreams, percent: u64) -> bool {
+        let limit_bytes = view.settings.log_limit_bytes.min(self.memory_budget_bytes.unwrap_or(usize::MAX));
+        compute_log_fill_percent(view, held) >= percent
+            || held.get_byte_count(|_| true) > limit_bytes / 100 * percent as usize
+    }
+
     pub fn handle_report(&mut self, source: ReplicaId, round: u64, frontier: Frontier) {
         if round == self.round {
             self.reports.insert(source, frontier);
@@ -85,7 +107,7 @@ impl Truncator {
             self.retained_until = view.now + RETENTION_PERIOD;
         }
         let is_table_filling = forgetter.get_local_streams().len() == MAX_STEP_STREAM_COUNT;
-        let is_urgent = is_table_filling || is_log_filling(view, held);
+        let is_urgent = is_table_filling || self.is_log_filling(view, held);
         let is_retained =
             view.now < self.retained_until && !is_urgent && held.get_byte_count(|_| true) < MAX_RETAINED_BYTES;
         let reports = &std::mem::take(&mut self.reports);
@@ -105,7 +127,7 @@ impl Truncator {
         let members = view.membership.get_region_members(view.region).to_vec();
         self.round = random.random();
         self.round_ends_at = view.now + view.get_round_interval();
-        let is_urgent = is_table_filling || is_log_filling(view, held);
+        let is_urgent = is_table_filling || self.is_log_filling(view, held);
         self.oldest_reports = if is_urgent { select_oldest_reports(view, held, reports) } else { BTreeMap::new() };
         if let Some(handover) = &self.handover {
             let outdated = reports.iter().filter(|(_, frontier)| handover.is_outdated(&view.table, frontier));
@@ -127,12 +149,6 @@ pub(crate) fn compute_log_fill_percent(view: &ClusterView, held: &HeldStreams) -
     let origins = BTreeSet::from_iter(held.list_streams().map(|stream| stream.get_origin()));
     let sizes = origins.into_iter().map(|origin| held.get_byte_count(|other| other == origin));
     sizes.max().unwrap_or(0) as u64 * 100 / (view.settings.log_limit_bytes as u64 / 3).max(1)
-}
-
-/// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.
-fn is_log_filling(view: &ClusterView, held: &HeldStreams) -> bool {
-    compute_log_fill_percent(view, held) >= FILLING_PERCENT
-        || held.get_byte_count(|_| true) > view.settings.log_limit_bytes / 100 * FILLING_PERCENT as usize
 }
 
 /// The rotation is then too slow, or a member cannot checkpoint, so all members are asked at once.
