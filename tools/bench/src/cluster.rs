@@ -43,15 +43,24 @@ impl Cluster {
     pub fn read_file(path: &Path) -> anyhow::Result<Cluster> {
         #[derive(Deserialize)]
         struct ClusterFile {
-            replicas: Vec<Replica>,
+            replicas: Vec<Member>,
+        }
+        #[derive(Deserialize)]
+        struct Member {
+            #[serde(default, rename = "spanning")]
+            is_spanning: bool,
+            #[serde(flatten)]
+            replica: Replica,
         }
         let read = || {
-            let file: ClusterFile = crate::json::parse_json(&std::fs::read(path)?)?;
+            let mut file: ClusterFile = crate::json::parse_json(&std::fs::read(path)?)?;
+            // Clients do not connect to spanning members.
+            file.replicas.retain(|member| !member.is_spanning);
             ensure!(!file.replicas.is_empty(), "it lists no replica");
             Ok(file.replicas)
         };
         let mut regions: Vec<Vec<Replica>> = Vec::new();
-        for replica in read().with_context(|| format!("cannot read --cluster {}", path.display()))? {
+        for Member { replica, .. } in read().with_context(|| format!("cannot read --cluster {}", path.display()))? {
             match regions.iter_mut().find(|region| region[0].region == replica.region) {
                 Some(region) => region.push(replica),
                 None => regions.push(vec![replica]),
