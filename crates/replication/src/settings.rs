@@ -56,7 +56,7 @@ impl Default for ReplicationSettings {
             state_delta_threshold_bytes: None,
             origins_per_failure_group: None,
             log_limit_bytes: 2 << 30,
-            minority_backlog_bytes: 32 << 20,
+            minority_backlog_bytes: 40 << 20,
             minority_copy_bytes: 32 << 20,
             retained_stream_count: 64,
         }

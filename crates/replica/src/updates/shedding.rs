@@ -9,7 +9,7 @@
 //! | Queue time | After `overload_timeout`, under sustained overload | After `QUEUE_TIMEOUT`, or sooner if they alone overload it |
 //! | Joins | While bulk sections stay queued | While urgent sections do |
 //! | Log | Gradually, as `Replicator::get_bulk_log_percent` falls | At its limit, by `Refusal::LogFull` |
-//! | A minority's backlog | From half of its limit | At its limit, by `Refusal::MinorityBacklog` |
+//! | A minority's backlog | From 80% of its limit | At its limit, by `Refusal::MinorityBacklog` |
 //! | Memory | By validation, with `MemoryPressure::High` | With `MemoryPressure::Exhausted` |
 
 use latchdb_command::{BACKLOGGED, CommandError, LOG_NEARLY_FULL, QUEUE_FULL};

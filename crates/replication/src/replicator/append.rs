@@ -141,9 +141,9 @@ impl Replicator {
         self.get_minority_backlog_bytes() > self.view.settings.minority_backlog_bytes
     }
 
-    /// The second half of `minority_backlog_bytes` is reserved for urgent updates, because only a heal frees any of it.
+    /// The last fifth of `minority_backlog_bytes` is reserved for urgent updates, because only a heal frees any of it.
     pub fn is_minority_reserve_reached(&self) -> bool {
-        self.get_minority_backlog_bytes() > self.view.settings.minority_backlog_bytes / 2
+        self.get_minority_backlog_bytes() > self.view.settings.minority_backlog_bytes / 5 * 4
     }
 
     /// Whether the next batch may carry updates to the sealable keys of `scope`.
