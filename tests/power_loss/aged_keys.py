@@ -29,14 +29,24 @@ triggers.sealed = {{ outcome = "sealed", groups = ["payer"] }}
 triggers.conflict = {{ outcome = "conflict", groups = ["payer"] }}
 """
 SCHEMA = f"""
+[keyspaces.background]
+type = "max"
 [keyspaces.wins]
 type = "tally"
 progress_cap = 1000000
 triggers.prize = {{ at_least = {PRIZE_THRESHOLD}, groups = ["payer"] }}
 {ROUND_SCHEMA}
 """ + "".join(
-    f'[keyspaces.{kind}{season}]\ntype = "{kind}"\n' for kind in ("max", "counter") for season in range(SEASON_COUNT)
+    f"""
+    [keyspaces.max{season}]
+    type = "max"
+    [keyspaces.counter{season}]
+    type = "counter"
+    triggers.counter{season} = {{ at_least = 1, groups = ["payer"] }}
+    """
+    for season in range(SEASON_COUNT)
 )
+TRIGGERS = ["prize", "sealed", "conflict", *(f"counter{season}" for season in range(SEASON_COUNT))]
 TRANSIENT_ERRORS = [Error(code) for code in ("REFUSED", "UNKNOWN", "OVERLOADED", "LAGGING", "WRONGREGION")]
 FAULT_NAMES = ("none", "cut_all", "cut_one", "wipe_one")
 SAMPLE_LENGTH = 300
@@ -113,6 +123,8 @@ class Model:
 
     def build_queries(self) -> list[Request]:
         requests = [(("PROGRESS", key), [len(self.wins[key])]) for key in sample_keys(self.wins)]
+        for key in sample_keys(self.wins):
+            requests += [(("CONTAINS", key, min(self.wins[key])), [1]), (("CONTAINS", key, "absent"), [None])]
         requests += [(("FINAL", key), [self.numbers[key]]) for key in sample_keys(self.sealed_numbers)]
         for key in sample_keys(self.rounds):
             slots = self.rounds[key]
@@ -133,6 +145,7 @@ class Model:
         events = {("prize", key) for key, event_ids in self.wins.items() if len(event_ids) >= PRIZE_THRESHOLD}
         triggers = {"final": "sealed", "conflict": "conflict"}
         events |= {(triggers[get_round_state(slots)], key) for key, slots in self.rounds.items() if all(slots)}
+        events |= {(key.split(":")[0], key) for key in self.numbers if key.startswith("counter")}
         return events - self.acknowledged_events
 
 
@@ -180,7 +193,7 @@ def export_rows(cluster: Cluster, *arguments: object, at: str | None = None) -> 
 
 def read_pending_events(cluster: Cluster, name: str) -> set[tuple[str, str]]:
     events, connection = set(), cluster.open_session(name)
-    for trigger in ("prize", "sealed", "conflict"):
+    for trigger in TRIGGERS:
         cursor = 0
         while (
             not isinstance(
@@ -211,13 +224,14 @@ def compare_sets(subject: str, read_set: partial, expected: set) -> None:
 def verify_replicas(cluster: Cluster, names: list[str], model: Model) -> None:
     """Only one replica gets queries of single keys, because those load cold keys."""
     rows, events = model.list_rows(), model.list_pending_events()
+    selection = {f"--keyspace={row[0].split(':')[0]}" for row in rows}
     for name in names:
-        compare_sets(f"the export of {name}", partial(export_rows, cluster, at=name), rows)
+        compare_sets(f"the export of {name}", partial(export_rows, cluster, *selection, at=name), rows)
         compare_sets(f"the feed of {name}", partial(read_pending_events, cluster, name), events)
     compare_sets("the number of digests", partial(count_digests, cluster, names), {1})
     send_requests(cluster, [random.choice(names)], model.build_queries())
     cluster.run_latchdb("backup", "state.backup", at=random.choice(names))
-    compare_sets("the backup", partial(export_rows, cluster, "--backup-file", "state.backup"), rows)
+    compare_sets("the backup", partial(export_rows, cluster, *selection, "--backup-file", "state.backup"), rows)
     (cluster.directory / "state.backup").unlink()
 
     events = random.sample(sorted(events), len(events) * 4 // 5)
@@ -281,6 +295,8 @@ def check_aged_keys(arguments: argparse.Namespace, cluster: Cluster) -> Verdict:
     deployment.start_replicas(names)
     cluster.run_latchdb("bootstrap", "--cluster-directory", "production")
     cluster.require_readiness(*names)
+    lines = (f"background:{index},1\n" for index in range(arguments.background_key_count))
+    cluster.run_latchdb("import", cluster.write_file("background.csv", "key,value\n" + "".join(lines)), at=names[0])
     deadline = time.monotonic() + arguments.duration_seconds
     while time.monotonic() < deadline:
         counts[fault := random.choice(FAULT_NAMES)] += 1
@@ -304,6 +320,9 @@ def main() -> None:
     parser.add_argument("--region-count", type=int, choices=[1, 2], default=1)
     parser.add_argument("--idle-seconds", type=float, default=4, help="the time for eviction between two periods")
     parser.add_argument("--old-binary", type=Path, help="an earlier release, for `init` and half of the restarts")
+    parser.add_argument(
+        "--background-key-count", type=int, default=500_000, help="makes checkpoints overlap with eviction"
+    )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="in the table [settings]")
     run_checks(partial(check_aged_keys, parser.parse_args()))
 
