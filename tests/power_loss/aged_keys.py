@@ -9,6 +9,7 @@ import json
 import os
 import random
 import shutil
+import threading
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +52,7 @@ TRANSIENT_ERRORS = [Error(code) for code in ("REFUSED", "UNKNOWN", "OVERLOADED",
 FAULT_NAMES = ("none", "cut_all", "cut_one", "wipe_one")
 SAMPLE_LENGTH = 300
 TIMEOUT_SECONDS = 40
+TOKEN_QUERY = ("ATLEAST", "background:0", 1, "AFTER")
 
 # A command, and the replies that are right.
 Request = tuple[Command, list[Reply]]
@@ -69,6 +71,7 @@ class Model:
         self.numbers: dict[str, int] = Counter()
         self.sealed_numbers: set[str] = set()
         self.acknowledged_events: set[tuple[str, str]] = set()
+        self.tokens: set[str] = set()
         self.season, self.ids, self.round_keyspace = 0, itertools.count(1), "rounds"
 
     def move_rounds(self, destination: str) -> None:
@@ -206,6 +209,11 @@ def read_pending_events(cluster: Cluster, name: str) -> set[tuple[str, str]]:
     return events
 
 
+def list_token_errors(cluster: Cluster, name: str, tokens: set[str]) -> set[str]:
+    replies = (cluster.execute_command(name, *TOKEN_QUERY, token) for token in tokens)
+    return set(itertools.islice((str(reply) for reply in replies if not isinstance(reply, list)), 1))
+
+
 def count_digests(cluster: Cluster, names: list[str]) -> set[int]:
     return {len({json.loads(cluster.run_latchdb("status", "--json", at=name))["digest"] or name for name in names})}
 
@@ -228,6 +236,7 @@ def verify_replicas(cluster: Cluster, names: list[str], model: Model) -> None:
     for name in names:
         compare_sets(f"the export of {name}", partial(export_rows, cluster, *selection, at=name), rows)
         compare_sets(f"the feed of {name}", partial(read_pending_events, cluster, name), events)
+        compare_sets(f"the old sessions at {name}", partial(list_token_errors, cluster, name, model.tokens), set())
     compare_sets("the number of digests", partial(count_digests, cluster, names), {1})
     send_requests(cluster, [random.choice(names)], model.build_queries())
     cluster.run_latchdb("backup", "state.backup", at=random.choice(names))
@@ -257,11 +266,22 @@ def inject_fault(deployment: Deployment, fault: str) -> None:
     deployment.start_replicas(names)
 
 
+def collect_tokens(deployment: Deployment, model: Model, has_recovered: threading.Event) -> None:
+    while not has_recovered.wait(0.02):
+        command = random.choice([TOKEN_QUERY, ("MAX", *TOKEN_QUERY[1:])])
+        reply = deployment.cluster.execute_command(random.choice(deployment.names), *command, "new")
+        if isinstance(reply, list):
+            model.tokens.add(reply[1])
+
+
 def run_period(deployment: Deployment, model: Model, fault: str) -> None:
     cluster, names = deployment.cluster, deployment.names
     issuer = random.choice(names)
     while isinstance(writer := cluster.execute_command(issuer, "WRITER"), Error):
         time.sleep(0.1)
+    has_recovered = threading.Event()
+    collector = threading.Thread(target=collect_tokens, args=(deployment, model, has_recovered), daemon=True)
+    collector.start()
     with ThreadPoolExecutor() as pool:
         injection = pool.submit(inject_fault, deployment, fault)
         send_updates(cluster, [name for name in names if name[:2] == issuer[:2]], model.build_updates(writer))
@@ -272,6 +292,8 @@ def run_period(deployment: Deployment, model: Model, fault: str) -> None:
             partial(lambda field: {cluster.get_status(name).get(field, name) for name in names}, field),
             {expected},
         )
+    has_recovered.set()
+    collector.join()
     if random.random() < 0.3 and model.season + 1 < SEASON_COUNT:
         for kind in ("max", "counter"):
             cluster.run_latchdb("schema", "seal", f"{kind}{model.season}", "--yes", at=issuer)
@@ -289,7 +311,7 @@ def check_aged_keys(arguments: argparse.Namespace, cluster: Cluster) -> Verdict:
     settings = {"checkpoint_interval_ms": 300, "log_segment_bytes": 65536, "eviction_threshold_bytes": 500_000}
     settings |= {"replication.cache_bytes_per_region": 16384, "replication.state_delta_threshold_bytes": 16384}
     settings |= dict(setting.split("=") for setting in arguments.set)
-    text = "[settings]\n" + "".join(f"{name} = {value}\n" for name, value in settings.items())
+    text = "[settings]\n" + "".join(f"{name} = {value}\n" for name, value in settings.items() if value)
     binaries = [arguments.old_binary or BINARY, BINARY]
     deployment, model, counts = Deployment(cluster, names, text, binaries[0], SCHEMA), Model(), Counter()
     deployment.start_replicas(names)
@@ -323,7 +345,9 @@ def main() -> None:
     parser.add_argument(
         "--background-key-count", type=int, default=500_000, help="makes checkpoints overlap with eviction"
     )
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="in the table [settings]")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="in [settings]; KEY= restores the default"
+    )
     run_checks(partial(check_aged_keys, parser.parse_args()))
 
 
