@@ -17,6 +17,15 @@ membership could not run only the scripts about membership. About 30 terms were 
 The moves and the renames are separate commits, which were generated by programs from a table of paths and one of terms.
 They could therefore be rehearsed while bugs were still being fixed in the same files, and generated again afterwards.
 
+## Owners
+
+| Type | Owns | Left outside, and why |
+|---|---|---|
+| `VotingState` | Every change of this process's incarnation, of `can_vote`, and of its vote on truncation. Those were seven fields of three types. | `LogHistory` describes earlier processes. `is_empty_in_minority` is derived, and has no transitions. |
+| `MemberPoll` | The round ID, the replies and the retry time of ten exchanges | Addressees and quorums differ in each, so a type that also sent the messages would have needed a callback for everything. The witness survey has one timer for each peer and one round for each stream. |
+
+In 247 schedules, every count of `--coverage` was the same before and after these two types, and so were two whole traces.
+
 ## Terms
 
 | Before | Now |

@@ -15,6 +15,8 @@
 //! | `truncation` | Collects the region's checkpoint frontiers, and decides when a restarted replica may vote |
 //! | `recovery` | Finds what has lost its second copy, and copies it |
 //! | `failure_detection` | Probes peers, and derives signals for load balancers and operators |
+//! | `voting` | Whether this process may vote, and as which incarnation |
+//! | `member_poll` | The rounds and retries of every exchange that asks the members |
 //! | `message` | What replicas send to each other |
 
 mod broadcast;
@@ -23,6 +25,7 @@ mod close;
 mod commit;
 mod failure_detection;
 mod fetch;
+mod member_poll;
 mod message;
 mod outbox;
 mod recovery;
@@ -30,6 +33,7 @@ mod replicator;
 mod settings;
 mod truncation;
 mod view;
+mod voting;
 
 pub use broadcast::router::SharedRouter;
 pub use clock::{MILLISECOND, Micros, SECOND};
@@ -37,6 +41,7 @@ pub use failure_detection::health::Health;
 pub use fetch::gossip::PeerProgress;
 pub use fetch::inbox::Pause;
 pub use fetch::lag::StateDeltaCost;
+pub use member_poll::MemberPoll;
 pub use message::{Hop, Lane, Message};
 pub use outbox::{Output, SyncTicket};
 pub use replicator::{

@@ -4,10 +4,8 @@
 //! with an old or an empty disk, only the log of the other one shows that stream. So each process asks each such member
 //! once for its streams, and a backup needs the members that have not answered.
 
-use std::collections::BTreeSet;
-
 use latchdb_command::ReplicaId;
-use latchdb_replication::{Micros, SECOND};
+use latchdb_replication::{MemberPoll, Micros, SECOND};
 use latchdb_stream::{Descriptor, Holder};
 
 use crate::outbox::Outbox;
@@ -22,10 +20,9 @@ pub(super) struct StreamSurvey {
     /// The number of replica IDs to survey, once this replica has caught up. A member that is added later shares no stream
     /// with an earlier process.
     member_count: Option<usize>,
-    reporters: BTreeSet<ReplicaId>,
+    poll: MemberPoll,
     /// The reported streams of earlier processes, until they are closed here.
     descriptors: Vec<Descriptor>,
-    next_request_at: Micros,
 }
 
 /// Whether the first stream of this region names this process, so that no earlier one can have held a stream.
@@ -47,7 +44,7 @@ impl StreamSurvey {
         let is_missing = |member: &ReplicaId| {
             self.member_count.is_none_or(|count| usize::from(member.0) < count)
                 && !membership.is_same_failure_group(*member, state.get_id())
-                && !self.reporters.contains(member)
+                && !self.poll.has_reply(*member)
         };
         membership.get_region_members(state.get_region()).iter().copied().filter(is_missing).collect()
     }
@@ -60,8 +57,8 @@ impl StreamSurvey {
     }
 
     pub fn handle_request(&mut self, source: ReplicaId) {
-        if !self.reporters.contains(&source) {
-            self.next_request_at = 0;
+        if !self.poll.has_reply(source) {
+            self.poll.schedule_request(0);
         }
     }
 
@@ -69,7 +66,7 @@ impl StreamSurvey {
         let is_earlier_process = |holder: Holder| {
             holder.replica == state.get_id() && holder.incarnation != state.get_replicator().get_incarnation()
         };
-        if collector_id == Self::get_id(state) && self.reporters.insert(source) {
+        if collector_id == Self::get_id(state) && self.poll.insert_reply(source, ()) {
             self.descriptors.extend(report.descriptors.iter().filter(|descriptor| {
                 state.get_membership().is_valid_descriptor(descriptor)
                     && descriptor.list_known_holders().any(is_earlier_process)
@@ -82,8 +79,7 @@ impl StreamSurvey {
             let member_count = state.get_catalog().get_members().len();
             self.member_count = Some(if precedes_first_stream(state) { 0 } else { member_count });
         }
-        if self.member_count.is_some() && state.get_time() >= self.next_request_at {
-            self.next_request_at = state.get_time() + REQUEST_INTERVAL;
+        if self.member_count.is_some() && self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
             self.descriptors.retain(|descriptor| !state.get_table().is_closed(descriptor.stream));
             let members = self.list_missing_members(state);
             if !members.is_empty() {

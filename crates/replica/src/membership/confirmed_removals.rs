@@ -3,10 +3,10 @@
 //! Only the members that are reachable at the end of a removal get its confirmation. Any other one asks them before it takes
 //! the removed log for lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_replication::{MemberPoll, Micros};
 use latchdb_store::CATALOG_KEYSPACE;
 
 use crate::membership::peer_reports::REQUEST_INTERVAL;
@@ -27,26 +27,25 @@ pub(crate) struct ConfirmedRemovals {
     pub pending: BTreeSet<ReplicaId>,
     /// Until then, an unreachable member may confirm a recent removal.
     pub confirmation_deadline: Micros,
-    /// For each queried removal, the peers that have replied.
-    responders: BTreeMap<ReplicaId, BTreeSet<ReplicaId>>,
-    next_query_at: Micros,
+    /// By sender and removed replica. This replica counts as a sender for each removal that it has queried.
+    poll: MemberPoll<(), (ReplicaId, ReplicaId)>,
 }
 
 impl ConfirmedRemovals {
     /// Asks whether the removal of `removed` was confirmed. Returns whether every member of this region has replied, or after
     /// `confirmation_deadline`, every reachable one and over half of all.
     pub fn poll_replies(&mut self, state: &ReplicatedState, outbox: &mut Outbox, removed: ReplicaId) -> bool {
-        let responders = self.responders.entry(removed).or_insert_with(|| BTreeSet::from([state.get_id()]));
+        self.poll.insert_reply((state.get_id(), removed), ());
         let members = state.get_membership().get_region_members(state.get_region());
-        let mut missing = Vec::from_iter(members.iter().copied().filter(|member| !responders.contains(member)));
+        let mut missing =
+            Vec::from_iter(members.iter().copied().filter(|&member| !self.poll.has_reply((member, removed))));
         let has_majority = 2 * missing.len() < members.len() && state.get_time() >= self.confirmation_deadline;
         let is_sufficient = (missing.is_empty() || has_majority) && !self.pending.contains(&removed);
         missing.retain(|&peer| state.get_replicator().find_incarnation(peer).is_some());
         if missing.is_empty() {
             return is_sufficient;
         }
-        if state.get_time() >= self.next_query_at {
-            self.next_query_at = state.get_time() + REQUEST_INTERVAL;
+        if self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
             outbox.multicast_message(state, missing, &PeerMessage::QueryRemoval(removed));
         }
         false
@@ -78,14 +77,14 @@ impl ConfirmedRemovals {
     }
 
     pub fn handle_reply(&mut self, source: ReplicaId, removed: ReplicaId, is_confirmed: bool) {
-        if let Some(responders) = self.responders.get_mut(&removed) {
-            responders.insert(source);
+        if self.poll.get_replies().keys().any(|&(_, queried)| queried == removed) {
+            self.poll.insert_reply((source, removed), ());
         }
         self.replicas.extend(is_confirmed.then_some(removed));
     }
 
     /// Makes the next `poll_replies` ask again, since a repeated `replica remove` can confirm a removal at any time.
     pub fn clear_replies(&mut self) {
-        self.responders.clear();
+        self.poll.take_replies();
     }
 }

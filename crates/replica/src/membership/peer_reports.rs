@@ -1,9 +1,7 @@
 //! Asks every member for its state, on behalf of an operator request.
 
-use std::collections::BTreeSet;
-
 use latchdb_command::ReplicaId;
-use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_replication::{MILLISECOND, MemberPoll, Micros};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -15,29 +13,27 @@ pub(crate) const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 
 /// Repeats its request to each member until that member sends a report that `is_sufficient`.
 pub(crate) struct ReportCollector {
-    id: u64,
+    poll: MemberPoll,
     is_sufficient: fn(&PeerReport) -> bool,
-    reporters: BTreeSet<ReplicaId>,
-    next_request_at: Micros,
 }
 
 impl ReportCollector {
     pub fn new(random: &mut ChaCha8Rng, is_sufficient: fn(&PeerReport) -> bool) -> ReportCollector {
-        ReportCollector { id: random.random(), is_sufficient, reporters: BTreeSet::new(), next_request_at: 0 }
+        ReportCollector { poll: MemberPoll::new(random.random()), is_sufficient }
     }
 
     pub fn has_report(&self, peer: ReplicaId) -> bool {
-        self.reporters.contains(&peer)
+        self.poll.has_reply(peer)
     }
 
     /// Whether `report` is the first sufficient answer of `source` to this collector.
     pub fn is_expected(&self, source: ReplicaId, collector_id: u64, report: &PeerReport) -> bool {
-        collector_id == self.id && (self.is_sufficient)(report) && !self.has_report(source)
+        self.poll.is_expected(source, collector_id) && (self.is_sufficient)(report)
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
         if self.is_expected(source, collector_id, report) {
-            self.reporters.insert(source);
+            self.poll.insert_reply(source, ());
         }
     }
 
@@ -47,13 +43,12 @@ impl ReportCollector {
     }
 
     pub fn send_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
-        if state.get_time() >= self.next_request_at {
-            self.next_request_at = state.get_time() + REQUEST_INTERVAL;
+        if self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
             let removed = state.get_membership().list_removed();
             outbox.multicast_message(
                 state,
                 self.list_missing_peers(state),
-                &PeerMessage::RequestReport { id: self.id, removed },
+                &PeerMessage::RequestReport { id: self.poll.get_round_id(), removed },
             );
         }
     }

@@ -9,6 +9,7 @@ use latchdb_command::{ReplicaId, StreamId};
 use rand::RngExt;
 
 use crate::clock::{Micros, SECOND};
+use crate::member_poll::MemberPoll;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
@@ -27,13 +28,12 @@ enum Stage {
 }
 
 struct Round {
-    id: u64,
     stage: Stage,
     /// The streams that no reply has known.
     streams: BTreeSet<StreamId>,
     addressees: Vec<ReplicaId>,
-    replies: Incarnations,
-    deadline: Micros,
+    /// Has the incarnation of each member that has replied. The round is abandoned once another request is due.
+    poll: MemberPoll<u64>,
 }
 
 #[derive(Default)]
@@ -56,13 +56,14 @@ impl LostStreamFinder {
         self.due_times = awaited.iter().map(|&stream| (stream, get_due_time(stream))).collect();
         self.round.take_if(|round| {
             round.streams.retain(|stream| awaited.contains(stream));
-            round.streams.is_empty() || view.now >= round.deadline
+            round.streams.is_empty() || round.poll.is_request_due(view.now)
         });
-        let is_complete = |round: &mut Round| round.addressees.iter().all(|peer| round.replies.contains_key(peer));
+        let is_complete = |round: &mut Round| round.poll.has_all_replies(round.addressees.iter().copied());
         let (stage, streams) = match self.round.take_if(is_complete) {
             Some(Round { stage: Stage::ProbedMembers, streams, .. }) => (Stage::AllMembers(None), streams),
-            Some(Round { stage: Stage::AllMembers(previous), streams, replies, .. }) => {
-                let has_every_member = view.membership.list_members().all(|member| replies.contains_key(&member));
+            Some(Round { stage: Stage::AllMembers(previous), streams, mut poll, .. }) => {
+                let has_every_member = poll.has_all_replies(view.membership.list_members());
+                let replies = poll.take_replies();
                 if has_every_member && previous.as_ref() == Some(&replies) {
                     return streams;
                 }
@@ -103,7 +104,7 @@ impl LostStreamFinder {
             Message::QueryKnownStreams { round_id: id, removed, streams: queried },
         );
         let deadline = view.now + view.overload.scale_timeout(ROUND_TIMEOUT);
-        self.round = Some(Round { id, stage, streams, addressees, replies: Incarnations::new(), deadline });
+        self.round = Some(Round { stage, streams, addressees, poll: MemberPoll::new_scheduled(id, deadline) });
     }
 
     pub fn handle_reply(
@@ -114,8 +115,8 @@ impl LostStreamFinder {
         incarnation: u64,
         known: &[StreamId],
     ) {
-        let Some(round) = self.round.as_mut().filter(|round| round.id == round_id) else { return };
-        round.replies.insert(source, incarnation);
+        let Some(round) = self.round.as_mut().filter(|round| round.poll.get_round_id() == round_id) else { return };
+        round.poll.insert_reply(source, incarnation);
         for stream in round.streams.extract_if(.., |stream| known.contains(stream)) {
             self.due_times.insert(stream, now + SUSPICION_DELAY);
         }

@@ -18,6 +18,7 @@ use latchdb_stream::{DiskReport, Holder, MissingCopy, RegionDisks};
 use rand::RngExt;
 
 use crate::clock::Micros;
+use crate::member_poll::MemberPoll;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
@@ -26,13 +27,12 @@ use crate::view::{ClusterView, Random};
 const REQUESTED_AUDIT_DIVISOR: u64 = 10;
 
 struct Audit {
-    id: u64,
     regions: RegionSet,
     /// The regions for which no event has outdated this audit.
     current_regions: RegionSet,
     /// What was applied before the reports were requested.
     frontier: Frontier,
-    reports: BTreeMap<ReplicaId, DiskReport>,
+    poll: MemberPoll<DiskReport>,
 }
 
 #[derive(Default)]
@@ -161,8 +161,8 @@ impl RedundancyMonitor {
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, audit_id: u64, report: DiskReport) {
-        if let Some(audit) = self.audit.as_mut().filter(|audit| audit.id == audit_id) {
-            audit.reports.insert(source, report);
+        if let Some(audit) = &mut self.audit {
+            audit.poll.record_reply(source, audit_id, report);
         }
     }
 
@@ -179,7 +179,7 @@ impl RedundancyMonitor {
             self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica),
         );
         let is_due = view.now >= self.next_audit_at;
-        let is_complete = |audit: &mut Audit| reporters.iter().all(|reporter| audit.reports.contains_key(reporter));
+        let is_complete = |audit: &mut Audit| audit.poll.has_all_replies(reporters.iter().copied());
         if let Some(audit) = self.audit.take_if(|audit| is_due || is_complete(audit)) {
             self.finish_audit(view, outbox, audit);
         }
@@ -200,20 +200,20 @@ impl RedundancyMonitor {
                 self.unconfirmed.get_or_insert_with(|| (number, frontier.clone()));
             }
             let current_regions = RegionSet::ALL;
-            self.audit = Some(Audit { id, regions, current_regions, frontier, reports: BTreeMap::new() });
+            self.audit = Some(Audit { regions, current_regions, frontier, poll: MemberPoll::new(id) });
             self.next_audit_at = view.now + view.overload.scale_timeout(view.get_round_interval());
             outbox.multicast_message(reporters, Message::QueryDisk { audit_id: id });
         }
     }
 
-    fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, audit: Audit) {
-        let has_majority = view.membership.is_majority(view.region, |member| audit.reports.contains_key(&member));
-        for (&member, report) in &audit.reports {
+    fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, mut audit: Audit) {
+        let has_majority = view.membership.is_majority(view.region, |member| audit.poll.has_reply(member));
+        for (&member, report) in audit.poll.get_replies() {
             let streams = report.log.iter().filter(|(_, logged)| !logged.batches.is_empty()).map(|(&stream, _)| stream);
             self.unapplied_streams
                 .insert(member, streams.filter(|&stream| view.table.get_sequence(stream) == 0).collect());
         }
-        let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.reports);
+        let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.poll.take_replies());
         let mut has_single_copy = false;
         for region in audit.regions.iter() {
             let missing = disks.find_missing_copies(region, &audit.frontier);

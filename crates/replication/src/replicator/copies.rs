@@ -170,7 +170,7 @@ impl Replicator {
 
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
         if self.disk.is_log_working() && !self.catch_up.is_state_damaged {
-            let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.catch_up.is_voter());
+            let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.voting.can_vote_on_truncation());
             self.outbox.send_after_sync(auditor, Message::ReportDisk { audit_id, report });
         }
     }

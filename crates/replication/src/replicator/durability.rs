@@ -34,9 +34,7 @@ impl Replicator {
         self.record_initial_lengths();
         self.disk.history.process_tags = process_tags;
         if let Some(tag) = own_tag {
-            let log_id = LogId::from_incarnation(self.view.status.incarnation);
-            self.view.status.incarnation = log_id.create_tagged_incarnation(tag);
-            self.rotation.spare_tags = tag.list_spare_tags();
+            self.voting.load_tag(&mut self.view.status, tag);
         }
     }
 
@@ -69,7 +67,8 @@ impl Replicator {
     /// Reports that the records up to `ticket` are on disk, except those whose failure was reported.
     pub fn handle_sync(&mut self, ticket: SyncTicket) {
         self.disk.handle_sync(&self.view, &mut self.outbox, ticket);
-        if self.disk.is_log_working() && !std::mem::replace(&mut self.view.status.can_vote, true) {
+        if self.disk.is_log_working() && !self.view.status.can_vote {
+            self.voting.handle_log_recovery(&mut self.view.status);
             self.held.handle_log_recovery();
         }
         self.deliver_loopback();
@@ -80,15 +79,7 @@ impl Replicator {
     pub fn handle_sync_failure(&mut self) {
         self.disk.handle_sync_failure(self.view.now, &mut self.outbox);
         self.origin.abandon_stream();
-        // An incarnation that could never vote has vouched for no record. Keeping it spares the origins a new stream for
-        // each failed retry.
-        if std::mem::replace(&mut self.view.status.can_vote, false) {
-            let log_id = LogId::from_incarnation(self.view.status.incarnation);
-            self.view.status.incarnation = match self.rotation.spare_tags.pop() {
-                Some(tag) => log_id.create_tagged_incarnation(tag),
-                None => log_id.create_incarnation(self.random.random()),
-            };
-        }
+        self.voting.handle_log_failure(&mut self.view.status, || self.random.random());
     }
 
     /// Reports that a checkpoint at `frontier` is on disk.

@@ -14,6 +14,7 @@ use rand::RngExt;
 use super::Replicator;
 use super::losses::RecoveryRequest;
 use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::member_poll::MemberPoll;
 use crate::message::Message;
 
 /// How long a region needs a state delta before it is surveyed, and how long it must not need one for the survey to end.
@@ -67,9 +68,9 @@ struct StalledRegion {
     region: RegionId,
     /// When it last needed a state delta, and had none on offer.
     stalled_at: Micros,
-    survey_id: u64,
-    survey: RegionSurvey,
-    next_survey_at: Micros,
+    poll: MemberPoll<RegionReport>,
+    /// The entries that the current round asks for.
+    queried: BTreeSet<(StreamId, u64)>,
     is_deadlocked: bool,
     /// Whether a report of this survey had a batch.
     has_new_batches: bool,
@@ -105,9 +106,8 @@ impl Replicator {
         let stalled = self.merging.stalled.get_or_insert_with(|| StalledRegion {
             region,
             stalled_at: now,
-            survey_id: 0,
-            survey: RegionSurvey { queried: BTreeSet::new(), reports: BTreeMap::new() },
-            next_survey_at: now + SURVEY_DELAY,
+            poll: MemberPoll::new_scheduled(0, now + SURVEY_DELAY),
+            queried: BTreeSet::new(),
             is_deadlocked: false,
             has_new_batches: false,
             plan: None,
@@ -115,20 +115,20 @@ impl Replicator {
         if regions.contains(stalled.region) {
             stalled.stalled_at = now;
         }
-        if now >= stalled.next_survey_at
-            && self.inbox.get_snapshot_positions().is_empty()
+        if self.inbox.get_snapshot_positions().is_empty()
             && !view.has_unreachable_region()
+            && stalled.poll.poll_request(now, SURVEY_TIMEOUT)
         {
-            (stalled.survey_id, stalled.next_survey_at) = (self.random.random(), now + SURVEY_TIMEOUT);
-            stalled.survey.queried = stalled.survey.list_missing_entries();
-            stalled.survey.reports.clear();
+            let (queried, reports) =
+                (std::mem::take(&mut stalled.queried), stalled.poll.begin_round(self.random.random()));
+            stalled.queried = RegionSurvey { queried, reports }.list_missing_entries();
             stalled.has_new_batches = false;
             let collected = self.merging.collected.entry(stalled.region).or_default();
             let ranges = stalled.plan.as_ref().map(|plan| collected.list_missing_ranges(&plan.states));
             let query = Message::QueryRegion {
-                survey_id: stalled.survey_id,
+                survey_id: stalled.poll.get_round_id(),
                 region: stalled.region,
-                entries: stalled.survey.queried.iter().copied().collect(),
+                entries: stalled.queried.iter().copied().collect(),
                 is_deadlocked: stalled.is_deadlocked,
                 ranges: ranges.unwrap_or_default(),
             };
@@ -192,20 +192,18 @@ impl Replicator {
         batches: Vec<Batch>,
     ) {
         let view = &self.view;
-        let Some(stalled) = self.merging.stalled.as_mut().filter(|stalled| stalled.survey_id == survey_id) else {
-            return;
-        };
-        let survey = &mut stalled.survey;
-        if survey.reports.insert(source, report).is_some() {
+        let Some(stalled) = &mut self.merging.stalled else { return };
+        if !stalled.poll.record_reply(source, survey_id, report) {
             return;
         }
         stalled.has_new_batches |= !batches.is_empty();
         let collected = self.merging.collected.entry(stalled.region).or_default();
         collected.0.extend(batches.into_iter().map(|batch| ((batch.stream, batch.sequence), batch)));
-        if !BTreeSet::from_iter(view.membership.list_members()).iter().eq(survey.reports.keys()) {
+        if !BTreeSet::from_iter(view.membership.list_members()).iter().eq(stalled.poll.get_replies().keys()) {
             return;
         }
-        stalled.next_survey_at = view.now + if stalled.has_new_batches { 0 } else { SURVEY_INTERVAL };
+        stalled.poll.schedule_request(view.now + if stalled.has_new_batches { 0 } else { SURVEY_INTERVAL });
+        let survey = RegionSurvey { queried: stalled.queried.clone(), reports: stalled.poll.get_replies().clone() };
         let was_deadlocked = std::mem::replace(&mut stalled.is_deadlocked, survey.is_deadlocked());
         if let Some(member) = survey.select_pinned_member(view.replica).filter(|_| was_deadlocked) {
             let merge_dependency =

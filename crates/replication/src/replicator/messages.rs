@@ -105,7 +105,7 @@ impl Replicator {
                 self.repairer.handle_fetched(&self.view, &mut self.outbox, &mut self.inbox, &mut self.held, reply);
             }
             Message::QueryCheckpoint { round, is_urgent } => {
-                if self.catch_up.is_voter() && self.disk.is_voter_change_durable() {
+                if self.voting.can_vote_on_truncation() && self.disk.is_voter_change_durable() {
                     if is_urgent {
                         self.disk.request_checkpoint(view);
                     }

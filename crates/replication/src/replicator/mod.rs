@@ -70,6 +70,7 @@ use crate::truncation::catch_up::CatchUp;
 use crate::truncation::disk::DiskState;
 use crate::truncation::shutdown_record::HeldShutdownRecords;
 use crate::view::{ClusterView, Random};
+use crate::voting::VotingState;
 
 pub struct ReplicatorOptions {
     pub replica: ReplicaId,
@@ -108,6 +109,7 @@ pub struct Replicator {
     inbox: Inbox,
     cache: BatchCache,
     minority_copier: MinorityCopier,
+    voting: VotingState,
     /// See `take_remote_entries`.
     remote_entries: Option<Vec<Entry>>,
     gossiper: Gossiper,
@@ -197,6 +199,7 @@ impl Replicator {
             inbox: Inbox::default(),
             cache: BatchCache::default(),
             minority_copier: MinorityCopier::default(),
+            voting: VotingState::default(),
             remote_entries: None,
             gossiper: Gossiper::default(),
             repairer: Repairer::default(),

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
-use latchdb_stream::{Holder, LogId, ProcessTag};
+use latchdb_stream::{Holder, ProcessTag};
 use rand::RngExt;
 
 use super::Replicator;
@@ -23,24 +23,19 @@ const ROTATION_INTERVAL: Micros = SECOND;
 
 #[derive(Default)]
 pub(super) struct IncarnationRotation {
-    /// The incarnation that this process has taken from a shutdown record.
-    pub reserved_incarnation: Option<u64>,
     /// Since when a rotation has been needed and possible.
     possible_since: Option<Micros>,
     /// The result of `compute_rotation_rank` since then.
     rank: u64,
     /// The tag of the next incarnation, until the caller has tried to store it.
     pub unstored_tag: Option<ProcessTag>,
-    /// The unused tags for the incarnations that follow failed writes. No disk copy from before this process includes them.
-    pub spare_tags: Vec<ProcessTag>,
     /// The last incarnation for which each peer has announced a rotation, and when.
     announcements: BTreeMap<ReplicaId, (u64, Micros)>,
 }
 
 impl Replicator {
     fn needs_rotation(&self) -> bool {
-        let incarnation = self.view.status.incarnation;
-        (self.rotation.reserved_incarnation == Some(incarnation) || ProcessTag::from_incarnation(incarnation).is_none())
+        self.voting.needs_rotation(&self.view.status)
             // The first sync of the log may write the same file.
             && self.outbox.get_sync_progress().1 > 0
     }
@@ -112,11 +107,8 @@ impl Replicator {
     pub(super) fn finish_rotation(&mut self, is_tag_stored: bool) {
         if let Some(tag) = self.rotation.unstored_tag.take().filter(|_| is_tag_stored && self.is_rotation_due()) {
             self.disk.history.add_process(tag);
-            self.rotation.spare_tags = tag.list_spare_tags();
             self.origin.abandon_stream();
-            let previous = self.view.status.incarnation;
-            self.view.status.incarnation = LogId::from_incarnation(previous).create_tagged_incarnation(tag);
-            self.view.last_rotation = Some([previous, self.view.status.incarnation]);
+            self.view.last_rotation = Some(self.voting.rotate_incarnation(&mut self.view.status, tag));
             self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
         }
     }

@@ -37,7 +37,7 @@ impl Replicator {
             mirrors.contains(&identity)
                 && !mirrors.into_iter().any(is_staying)
                 && is_staying(origin)
-                && (self.catch_up.has_recorded_vote
+                && (self.voting.has_resigned()
                     || view.list_local_peers().any(|peer| is_substitute(peer, origin.replica)))
         })
     }

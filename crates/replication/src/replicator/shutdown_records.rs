@@ -22,8 +22,6 @@ pub(super) struct ShutdownRecordState {
     /// before.
     unstored_tag: Option<ProcessTag>,
     returned: ReturnedShutdownRecords,
-    /// The incarnation that this process had before it took the reserved one. Further witnesses still answer that.
-    initial_incarnation: Option<u64>,
 }
 
 impl Replicator {
@@ -37,9 +35,9 @@ impl Replicator {
             && self.shutdown_records.outgoing.is_none()
             && self.catch_up.is_caught_up()
             && let Some(shutdown_record) =
-                ShutdownRecord::create_if_needed(&self.view, self.catch_up.is_voter(), self.random.random())
+                ShutdownRecord::create_if_needed(&self.view, self.voting.can_vote_on_truncation(), self.random.random())
         {
-            self.catch_up.has_recorded_vote = true;
+            self.voting.resign_vote();
             self.shutdown_records.outgoing = Some((shutdown_record.clone(), shutdown_record.witnesses));
             self.shutdown_records.unstored_tag = Some(ProcessTag::from_random_bits(self.random.random()));
             // Such a process has failed to write that file or its log.
@@ -95,7 +93,7 @@ impl Replicator {
         self.shutdown_records.is_enabled
             && self.view.status.is_leaving
             && self.shutdown_records.outgoing.is_none()
-            && ShutdownRecord::create_if_needed(&self.view, self.catch_up.is_voter(), 0).is_some()
+            && ShutdownRecord::create_if_needed(&self.view, self.voting.can_vote_on_truncation(), 0).is_some()
     }
 
     /// Answers the probe that the process `prober` has sent at `probed_at`.
@@ -142,19 +140,18 @@ impl Replicator {
         incarnation: u64,
         shutdown_record: ShutdownRecord,
     ) {
-        if incarnation != self.view.status.incarnation && Some(incarnation) != self.shutdown_records.initial_incarnation
-        {
+        if !self.voting.is_addressed(&self.view.status, incarnation) {
             return;
         }
         let (returned, view) = (&mut self.shutdown_records.returned, &self.view);
         returned.insert_shutdown_record(witness, shutdown_record.clone());
         if returned.is_vote_returned(&shutdown_record) {
-            self.catch_up.predecessor_frontier = Some(shutdown_record.frontier.clone());
+            self.voting.inherit_vote(shutdown_record.frontier.clone());
         }
         let is_in_other_group = |witness| {
             !(view.membership.is_member(witness) && view.membership.is_same_failure_group(witness, view.replica))
         };
-        if self.shutdown_records.initial_incarnation.is_some()
+        if !self.voting.can_take_reserved_incarnation(&view.status)
             || !returned.is_returned(&shutdown_record, is_in_other_group)
         {
             return;
@@ -165,10 +162,8 @@ impl Replicator {
             && ProcessTag::from_incarnation(shutdown_record.reserved_incarnation)
                 .is_none_or(|tag| self.disk.history.process_tags.contains(&tag));
         // A stream of this process names its present incarnation.
-        if is_same_log && self.view.status.can_vote && self.origin.get_active_generation() == 0 {
-            self.shutdown_records.initial_incarnation = Some(incarnation);
-            self.view.status.incarnation = shutdown_record.reserved_incarnation;
-            self.rotation.reserved_incarnation = Some(shutdown_record.reserved_incarnation);
+        if is_same_log && self.origin.get_active_generation() == 0 {
+            self.voting.take_reserved_incarnation(&mut self.view.status, shutdown_record.reserved_incarnation);
             self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
         }
     }

@@ -75,7 +75,7 @@ impl Replicator {
         self.repairer.run_timers(view, outbox, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
         let is_lagging = has_unclosed_streams || has_backlog || !self.origin.clock.is_set();
-        self.catch_up.run_timers(view, outbox, &relays, is_lagging);
+        self.catch_up.run_timers(view, outbox, &mut self.voting, &relays, is_lagging);
         self.truncator.run_timers(
             view,
             outbox,

@@ -12,6 +12,7 @@ use crate::fetch::gossip::build_gossip;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::ClusterView;
+use crate::voting::VotingState;
 
 /// A request is lost while its connection is down, and the transport dials at least this often.
 const REQUEST_INTERVAL: Micros = 200 * MILLISECOND;
@@ -27,10 +28,6 @@ pub(crate) struct CatchUp {
     pub is_state_damaged: bool,
     /// Whether its state differs from that of a peer, and may be the wrong one. It then does not serve.
     pub is_suspended: bool,
-    /// Whether this process is stopping, and has left its vote to its successor.
-    pub has_recorded_vote: bool,
-    /// The frontier of the `ShutdownRecord` that has come back to this process.
-    pub predecessor_frontier: Option<Frontier>,
     started_at: Micros,
     next_request_at: Micros,
     /// The first and the latest frontier of each peer, until either is dominated. The first is lower, unless the peer has
@@ -42,7 +39,6 @@ pub(crate) struct CatchUp {
     gossip_sources: BTreeSet<ReplicaId>,
     caught_up_at: Option<Micros>,
     is_serving: bool,
-    is_voter: bool,
 }
 
 impl CatchUp {
@@ -50,8 +46,6 @@ impl CatchUp {
         CatchUp {
             is_state_damaged: false,
             is_suspended: false,
-            has_recorded_vote: false,
-            predecessor_frontier: None,
             started_at: now,
             next_request_at: now,
             targets: BTreeMap::new(),
@@ -60,7 +54,6 @@ impl CatchUp {
             gossip_sources: BTreeSet::new(),
             caught_up_at: None,
             is_serving: false,
-            is_voter: false,
         }
     }
 
@@ -70,11 +63,6 @@ impl CatchUp {
 
     pub fn is_serving(&self) -> bool {
         self.is_serving && !self.is_suspended
-    }
-
-    /// Whether this replica counts toward the majorities of truncation.
-    pub fn is_voter(&self) -> bool {
-        self.is_voter && !self.has_recorded_vote
     }
 
     /// Whether this process has applied what `peer` had when it first answered.
@@ -119,8 +107,15 @@ impl CatchUp {
         }
     }
 
-    pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, relays: &[ReplicaId], is_lagging: bool) {
-        if self.is_serving && self.is_voter {
+    pub fn run_timers(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        voting: &mut VotingState,
+        relays: &[ReplicaId],
+        is_lagging: bool,
+    ) {
+        if self.is_serving && !voting.is_catching_up() {
             return;
         }
         let is_region_unheard = |relay: &ReplicaId| !self.heard_regions.contains(view.membership.get_region(*relay));
@@ -153,10 +148,12 @@ impl CatchUp {
         if let Some(caught_up_at) = self.caught_up_at {
             self.is_serving |= !is_lagging || view.now >= caught_up_at + CLOSE_TIMEOUT;
             let is_predecessor_matched =
-                self.predecessor_frontier.as_ref().is_some_and(|last| view.table.dominates(last));
+                voting.get_predecessor_frontier().is_some_and(|last| view.table.dominates(last));
             let is_matched =
                 |member| self.matched.contains(&member) || (member == view.replica && is_predecessor_matched);
-            self.is_voter |= may_report_checkpoint(&view.membership, view.replica, is_matched);
+            if voting.is_catching_up() && may_report_checkpoint(&view.membership, view.replica, is_matched) {
+                voting.finish_catch_up();
+            }
         }
     }
 }

@@ -15,6 +15,7 @@ use rand::RngExt;
 
 use crate::clock::{Micros, SECOND};
 use crate::close::forgetter::{Forgetter, MAX_STEP_STREAM_COUNT};
+use crate::member_poll::MemberPoll;
 use crate::message::Message;
 use crate::outbox::{Outbox, Output};
 use crate::view::{ClusterView, Random};
@@ -31,9 +32,8 @@ const OVERDUE_PERCENT: u64 = 50;
 
 #[derive(Default)]
 pub(crate) struct Truncator {
-    round: u64,
-    round_ends_at: Micros,
-    reports: BTreeMap<ReplicaId, Frontier>,
+    /// Collects the checkpoint frontier of each member.
+    poll: MemberPoll<Frontier>,
     /// The members that are asked for a checkpoint if they report this frontier again in the current round.
     oldest_reports: BTreeMap<ReplicaId, Frontier>,
     truncation: Truncation,
@@ -65,15 +65,12 @@ impl Truncator {
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, round: u64, frontier: Frontier) {
-        if round == self.round {
-            self.reports.insert(source, frontier);
-        }
+        self.poll.record_reply(source, round, frontier);
     }
 
     /// Discards the reports of the current round, and the progress of the handover.
     pub fn cancel_round(&mut self) {
-        self.round = self.round.wrapping_add(1);
-        self.reports.clear();
+        self.poll.begin_round(self.poll.get_round_id().wrapping_add(1));
         self.handover = None;
     }
 
@@ -95,12 +92,13 @@ impl Truncator {
         forgetter: &mut Forgetter,
         checkpoint: &Frontier,
     ) {
-        let unchanged =
-            self.oldest_reports.extract_if(.., |member, frontier| self.reports.get(member) == Some(frontier));
+        let unchanged = self
+            .oldest_reports
+            .extract_if(.., |member, frontier| self.poll.get_replies().get(member) == Some(frontier));
         for (member, _) in unchanged {
-            outbox.send_message(member, Message::QueryCheckpoint { round: self.round, is_urgent: true });
+            outbox.send_message(member, Message::QueryCheckpoint { round: self.poll.get_round_id(), is_urgent: true });
         }
-        if view.now < self.round_ends_at {
+        if !self.poll.poll_request(view.now, view.get_round_interval()) {
             return;
         }
         if view.has_unreachable_region() {
@@ -110,7 +108,7 @@ impl Truncator {
         let is_urgent = is_table_filling || self.is_log_filling(view, held);
         let is_retained =
             view.now < self.retained_until && !is_urgent && held.get_byte_count(|_| true) < MAX_RETAINED_BYTES;
-        let reports = &std::mem::take(&mut self.reports);
+        let reports = &self.poll.begin_round(random.random());
         let round = CheckpointRound {
             replica: view.replica,
             membership: &view.membership,
@@ -125,8 +123,6 @@ impl Truncator {
             outbox.push_output(Output::Truncate { frontier });
         }
         let members = view.membership.get_region_members(view.region).to_vec();
-        self.round = random.random();
-        self.round_ends_at = view.now + view.get_round_interval();
         let is_urgent = is_table_filling || self.is_log_filling(view, held);
         self.oldest_reports = if is_urgent { select_oldest_reports(view, held, reports) } else { BTreeMap::new() };
         if let Some(handover) = &self.handover {
@@ -139,7 +135,7 @@ impl Truncator {
             || held.has_truncatable_records(&view.table, &view.table.expand_frontier(checkpoint, held.list_streams()))
         {
             let is_urgent = is_log_nearly_full(view, held);
-            outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });
+            outbox.multicast_message(members, Message::QueryCheckpoint { round: self.poll.get_round_id(), is_urgent });
         }
     }
 }

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
-use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_replication::{MILLISECOND, MemberPoll, Micros};
 use latchdb_stream::{Holder, LogId, ProcessTag};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -30,10 +30,9 @@ const MAX_REPORTED_PROCESS_COUNT: usize = 16;
 
 /// Covers the catalog version of this replica at its creation, and every update that was acknowledged before then.
 pub(super) struct Barrier {
-    id: u64,
+    poll: MemberPoll,
     catalog_version: u32,
     old_event_check: Option<OldEventCheck>,
-    reporters: BTreeSet<ReplicaId>,
     /// The join of the reported frontiers.
     frontier: Frontier,
     /// The last batch to wait for in each reported stream. It is `u64::MAX` until the origin reports.
@@ -50,10 +49,9 @@ impl Barrier {
     /// With `old_event_check`, each peer reports only once it passes that check.
     pub fn new(state: &ReplicatedState, random: &mut ChaCha8Rng, old_event_check: Option<OldEventCheck>) -> Barrier {
         Barrier {
-            id: random.random(),
+            poll: MemberPoll::new(random.random()),
             catalog_version: state.get_catalog().get_version(),
             old_event_check,
-            reporters: BTreeSet::new(),
             frontier: Frontier::default(),
             last_sequences: BTreeMap::new(),
             exposed_pairs: BTreeSet::new(),
@@ -100,10 +98,10 @@ impl Barrier {
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport, pairs: &PairReport) {
-        if barrier_id != self.id {
+        if barrier_id != self.poll.get_round_id() {
             return;
         }
-        if self.reporters.insert(source) {
+        if self.poll.insert_reply(source, ()) {
             self.frontier.join(&report.frontier);
             self.exposed_pairs.extend(&pairs.exposed_pairs);
             self.incarnations.insert(source, pairs.incarnations.clone());
@@ -121,9 +119,9 @@ impl Barrier {
     pub fn poll_awaited_replicas(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> BTreeSet<ReplicaId> {
         let (own_id, membership) = (state.get_id(), state.get_membership());
         if let Some(report) = build_report(state, outbox) {
-            self.handle_report(own_id, self.id, &report, &build_pair_report(state));
+            self.handle_report(own_id, self.poll.get_round_id(), &report, &build_pair_report(state));
         }
-        if membership.list_members().all(|member| self.reporters.contains(&member)) {
+        if self.poll.has_all_replies(membership.list_members()) {
             self.all_reported_at.get_or_insert(state.get_time());
         }
         let last_positions = self.last_sequences.iter().map(|(&stream, &sequence)| (stream, sequence));
@@ -133,10 +131,10 @@ impl Barrier {
             .chain(self.list_unreported_pairs().flatten().map(|process| process.replica))
             .filter(|&replica| membership.is_known(replica));
         let awaited: BTreeSet<_> =
-            membership.list_members().filter(|member| !self.reporters.contains(member)).chain(origins).collect();
+            membership.list_members().filter(|&member| !self.poll.has_reply(member)).chain(origins).collect();
         let peers =
             Vec::from_iter(awaited.iter().copied().filter(|&peer| peer != own_id && membership.is_member(peer)));
-        self.sender.send_requests(state, outbox, peers, &self.reporters, self.id, || self.old_event_check.clone());
+        self.sender.send_requests(state, outbox, peers, &mut self.poll, || self.old_event_check.clone());
         awaited
     }
 }

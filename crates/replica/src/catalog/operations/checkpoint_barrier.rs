@@ -3,9 +3,8 @@
 //! Every member logs a catalog change, but only the holders of a stream log its batches. Without a checkpoint, a change can
 //! therefore survive the loss of the batches that it relies on.
 
-use std::collections::BTreeSet;
-
 use latchdb_command::{Frontier, ReplicaId};
+use latchdb_replication::MemberPoll;
 
 use super::report_requests::RequestSender;
 use crate::outbox::Outbox;
@@ -13,29 +12,26 @@ use crate::state::ReplicatedState;
 use crate::wire::OldEventCheck;
 
 pub(super) struct CheckpointBarrier {
-    id: u64,
+    poll: MemberPoll,
     frontier: Frontier,
-    reporters: BTreeSet<ReplicaId>,
     sender: RequestSender,
 }
 
 impl CheckpointBarrier {
     pub fn new(state: &ReplicatedState, id: u64) -> CheckpointBarrier {
         let frontier = state.get_table().get_frontier();
-        CheckpointBarrier { id, frontier, reporters: BTreeSet::new(), sender: RequestSender::default() }
+        CheckpointBarrier { poll: MemberPoll::new(id), frontier, sender: RequestSender::default() }
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64) {
-        if barrier_id == self.id {
-            self.reporters.insert(source);
-        }
+        self.poll.record_reply(source, barrier_id, ());
     }
 
     /// Sends the requests that are due. Returns whether every member has the checkpoint.
     pub fn poll_all_members(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
         self.poll_own_checkpoint(state);
         let members = state.get_membership().list_members();
-        let awaited = Vec::from_iter(members.filter(|member| !self.reporters.contains(member)));
+        let awaited = Vec::from_iter(members.filter(|&member| !self.poll.has_reply(member)));
         self.request_checkpoints(state, outbox, awaited)
     }
 
@@ -49,7 +45,7 @@ impl CheckpointBarrier {
         for region in membership.list_regions() {
             let groups = membership.list_failure_groups(region);
             let (reported, missing): (Vec<_>, Vec<_>) =
-                groups.iter().partition(|group| group.iter().any(|member| self.reporters.contains(member)));
+                groups.iter().partition(|group| group.iter().any(|&member| self.poll.has_reply(member)));
             if reported.len() < 2 {
                 awaited.extend(missing.into_iter().flatten());
             }
@@ -59,7 +55,7 @@ impl CheckpointBarrier {
 
     fn poll_own_checkpoint(&mut self, state: &mut ReplicatedState) {
         if state.checkpoint_frontier(&self.frontier) {
-            self.reporters.insert(state.get_id());
+            self.poll.insert_reply(state.get_id(), ());
         }
     }
 
@@ -73,7 +69,7 @@ impl CheckpointBarrier {
         let is_complete = awaited.is_empty();
         awaited.retain(|&member| member != state.get_id());
         let build_check = || Some(OldEventCheck { group_indexes: Vec::new(), frontier: self.frontier.clone() });
-        self.sender.send_requests(state, outbox, awaited, &self.reporters, self.id, build_check);
+        self.sender.send_requests(state, outbox, awaited, &mut self.poll, build_check);
         is_complete
     }
 }

@@ -3,10 +3,10 @@
 //! Each hop handles a message only once it has its sender's catalog. A relayed report therefore proves as much as a
 //! direct one: its member had the catalog of the requester, and the requester has that of the member.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_replication::{MILLISECOND, MemberPoll, Micros};
 
 use crate::membership::peer_reports::REQUEST_INTERVAL;
 use crate::outbox::Outbox;
@@ -22,29 +22,26 @@ const RELAY_DELAY: Micros = 500 * MILLISECOND;
 #[derive(Default)]
 pub(super) struct RequestSender {
     first_request_at: Option<Micros>,
-    next_request_at: Micros,
     relayed_count: usize,
 }
 
 impl RequestSender {
-    /// Sends the request of the barrier `id` to `peers` if it is due. Each of the `reporters` relays it in turn.
+    /// Sends the request of `poll` to `peers` if it is due. Each member that has reported relays it in turn.
     pub fn send_requests(
         &mut self,
         state: &ReplicatedState,
         outbox: &mut Outbox,
         peers: Vec<ReplicaId>,
-        reporters: &BTreeSet<ReplicaId>,
-        id: u64,
+        poll: &mut MemberPoll,
         build_check: impl Fn() -> Option<OldEventCheck>,
     ) {
-        let now = state.get_time();
-        if now < self.next_request_at || peers.is_empty() {
+        let (now, id) = (state.get_time(), poll.get_round_id());
+        if peers.is_empty() || !poll.poll_request(now, REQUEST_INTERVAL) {
             return;
         }
-        self.next_request_at = now + REQUEST_INTERVAL;
         let is_relay_due = now >= *self.first_request_at.get_or_insert(now) + RELAY_DELAY;
         let mut relays = Vec::from_iter(state.get_membership().list_members());
-        relays.retain(|&member| member != state.get_id() && reporters.contains(&member));
+        relays.retain(|&member| member != state.get_id() && poll.has_reply(member));
         if is_relay_due && !relays.is_empty() && state.get_wire_version() >= RELAY_WIRE_VERSION {
             self.relayed_count += 1;
             let request =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_replication::{MemberPoll, Micros};
 use latchdb_stream::{Holder, LogId};
 
 use super::{PeerLog, REQUEST_INTERVAL};
@@ -23,9 +23,8 @@ pub(crate) struct PeerProcesses {
     /// For each log, the processes whose records it still had when their successors answered, oldest first.
     intact_processes: BTreeMap<PeerLog, Vec<Holder>>,
     /// The answers to `PeerMessage::QueryCopy`, by sender and log.
-    copy_reports: BTreeMap<(ReplicaId, PeerLog), bool>,
+    copy_poll: MemberPoll<bool, (ReplicaId, PeerLog)>,
     next_query_at: Micros,
-    next_copy_query_at: Micros,
 }
 
 impl PeerProcesses {
@@ -110,16 +109,16 @@ impl PeerProcesses {
         outbox: &mut Outbox,
         logs: [PeerLog; 2],
     ) -> Option<bool> {
-        let (is_due, mut result) = (state.get_time() >= self.next_copy_query_at, Some(false));
+        let (is_due, mut result) = (self.copy_poll.is_request_due(state.get_time()), Some(false));
         for (copier, log) in [(logs[0].0, logs[1]), (logs[1].0, logs[0])] {
             let can_answer = state.get_wire_version() >= COPY_QUERY_WIRE_VERSION
                 && state.get_replicator().find_incarnation(copier).is_some();
-            match (self.copy_reports.get(&(copier, log)), self.intact_processes.get(&log)) {
+            match (self.copy_poll.get_replies().get(&(copier, log)), self.intact_processes.get(&log)) {
                 (Some(true), _) => return Some(true),
                 (None, Some(processes)) if can_answer => {
                     result = None;
                     if is_due {
-                        self.next_copy_query_at = state.get_time() + REQUEST_INTERVAL;
+                        self.copy_poll.schedule_request(state.get_time() + REQUEST_INTERVAL);
                         outbox.send_message(
                             state,
                             copier,
@@ -134,13 +133,13 @@ impl PeerProcesses {
     }
 
     pub fn handle_copy_report(&mut self, copier: ReplicaId, log: PeerLog, is_copied: bool) {
-        self.copy_reports.insert((copier, log), is_copied);
+        self.copy_poll.insert_reply((copier, log), is_copied);
     }
 
     /// Forgets the answers about every log but `logs`, and those about copies that concern another pair than `queried_pair`.
     pub(super) fn retain_answers(&mut self, logs: &BTreeSet<PeerLog>, queried_pair: Option<&[PeerLog; 2]>) {
         self.intact_processes.retain(|log, _| logs.contains(log));
-        self.copy_reports.retain(|(_, log), _| queried_pair.is_some_and(|pair| pair.contains(log)));
+        self.copy_poll.retain_replies(|(_, log)| queried_pair.is_some_and(|pair| pair.contains(log)));
     }
 }
 
