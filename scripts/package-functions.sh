@@ -39,10 +39,15 @@ run_apt_get() {
   "${command[@]}"
 }
 
-# What latchdb-connect needs to build, and the servers for its example and tests.
-provide_connector_packages() {
+# What latchdb-connect needs to build.
+provide_build_packages() {
   { pkg-config --exists openssl zlib && command -v make && command -v c++; } &>/dev/null ||
     install_packages pkg-config libssl-dev zlib1g-dev make g++
+}
+
+# Those, and the servers for its example and tests.
+provide_connector_packages() {
+  provide_build_packages
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || install_packages postgresql
   provide_server nats-server
 }

@@ -50,6 +50,7 @@ OTHER_BLOCKS = [
     ("docs/python-client.md", "", "clients/python/tests/test_documentation.py and scripts/test-install"),
     ("docs/rust-client.md", "", "crates/latchdb/tests/rust_manual"),
     ("docs/simulation.md", "", "its first line, in scripts/test; the rest runs for many minutes"),
+    ("docs/tutorial.md", "", "test_tutorial.py"),
     ("docs/verification.md", "", "not run: they record how a cluster of many machines was checked"),
     ("examples/connect/README.md", "", "tests/connect/test_configuration.py"),
     ("examples/tournament/README.md", "", "scripts/test-install"),
@@ -81,12 +82,12 @@ def replace_substrings(text: str, replacements: Mapping[str, object]) -> str:
     return text
 
 
-def find_free_base_port() -> int:
-    """Returns the first of `PORT_COUNT` free ports, below the ephemeral range that outgoing connections use."""
+def find_free_base_port(port_count: int = PORT_COUNT) -> int:
+    """Returns the first of `port_count` free ports, below the ephemeral range that outgoing connections use."""
     while True:
         base_port = random.randrange(20_000, 30_000)
         with contextlib.suppress(OSError):
-            for port in range(base_port, base_port + PORT_COUNT):
+            for port in range(base_port, base_port + port_count):
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port
 
