@@ -301,6 +301,14 @@ impl HeldStreams {
         }
     }
 
+    /// Commits the batch that this mirror has synced from the record of an `Append`, for which `may_commit_at_mirror` holds.
+    /// Returns it, unless a `Close` or truncation has come first.
+    pub fn commit_at_mirror(&mut self, stream: StreamId, sequence: u64) -> Option<Batch> {
+        let held = self.streams.get_mut(&stream).filter(|held| held.close.is_none())?;
+        held.raise_committed(sequence);
+        held.batches.get(&sequence).cloned()
+    }
+
     /// Updates memory from a record that is being written or replayed.
     pub fn apply_record(&mut self, record: Record) {
         if matches!(record, Record::Removed(_) | Record::Probe) {
@@ -559,6 +567,15 @@ impl HeldStreams {
                 || table.includes_close(stream, position)
         })
     }
+}
+
+/// Whether `batch` is committed once `replica` has synced it from an `Append`.
+///
+/// A spanning origin sends only what it has synced before any promise, so two holders then have the batch. The origin commits
+/// the first batch itself. See `OwnStream::get_sendable_sequence`, and the model `mirror_commit`.
+pub fn may_commit_at_mirror(membership: &Membership, replica: ReplicaId, batch: &Batch) -> bool {
+    let origin = batch.stream.get_origin();
+    membership.is_spanning(origin) && origin != replica && batch.sequence > 1
 }
 
 /// While the log has failed, only memory has the vote.

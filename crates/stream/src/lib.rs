@@ -54,7 +54,7 @@ mod witness;
 
 pub use copies::{MissingCopy, RegionDisks};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder, Loss};
-pub use holder::{Effect, HeldStreams, HolderState};
+pub use holder::{Effect, HeldStreams, HolderState, may_commit_at_mirror};
 pub use log_history::{CopiedLog, LogHistory};
 pub use log_id::{LogId, ProcessTag};
 pub use membership::Membership;

@@ -4,8 +4,8 @@
 //! Only origins and hubs wait for a tick. This module sends an origin's frames, and selects the routes on which `router`
 //! passes frames on. See `journal/two-hubs.md`.
 //!
-//! The spanning region has no trees, since each hop would cross between sites. Each of its members acts as both hubs for its own
-//! entries, and is a leaf of the trees in its site.
+//! The spanning region has no trees, since each hop would cross between sites. Each of its members acts as both hubs for the
+//! entries that it publishes, and is a leaf of the trees in its site.
 
 mod frame_queue;
 pub(crate) mod grid;

@@ -1,7 +1,9 @@
 //! Passes requests and replies to the safety rules of `latchdb-stream`, and carries out their effects.
 
 use latchdb_command::{ReplicaId, StreamId};
-use latchdb_stream::{Batch, Close, CloseValue, Effect, Entry, Holder, HolderState, Reply, Request};
+use latchdb_stream::{
+    Batch, Close, CloseValue, Effect, Entry, Holder, HolderState, Record, Reply, Request, may_commit_at_mirror,
+};
 
 use super::Replicator;
 use super::witnesses::WITNESS_WIRE_VERSION;
@@ -107,7 +109,7 @@ impl Replicator {
             Effect::Reply(reply) => self.outbox.send_message(source, Message::Reply(reply)),
             Effect::ReplyAfterSync { record, reply } => {
                 if let Some(record) = record {
-                    self.outbox.write_record(record);
+                    self.write_requested_record(record);
                 }
                 let reply = match reply {
                     Reply::Promise(promise) if is_forced && self.can_report_surviving_streams => {
@@ -133,8 +135,29 @@ impl Replicator {
         }
     }
 
+    /// A mirror that commits a batch itself learns of its sync by a reply to itself, as an origin does.
+    fn write_requested_record(&mut self, record: Record) {
+        let reply = match &record {
+            Record::Batch { batch, .. } if may_commit_at_mirror(&self.view.membership, self.view.replica, batch) => {
+                Some(Reply::Appended { stream: batch.stream, sequence: batch.sequence })
+            }
+            _ => None,
+        };
+        self.outbox.write_record(record);
+        if let Some(reply) = reply {
+            self.outbox.send_after_sync(self.view.replica, Message::Reply(reply));
+        }
+    }
+
     pub(super) fn handle_reply(&mut self, source: ReplicaId, reply: Reply) {
         match reply {
+            Reply::Appended { stream, sequence } if source == self.view.replica && source != stream.get_origin() => {
+                if let Some(batch) = self.held.commit_at_mirror(stream, sequence) {
+                    self.inbox.schedule_stream(stream);
+                    self.origin.observe_watermarks(&batch);
+                    self.broadcaster.publish_entry(&self.view, Entry::Batch(batch));
+                }
+            }
             Reply::Appended { stream, sequence } if self.get_own_stream() != Some(stream) => {
                 self.held.record_sync(stream, source, sequence);
                 self.inbox.schedule_stream(stream);
@@ -173,7 +196,10 @@ impl Replicator {
         } else {
             self.inbox.schedule_stream(batch.stream);
         }
-        self.broadcaster.publish_entry(&self.view, Entry::Batch(batch));
+        // The mirrors of a spanning stream have published every batch but the first.
+        if !self.view.is_spanning() || batch.sequence == 1 {
+            self.broadcaster.publish_entry(&self.view, Entry::Batch(batch));
+        }
     }
 
     fn publish_close(&mut self, last_voter: ReplicaId, CloseValue { close, tail }: CloseValue) {

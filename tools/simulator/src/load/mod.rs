@@ -364,6 +364,17 @@ mod tests {
         assert!(cut.outcomes_by_second[6].seal_latencies.iter().all(|&latency| latency < SECOND), "{cut}");
     }
 
+    #[test]
+    fn spanning_members_delay_other_seals_by_under_a_tenth() {
+        let measure_slowest_seal = |spanning| {
+            let arguments = "load --region-size 3 --duration-s 1 --rate 1000 --probe-rate 20 --loss-per-mille 0";
+            let report = run_load(&LoadOptions { spanning, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap();
+            report.outcomes_by_second[0].seal_latencies.iter().copied().max().unwrap()
+        };
+        let [baseline, latency] = [false, true].map(measure_slowest_seal);
+        assert!(latency < baseline + baseline / 10, "{latency} us against {baseline} us");
+    }
+
     fn run_replay(seed: u64) -> LoadReport {
         let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 2000000 --update-weight 100 \
                          --probe-rate 5 --cache-mib 32 --cut-s 2 --cost-percent 140";

@@ -211,3 +211,43 @@ fn spanning_members_of_two_regions_in_one_site_raise_an_alarm() {
         script.wait_until(|script| list_alarmed(script) == expected);
     }
 }
+
+/// The checks of every turn fail if a replica applies a batch that only one disk has.
+#[test]
+fn batch_is_published_only_after_the_syncs_of_its_origin_and_a_mirror() {
+    for (writer, slow_nodes) in [
+        (0, vec![0]),
+        (get_spanning_node(4), vec![get_spanning_node(4)]),
+        (get_spanning_node(4), [0, 1].map(get_spanning_node).to_vec()),
+    ] {
+        let script = &mut start_cluster(&build_settings());
+        slow_nodes.into_iter().for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = 600 * MILLISECOND);
+        for _ in 0..5 {
+            let update = script.submit_scores(writer, 1);
+            script.wait_for_acknowledgement(update);
+        }
+        script.wait_for_keys();
+    }
+}
+
+#[test]
+fn mirrors_neither_publish_the_first_batch_nor_get_the_second_before_its_commit() {
+    let (script, origin) = (&mut start_cluster(&build_settings()), get_spanning_node(4));
+    let find_own_stream =
+        |script: &Script| script.cluster.get_replica(origin).unwrap().get_replicator().get_own_stream();
+    script.restart_node(origin);
+    // The closed rounds make heartbeats due.
+    script.wait_until(|script| {
+        let key = format!("home_probes:{}", script.cluster.get_time());
+        script.submit_update(get_spanning_node(0), &key, FILL);
+        find_own_stream(script).is_some()
+    });
+    let (stream, mirrors) = (find_own_stream(script).unwrap(), [0, 1].map(get_spanning_node));
+    script.cluster.network.cut_links(&list_links(&mirrors, &[origin]));
+    script.run_for(400 * MILLISECOND);
+    let get_replicator = |node| script.cluster.get_replica(node).unwrap().get_replicator();
+    assert!(get_replicator(origin).get_held_streams().get_length(stream) > 1);
+    for mirror in mirrors.map(get_replicator) {
+        assert_eq!((mirror.get_held_streams().get_length(stream), mirror.get_table().get_sequence(stream)), (1, 0));
+    }
+}
