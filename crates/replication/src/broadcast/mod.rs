@@ -30,6 +30,8 @@ use crate::view::ClusterView;
 
 /// The number of contacts or relays that are probed in another region. Two remain after the loss of a failure group.
 const CANDIDATE_COUNT: usize = 4;
+/// The batches of a spanning origin exceed this size beyond about 1 MB/s.
+const MAX_DUPLICATED_BATCH_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Broadcaster {
@@ -158,8 +160,9 @@ impl Broadcaster {
         if !view.is_spanning() {
             return self.own.push_entry(entry);
         }
+        let hub_indexes = select_spanning_trees(view, &entry);
         let (mut router, entries) = (self.router.lock_router(), [entry]);
-        for hub_index in [0, 1] {
+        for &hub_index in hub_indexes {
             router.route_engine_frame(view.now, view.replica, Hop::Hub(hub_index), &entries);
         }
     }
@@ -226,6 +229,17 @@ impl Broadcaster {
         self.window.confirm_entries(view.now, |(stream, sequence)| {
             sequence <= router.get_fanned_out_sequence(stream) || view.table.is_closed(stream)
         });
+    }
+}
+
+/// Returns the hub indexes under which this spanning member sends `entry`. Using both hides a retransmission on the path through the
+/// nearer mirror. A large batch is not worth four copies, so each mirror then uses one.
+fn select_spanning_trees(view: &ClusterView, entry: &Entry) -> &'static [u8] {
+    let state = view.table.get_stream(entry.get_stream()).filter(|_| entry.get_size() > MAX_DUPLICATED_BATCH_BYTES);
+    match state.and_then(|state| state.descriptor.find_holder(view.replica)) {
+        Some(1) => &[0],
+        Some(2) => &[1],
+        _ => &[0, 1],
     }
 }
 
