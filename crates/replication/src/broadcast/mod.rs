@@ -31,7 +31,7 @@ use crate::view::ClusterView;
 /// The number of contacts or relays that are probed in another region. Two remain after the loss of a failure group.
 const CANDIDATE_COUNT: usize = 4;
 /// The batches of a spanning origin exceed this size beyond about 1 MB/s.
-const MAX_DUPLICATED_BATCH_BYTES: usize = 4 << 10;
+pub(crate) const MAX_DUPLICATED_BATCH_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Broadcaster {

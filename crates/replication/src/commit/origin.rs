@@ -10,6 +10,7 @@ use latchdb_stream::{
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use crate::broadcast::MAX_DUPLICATED_BATCH_BYTES;
 use crate::clock::{HybridClock, MILLISECOND, Micros, SECOND};
 use crate::commit::demotion::DebouncedFlag;
 use crate::commit::mirrors::{can_mirror, has_nearer_mirrors, rate_mirrors, select_mirrors};
@@ -24,6 +25,8 @@ const FAST_COMMIT: Micros = 2 * MILLISECOND;
 const SPECULATION_PERIOD: Micros = SECOND;
 /// Bounds the uncommitted batches beyond `MAX_UNCOMMITTED_BATCH_COUNT`, since a promise carries them all in one message.
 const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
+/// The wire version that introduces `Message::DuplicateRequest`.
+const DUPLICATE_REQUEST_WIRE_VERSION: u16 = 6;
 
 /// An `OwnStream` with the timing of its transmissions.
 struct Sender {
@@ -52,6 +55,18 @@ impl Sender {
             let holders = lacking.map(|&index| self.stream.get_descriptor().holders[index]);
             let destinations = holders.filter(|holder| holder.incarnation != 0).map(|holder| holder.replica).collect();
             outbox.multicast_message(destinations, Message::Request(self.stream.build_append(batch)));
+        }
+    }
+
+    /// Sends the small batches after `sequence` to the nearer mirror over a second connection too. A lost packet would otherwise
+    /// delay them until the other mirror has them.
+    fn duplicate_batches_after(&self, outbox: &mut Outbox, sequence: u64) {
+        let batches = self.stream.get_uncommitted_batches().iter().filter(|batch| batch.sequence > sequence);
+        for batch in batches.filter(|batch| {
+            batch.get_size() <= MAX_DUPLICATED_BATCH_BYTES && self.stream.may_send_batch(1, batch.sequence)
+        }) {
+            let mirror = self.stream.get_descriptor().holders[1].replica;
+            outbox.send_message(mirror, Message::DuplicateRequest(self.stream.build_append(batch)));
         }
     }
 
@@ -404,6 +419,9 @@ impl Origin {
         if sender.stream.get_sendable_sequence() > sent_sequence {
             // Between sites, hedging would cost a round trip, so both mirrors get every batch.
             sender.send_batches_after(outbox, sent_sequence, &[1, 2]);
+            if self.wire_version >= DUPLICATE_REQUEST_WIRE_VERSION {
+                sender.duplicate_batches_after(outbox, sent_sequence);
+            }
         }
         let first_append_time = sender.append_times.drain(..batches.len()).next();
         if let Some(appended_at) = first_append_time {

@@ -234,12 +234,14 @@ pub enum Message {
         streams: Vec<Descriptor>,
     },
     ReportWitness(WitnessReply),
+    /// A `Request` that is also sent on the control lane. It arrives first if that lane waits for a retransmission.
+    DuplicateRequest(Request),
 }
 
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { .. } => Lane::Broadcast,
+            Message::Frame { .. } | Message::DuplicateRequest(_) => Lane::Broadcast,
             Message::Fetched { .. } | Message::LogChunk(_) | Message::ReportRegion { .. } => Lane::Repair,
             _ => Lane::Control,
         }
@@ -256,7 +258,7 @@ impl Message {
             Message::ProbeReply { clock, sent_at, status, .. } => {
                 are_in_range([*sent_at, *clock, status.active_generation])
             }
-            Message::Request(request) => membership.is_valid_request(request),
+            Message::Request(request) | Message::DuplicateRequest(request) => membership.is_valid_request(request),
             Message::Reply(reply) => membership.is_valid_reply(reply),
             Message::Frame { hop: Hop::Hub(index) | Hop::Relay(index), .. } if usize::from(*index) >= HUB_COUNT => {
                 false

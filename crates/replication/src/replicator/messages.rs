@@ -17,7 +17,9 @@ impl Replicator {
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
         if !message.is_valid(&self.view.membership) {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
-        } else if matches!(message, Message::Request(_) | Message::RequestCopy(_)) && self.is_empty_in_minority() {
+        } else if matches!(message, Message::Request(_) | Message::DuplicateRequest(_) | Message::RequestCopy(_))
+            && self.is_empty_in_minority()
+        {
             tracing::debug!(source = source.0, "dropped a request before the removals were known");
         } else if self.may_copy_from(source)
             || (self.view.membership.is_member(source)
@@ -72,7 +74,7 @@ impl Replicator {
                 }
             }
             Message::RequestProbe => self.view.detector.request_probe(source, now),
-            Message::Request(request) => self.handle_request(source, request),
+            Message::Request(request) | Message::DuplicateRequest(request) => self.handle_request(source, request),
             Message::Reply(reply) => self.handle_reply(source, reply),
             Message::Frame { hop, entries, commit } => {
                 if hop != Hop::Direct {
