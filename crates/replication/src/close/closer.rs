@@ -9,7 +9,7 @@ use latchdb_stream::{
 };
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::commit::origin::Origin;
+use crate::commit::origin::{Origin, PEER_WATERMARK_MARGIN};
 use crate::failure_detection::health::{RESPONSE_TIMEOUT, SLOW_COMMIT};
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -152,6 +152,12 @@ impl Closer {
         }
         let timestamp = view.table.get_sealable_timestamp();
         let mut peer_watermarks = Scope::BOTH.map(|scope| view.get_watermark(scope));
+        if view.is_spanning() {
+            // An origin announces the global watermark of its peers less this margin. That suffices while a failed site holds the
+            // watermark still, and the origin has yet to fetch the last batches of that site.
+            let global = &mut peer_watermarks[Scope::Global.get_index()];
+            *global = global.saturating_sub(PEER_WATERMARK_MARGIN);
+        }
         let bounds = peer_watermarks.map(|watermark| StreamBounds { timestamp, watermark: watermark.min(timestamp) });
         for (state, _) in view.table.list_counted_streams(view.region, Scope::Regional) {
             let origin = state.descriptor.holders[0];

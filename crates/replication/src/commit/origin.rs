@@ -23,6 +23,8 @@ use crate::view::{ClusterView, Random};
 const FAST_COMMIT: Micros = 2 * MILLISECOND;
 /// For this long after a key has closed, heartbeats run ahead of the next one, which saves its seal a network delay.
 const SPECULATION_PERIOD: Micros = SECOND;
+/// Announcing the watermark of a peer delays this replica's sealable updates, so one frame's delay is tolerated.
+pub(crate) const PEER_WATERMARK_MARGIN: Micros = SLOW_ROUND_TRIP;
 /// Bounds the uncommitted batches beyond `MAX_UNCOMMITTED_BATCH_COUNT`, since a promise carries them all in one message.
 const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
 /// The wire version that introduces `Message::DuplicateRequest`.
@@ -363,8 +365,7 @@ impl Origin {
         has_sealable_update: bool,
     ) -> (StreamId, u64) {
         let sender = self.current.as_mut().expect("append_batch requires a stream");
-        // Announcing the watermark of a peer delays this replica's sealable updates, so one frame's delay is tolerated.
-        let margin = if self.is_behind { 0 } else { SLOW_ROUND_TRIP };
+        let margin = if self.is_behind { 0 } else { PEER_WATERMARK_MARGIN };
         let mut min_watermarks = self.peer_watermarks.map(|watermark| watermark.saturating_sub(margin));
         if view.is_spanning() && !self.is_behind {
             // The last batches of a failed site reach the others unevenly, which must not make them refuse updates.

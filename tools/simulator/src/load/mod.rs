@@ -375,6 +375,20 @@ mod tests {
         assert!(latency < baseline + baseline / 10, "{latency} us against {baseline} us");
     }
 
+    #[test]
+    fn seals_are_normal_from_two_seconds_after_the_cut_of_a_site() {
+        let arguments =
+            "load --region-size 3 --duration-s 4 --rate 5000 --probe-rate 20 --spanning --survives-region --cut-s 4";
+        for cut_region in [0, 1] {
+            let report =
+                run_load(&LoadOptions { cut_region, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap();
+            for (outcomes, limit_ms) in report.outcomes_by_second.iter().zip([2_000, 1_000, 520, 520]) {
+                assert_eq!(outcomes.refused_update_count, 0, "{report}");
+                assert!(outcomes.seal_latencies.iter().all(|&latency| latency < limit_ms * MILLISECOND), "{report}");
+            }
+        }
+    }
+
     fn run_replay(seed: u64) -> LoadReport {
         let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 2000000 --update-weight 100 \
                          --probe-rate 5 --cache-mib 32 --cut-s 2 --cost-percent 140";
