@@ -72,11 +72,16 @@ impl Sender {
         }
     }
 
-    fn is_window_full(&self) -> bool {
+    fn has_mirror(&self, view: &ClusterView) -> bool {
+        self.stream.get_descriptor().holders[1..].iter().any(|&mirror| view.is_running(mirror))
+    }
+
+    fn is_window_full(&self, view: &ClusterView) -> bool {
         let uncommitted = self.stream.get_uncommitted_batches();
-        uncommitted.len() >= self.window_size
-            || (uncommitted.len() >= MAX_UNCOMMITTED_BATCH_COUNT
-                && uncommitted.iter().map(|batch| batch.payload.len()).sum::<usize>() >= MAX_UNCOMMITTED_BYTES)
+        uncommitted.len() >= MAX_UNCOMMITTED_BATCH_COUNT
+            && (uncommitted.len() >= self.window_size
+                || !self.has_mirror(view)
+                || uncommitted.iter().map(|batch| batch.payload.len()).sum::<usize>() >= MAX_UNCOMMITTED_BYTES)
     }
 
     fn schedule_retransmission(&mut self, view: &ClusterView, timeout: Micros) {
@@ -321,7 +326,7 @@ impl Origin {
 
     /// Whether a batch appended now could be committed.
     pub fn has_mirror(&self, view: &ClusterView) -> bool {
-        self.get_descriptor().is_some_and(|own| own.holders[1..].iter().any(|&mirror| view.is_running(mirror)))
+        self.current.as_ref().is_some_and(|sender| sender.has_mirror(view))
     }
 
     /// Notes the watermarks of a committed batch of this region.
@@ -333,7 +338,7 @@ impl Origin {
 
     /// Returns when the next batch may be appended, or `None` while there is no stream or its window is full.
     pub fn get_append_time(&self, view: &ClusterView) -> Option<Micros> {
-        (!self.current.as_ref()?.is_window_full()).then(|| self.appended_at + view.get_batch_interval())
+        (!self.current.as_ref()?.is_window_full(view)).then(|| self.appended_at + view.get_batch_interval())
     }
 
     /// Returns when an empty batch is due. Once every stream has shown a watermark past the newest update, none is.
