@@ -1,7 +1,9 @@
 //! The quick set of schedules that every change must pass.
 
+use std::ops::Range;
+
 use latchdb_checker::Check;
-use latchdb_simulator::{CampaignOptions, FAULT_KINDS, run_campaign, run_schedule};
+use latchdb_simulator::{CampaignOptions, FAULT_KINDS, FIRST_SPANNING_SEED, Summary, run_campaign, run_schedule};
 
 /// Protocol steps and checks that the quick set must reach, besides every fault and every check of the history.
 const EXPECTED_COUNTERS: &[&str] = &[
@@ -54,21 +56,34 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "update.unknown",
 ];
 
-#[test]
-fn quick_set_keeps_every_guarantee_and_reaches_every_counter() {
+fn run_passing_schedules(seeds: Range<u64>, max_replica_count: Option<usize>) -> Summary {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
     let options = CampaignOptions {
         is_timed_only: false,
         is_double_loss_only: false,
         round_name: None,
-        max_replica_count: None,
-        seeds: 0..500,
+        max_replica_count,
+        seeds,
         thread_count,
         max_failure_count: 5,
         time_limit: None,
     };
     let summary = run_campaign(&options, |_, _| {});
     assert_eq!(summary.failures, [], "replay with: cargo run --release -p latchdb-simulator -- --seed SEED --trace");
+    summary
+}
+
+#[test]
+fn spanning_set_keeps_every_guarantee_and_seals_without_a_site() {
+    let summary = run_passing_schedules(FIRST_SPANNING_SEED..FIRST_SPANNING_SEED + 50, Some(12));
+    for name in ["fault.site", "check.seals_resume_without_site"] {
+        assert!(summary.coverage.get_count(name) > 0, "no schedule reached {name}");
+    }
+}
+
+#[test]
+fn quick_set_keeps_every_guarantee_and_reaches_every_counter() {
+    let summary = run_passing_schedules(0..500, None);
     assert_eq!(summary.schedule_count, 500);
 
     let faults = FAULT_KINDS.iter().map(|fault| fault.0.get_name());
