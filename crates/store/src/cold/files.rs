@@ -13,6 +13,9 @@ use crate::Store;
 /// A merge has at least this many files, and this many times the size of its oldest. So the file count, and the number
 /// of times that a record is rewritten, grow with the logarithm of the data.
 const MERGE_FACTOR: usize = 4;
+/// A state delta reads every file that has a record since its base. So no merge joins old files with one that has a record
+/// of this many periods of `routine`, which is a quarter of an hour at 30 million keys.
+const RECENT_PERIOD_COUNT: usize = 15;
 const MERGE_STEP_BYTES: usize = 4 << 20;
 /// In each interval, this many blocks are verified: about 90 GB a day.
 const SCRUB_INTERVAL: Timestamp = 1_000_000;
@@ -112,7 +115,7 @@ impl Store {
         files.obsolete_files.iter().any(|file| files.checkpointed_numbers.contains(&file.get_id().number))
     }
 
-    /// Starts a merge of the newest files of the keyspace, if one is due. It includes no damaged file.
+    /// Starts a merge of adjacent files of the keyspace, if one is due. It includes no damaged file.
     pub(super) fn plan_merge(&mut self, keyspace_index: usize) {
         let all_files = &self.keyspaces[keyspace_index].cold.files;
         let busy_ranges = self.cold.files.merges.iter().filter_map(|merge| merge.find_input_range(all_files));
@@ -127,7 +130,10 @@ impl Store {
             let sizes = MERGE_FACTOR as u64 * inputs[0].get_size()..=max_bytes.saturating_sub(running_bytes);
             inputs.len() >= MERGE_FACTOR && sizes.contains(&sum_sizes(inputs))
         };
-        let Some(inputs) = (0..files.len()).map(|start| &files[start..]).find(is_due) else { return };
+        let recent_stamp = self.convert_to_stamp(self.cold.routine.get_idle_epoch(RECENT_PERIOD_COUNT));
+        let old_count = files.iter().take_while(|file| file.get_newest_stamp() < recent_stamp).count();
+        let list_inputs = |start| &files[start..if start < old_count { old_count } else { files.len() }];
+        let Some(inputs) = (0..files.len()).map(list_inputs).find(is_due) else { return };
         let (number, job_inputs) = (self.cold.files.allocate_number(), inputs.to_vec());
         let task = self.cold.jobs.spawn_job(ColdLane::Background, move || {
             disk.check_space(sum_sizes(&job_inputs))?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use latchdb_command::Operation;
 use latchdb_disk::MemoryFileSystem;
+use latchdb_store::{ColdJob, SnapshotStep};
 
 use crate::cold_harness::Checkpoint;
 use crate::harness::{Replica, create_fill, create_final_query, create_tally, create_update};
@@ -124,6 +125,28 @@ fn digest_reads_no_record_of_a_dormant_tally() {
         digest.is_none()
     });
     assert_eq!(has_read, [true, false]);
+}
+
+#[test]
+fn state_delta_reads_no_more_as_cold_files_accumulate() {
+    let (mut fixture, mut job_counts) = (Fixture::new(0), Vec::new());
+    let result = "r".repeat(10_000).leak();
+    for period in 0..300 {
+        let since = fixture.replica.advance_epoch();
+        for operation in [create_fill(0, result), create_fill(1, "bob"), ACKNOWLEDGEMENT] {
+            fixture.update_rounds(period * 10..(period + 1) * 10, operation);
+        }
+        fixture.run_periods(2);
+        let (scan, mut job_count) = (fixture.replica.begin_snapshot(since), 0);
+        while !matches!(fixture.replica.poll_snapshot(scan), SnapshotStep::Finished) {
+            job_count += fixture.replica.take_cold_jobs().into_iter().map(ColdJob::execute).count();
+        }
+        job_counts.push(job_count);
+    }
+    // A job reads 1 MiB, and the rounds have 30 MB.
+    assert!(job_counts.iter().all(|&count| count <= 4), "job_counts {job_counts:?}");
+    assert!(fixture.replica.get_cold_statistics().file_count < 25);
+    fixture.assert_equal_digests();
 }
 
 #[test]
