@@ -33,6 +33,8 @@ impl Fixture {
     }
 
     fn run_periods(&mut self, period_count: usize) {
+        // A false match of a filter loads a new key, which must count as a use in the current period.
+        self.replica.finish_cold_work();
         for _ in 0..period_count {
             self.wall_clock += PERIOD;
             self.replica.set_wall_clock(self.wall_clock);
