@@ -38,7 +38,7 @@ pub use finality::decision::UnappliedIncrements;
 pub use finality::outcome::RoundOutcome;
 pub use finality::suspension::LossWatermarks;
 pub use growth_history::GrowthHistory;
-pub use keyspace::CATALOG_KEYSPACE;
+pub use keyspace::{CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, find_unknown_name_error};
 pub use query::watch::WatchId;
 pub use query::{FeedWait, KeyReport, KeyState, QueryBudget};
 pub use snapshot::column_merge::ColumnMerge;

@@ -1,6 +1,6 @@
 //! The store, its schema and its statistics. The modules for updates, queries and scans add its other methods.
 
-use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp, quote_bytes};
+use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, SPANNING_REGION_NAME, Timestamp, quote_bytes};
 use latchdb_lattice::{Lattice, Set, TypeError};
 use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
@@ -153,6 +153,10 @@ impl Store {
     pub fn add_region(&mut self, name: &str) {
         self.region_names.push(name.to_owned());
         self.resolve_home_regions(0);
+    }
+
+    pub(crate) fn find_spanning_region(&self) -> Option<RegionId> {
+        self.region_names.iter().position(|name| name == SPANNING_REGION_NAME).map(|index| RegionId(index as u8))
     }
 
     /// Applies to the keyspaces from `first_index` on.

@@ -174,6 +174,7 @@ impl BackupHeader {
             | CatalogChange::BeginTieLoserChange { .. }
             | CatalogChange::FinishVoterChange(_)
             | CatalogChange::DropInitialVoters(_)
+            | CatalogChange::SetCatalogHome
             | CatalogChange::BeginDrain(_)
             | CatalogChange::FinishDrain { .. } => CatalogChange::Void,
             CatalogChange::Activate { changes, .. } => defer_changes(changes),

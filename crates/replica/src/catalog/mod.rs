@@ -2,27 +2,27 @@
 //!
 //! Change `n` is the final value of the `slots(1)` key `$catalog:n`. Two proposals for one `n` end in a conflict, which
 //! decides `Void`, and both proposers try again. A decided change is a fact, so a replica may learn it from any peer.
+//! After `SetCatalogHome`, the key is `$catalog:spanning-n`, and the spanning region alone decides it.
 
 pub(crate) mod genesis;
 pub(crate) mod join_catalog;
 pub(crate) mod operations;
+pub(crate) mod proposals;
 mod spanning_members;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
-use latchdb_command::{
-    Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId,
-    SPANNING_REGION_NAME, Timestamp,
-};
+use latchdb_command::{Frontier, RegionId, ReplicaId, SPANNING_REGION_NAME, Timestamp};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
-use latchdb_store::{CATALOG_KEYSPACE, Store};
+use latchdb_store::Store;
 use latchdb_stream::{Membership, Voters};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::catalog::genesis::{Genesis, StartError};
+use crate::catalog::proposals::list_proposals;
 use crate::membership::region_departure::Departure;
 use crate::wire::encoding::encode_value;
 use crate::wire::version::WireVersions;
@@ -81,9 +81,26 @@ pub(crate) enum CatalogChange {
         region: RegionId,
         tie_loser: ReplicaId,
     },
+    /// The spanning region decides the later versions. Its members exist only from wire version 6 on.
+    SetCatalogHome,
 }
 
 impl CatalogChange {
+    /// Whether the change finishes a barrier or needs every member, so that it must not overtake a loss in any region.
+    pub fn needs_global_finality(&self) -> bool {
+        let deletes_keys = |change: &SchemaChange| {
+            matches!(change, SchemaChange::FinishMove { .. } | SchemaChange::RetireKeyspace { .. })
+        };
+        match self {
+            CatalogChange::Schema(changes) => changes.iter().any(deletes_keys),
+            CatalogChange::Void
+            | CatalogChange::Activate { .. }
+            | CatalogChange::ActivateWireVersion(_)
+            | CatalogChange::FinishDrain { .. } => true,
+            _ => false,
+        }
+    }
+
     pub fn is_finishing_seals(&self) -> bool {
         matches!(self, CatalogChange::Activate { changes, .. } if are_finishing_seals(changes))
     }
@@ -149,12 +166,9 @@ pub(crate) struct Catalog {
     trailing_voter_change_count: u32,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
     is_restored: bool,
+    has_spanning_home: bool,
     /// 0 until the first `ActivateWireVersion`.
     activated_wire_version: u16,
-}
-
-pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
-    format!("{CATALOG_KEYSPACE}:{version}").into_bytes()
 }
 
 /// Checks the members and the schema of `genesis`.
@@ -235,6 +249,11 @@ impl Catalog {
     /// Whether this cluster starts from a backup.
     pub fn is_restored(&self) -> bool {
         self.is_restored
+    }
+
+    /// Whether the changes include `SetCatalogHome`.
+    pub fn has_spanning_home(&self) -> bool {
+        self.has_spanning_home
     }
 
     /// Returns the encoded size of all changes.
@@ -357,12 +376,12 @@ impl Catalog {
 
     /// Whether `Void` was the only proposal for the current version.
     pub fn is_last_change_uncontested_void(&self, store: &Store) -> bool {
-        store.list_catalog_values(&format_catalog_key(self.get_version())) == [encode_value(&CatalogChange::Void)]
+        list_proposals(store, self.get_version()) == [encode_value(&CatalogChange::Void)]
     }
 
     /// Whether the next change may satisfy `is_finishing`, which must hold for no change that can follow `HoldSeals`.
     fn may_finish_next(&self, store: &Store, is_finishing: fn(&CatalogChange) -> bool) -> bool {
-        let proposals = store.list_catalog_values(&format_catalog_key(self.get_version() + 1));
+        let proposals = list_proposals(store, self.get_version() + 1);
         let is_rival = |value: &Vec<u8>| !postcard::from_bytes(value).is_ok_and(|next| is_finishing(&next));
         !(self.are_seals_held() || proposals.iter().any(is_rival))
     }
@@ -490,6 +509,7 @@ impl Catalog {
                 self.is_restored = true;
                 store.suspend_finality(self.get_version() + 1, watermarks.clone())
             }
+            CatalogChange::SetCatalogHome => self.has_spanning_home = true,
             CatalogChange::SetHoldEnd(timestamp) => store.set_suspension_end(*timestamp),
             CatalogChange::ActivateWireVersion(version) => {
                 self.activated_wire_version = self.activated_wire_version.max(*version);
@@ -515,55 +535,6 @@ fn apply_schema_changes(changes: &[SchemaChange], store: &mut Store) {
         if let Err(error) = store.apply_schema_change(change) {
             tracing::warn!(%error, "skipped a schema change");
         }
-    }
-}
-
-fn evaluate_catalog_query(store: &mut Store, query: &Query<'_>) -> Option<Result<Answer, CommandError>> {
-    let mut packer = QueryPacker::default();
-    packer.push(query).ok()?;
-    let mut results = Vec::new();
-    store.evaluate_queries(&packer.finish(), true, &mut results, None);
-    results.pop()
-}
-
-/// Whether the catalog key `key` has a value in `store`, final or not.
-pub(crate) fn is_key_filled(store: &mut Store, key: &[u8]) -> bool {
-    let answer = evaluate_catalog_query(store, &Query::Filled { key });
-    matches!(answer, Some(Ok(Answer::Filled(indexes))) if !indexes.is_empty())
-}
-
-/// Returns the version and the keyspace of each race that a proposal for a catalog after `version` adds. The last
-/// item has the first version without a proposal in `store`, and no keyspace, since it may add a race to any.
-pub(crate) fn list_possible_races(store: &Store, version: u32) -> Vec<(u32, Option<String>)> {
-    let mut races = Vec::new();
-    let proposals = (version + 1..).map(|version| (version, store.list_catalog_values(&format_catalog_key(version))));
-    for (version, values) in proposals {
-        if values.is_empty() {
-            races.push((version, None));
-            break;
-        }
-        // Several proposals for one version are void.
-        let [value] = &values[..] else { continue };
-        let Ok(CatalogChange::Schema(changes)) = postcard::from_bytes(value) else { continue };
-        races.extend(changes.windows(2).filter_map(|pair| match pair {
-            [SchemaChange::AddTrigger { keyspace, .. }, SchemaChange::LimitTrigger { .. }] => {
-                Some((version, Some(keyspace.clone())))
-            }
-            _ => None,
-        }));
-    }
-    races
-}
-
-/// Returns change `version` if its key is final in `store`.
-pub(crate) fn read_final_change(store: &mut Store, version: u32) -> Option<CatalogChange> {
-    let key = format_catalog_key(version);
-    match evaluate_catalog_query(store, &Query::Final { key: &key, path: Path::ROOT, cursor: None, count: None })? {
-        Ok(Answer::Final(FinalValue::List(values))) => {
-            Some(postcard::from_bytes(values.first()?).unwrap_or(CatalogChange::Void))
-        }
-        Err(CommandError { code: ErrorCode::Conflict, .. }) => Some(CatalogChange::Void),
-        _ => None,
     }
 }
 

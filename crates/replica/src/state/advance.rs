@@ -3,12 +3,10 @@
 use latchdb_command::{Frontier, RegionId, RegionSet, Timestamp};
 use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard};
-use latchdb_stream::{Scope, StreamTable};
+use latchdb_stream::StreamTable;
 
 use super::ReplicatedState;
-use crate::catalog::{
-    CatalogChange, EncodedChange, format_catalog_key, is_key_filled, read_final_change, select_new_changes,
-};
+use crate::catalog::{CatalogChange, EncodedChange, select_new_changes};
 
 impl ReplicatedState {
     /// Starts the installation of the snapshot at `position`.
@@ -79,30 +77,7 @@ impl ReplicatedState {
         self.apply_catalog_changes(changes.map(|change| change.decode()));
     }
 
-    /// Applies the catalog changes that have become final here.
-    pub fn learn_final_changes(&mut self) {
-        while let Some(change) = read_final_change(&mut self.store, self.catalog.get_version() + 1) {
-            self.apply_catalog_changes([change]);
-        }
-        self.check_schema_currency();
-    }
-
-    /// Whether this replica has applied a proposal for the next catalog version.
-    pub fn has_catalog_proposal(&mut self) -> bool {
-        is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1))
-    }
-
-    /// A catalog change becomes final only after the origin of every counted stream has applied its proposal. So a
-    /// replica that has such a stream, can still append to it, and knows no proposal, has the newest schema.
-    fn check_schema_currency(&mut self) {
-        let is_current = self.replicator.find_refusal().is_none()
-            && self.replicator.is_admitted(Scope::Global)
-            && !self.has_catalog_proposal();
-        self.store.set_schema_current(is_current);
-        self.replicator.set_schema_current(is_current);
-    }
-
-    fn apply_catalog_changes(&mut self, changes: impl IntoIterator<Item = CatalogChange>) {
+    pub(super) fn apply_catalog_changes(&mut self, changes: impl IntoIterator<Item = CatalogChange>) {
         let version = self.catalog.get_version();
         let added_members =
             Vec::from_iter(changes.into_iter().flat_map(|change| self.catalog.apply_change(change, &mut self.store)));

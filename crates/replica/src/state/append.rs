@@ -11,7 +11,7 @@ use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use super::bulk_queue::BulkQueue;
-use crate::catalog::list_possible_races;
+use crate::catalog::proposals::list_possible_races;
 use crate::updates::ObservedPositions;
 
 const ALIAS_STREAM_WIRE_VERSION: u16 = 5;

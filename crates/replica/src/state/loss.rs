@@ -134,14 +134,36 @@ impl ReplicatedState {
         if self.get_wire_version() >= LOSS_WIRE_VERSION {
             self.retain_final_releases(&streams, &mut acceptances);
             if !streams.is_empty() {
-                let find_release = |&stream: &StreamId| Some((stream, self.find_catalog_release_timestamp(stream)?));
-                let releases = &mut BTreeMap::from_iter(streams.iter().filter_map(find_release));
-                self.store.advance_catalog_finality(self.retain_final_releases(&streams, releases));
+                let watermark = self.retain_final_releases(&streams, &mut self.list_catalog_releases(&streams));
+                self.store.advance_catalog_finality(watermark);
             }
             self.store.enable_ruling_replacement();
             self.store.set_loss_watermarks(self.compute_loss_watermarks());
         }
         self.accepted_losses.extend(acceptances.into_keys());
+    }
+
+    fn list_catalog_releases(&self, streams: &[StreamId]) -> BTreeMap<StreamId, Timestamp> {
+        streams.iter().filter_map(|&stream| Some((stream, self.find_catalog_release_timestamp(stream)?))).collect()
+    }
+
+    /// Returns the finality watermark of the version keys of `scope`.
+    pub(super) fn get_catalog_watermark(&self, scope: Scope) -> Timestamp {
+        let mut streams = Vec::from_iter(self.list_unaccepted_losses().map(|descriptor| descriptor.stream));
+        let mut releases = self.list_catalog_releases(&streams);
+        let global_watermark = self.retain_final_releases(&streams, &mut releases);
+        let Some(region) = self.get_membership().get_spanning_region().filter(|_| scope == Scope::Regional) else {
+            return global_watermark;
+        };
+        streams.retain(|stream| !releases.contains_key(stream));
+        let limit = self.find_lowest_watermark(streams.into_iter(), scope, region);
+        self.get_table().get_finality_watermark(scope, region).min(limit)
+    }
+
+    /// Whether an unaccepted loss limits the finality of the next catalog version.
+    pub fn is_catalog_suspended(&self) -> bool {
+        let is_in_scope = |region| self.find_catalog_home().is_none_or(|home| home == region);
+        self.list_unaccepted_losses().any(|loss| is_in_scope(self.get_membership().get_stream_region(loss.stream)))
     }
 
     /// Keeps those of `releases` that are final while the other `streams` limit finality, and returns that global watermark.

@@ -9,6 +9,7 @@
 //! | `sections`, `bulk_queue` | Applies committed batches, urgent sections first |
 //! | `advance` | Every other change to the table: snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
+//! | `catalog_decisions` | Learns the catalog changes that have become final |
 //! | `claims` | Logs the claims of triggers with `first` |
 //! | `ruling_copies` | Logs a winning ruling again before its rival is refused |
 //! | `cold` | Eviction to disk |
@@ -21,6 +22,7 @@
 mod advance;
 mod append;
 mod bulk_queue;
+mod catalog_decisions;
 mod claims;
 mod cold;
 mod loss;

@@ -12,6 +12,7 @@ mod repetitions;
 mod shedding;
 mod sub_request_order;
 mod token_waits;
+mod unknown_names;
 mod writer_issuer;
 mod writer_routing;
 
@@ -34,6 +35,7 @@ use self::overdue::allow_short_wait;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
 use self::token_waits::TokenWaits;
 pub(crate) use self::token_waits::{ObservedPositions, TOKEN_TIMEOUT};
+use self::unknown_names::UnknownNames;
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
 use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
@@ -90,6 +92,7 @@ pub(crate) struct UpdatePipeline {
     deferred: DeferredSubRequests,
     rulings: AwaitedRulings,
     repetitions: RepeatedIncrements,
+    unknown_names: UnknownNames,
     claims: AwaitedClaims,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(SubRequest, CommandError)>,
@@ -135,6 +138,7 @@ impl UpdatePipeline {
             deferred: DeferredSubRequests::default(),
             rulings: AwaitedRulings::default(),
             repetitions: RepeatedIncrements::default(),
+            unknown_names: UnknownNames::default(),
             claims: AwaitedClaims::default(),
             undecided: Vec::new(),
             writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
@@ -450,12 +454,17 @@ impl UpdatePipeline {
         let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
         let (mut blocked_offsets, mut ruling_offsets) = (Vec::new(), Vec::new());
         let (mut loading_offsets, mut repeated_offsets) = (Vec::new(), Vec::new());
+        let (mut unknown_offsets, mut unknown_errors) = (Vec::new(), Vec::new());
         let mut late_offsets_by_scope: [(Vec<u32>, Timestamp); 2] = Default::default();
         for (offset, exception) in exceptions {
             if exception != ValidationOutcome::RepeatsRuling {
                 sub_request.exclude_update(offset);
             }
             match exception {
+                ValidationOutcome::Rejected(error) if UnknownNames::needs_confirmation(state, &error) => {
+                    unknown_offsets.push(offset);
+                    unknown_errors.push(error);
+                }
                 ValidationOutcome::Rejected(error) => {
                     outbox.count_refusals(&error, 1);
                     self.open.reject_update(sub_request, offset, error)
@@ -483,6 +492,10 @@ impl UpdatePipeline {
             let mut selected = self.open.select_updates(sub_request, &offsets);
             allow_short_wait(state, &mut selected, scope, sub_request.ruling_timeout);
             self.rulings.add_sub_request(self.open.begin_finality_wait(selected));
+        }
+        if !unknown_offsets.is_empty() {
+            let selected = self.open.select_updates(sub_request, &unknown_offsets);
+            self.unknown_names.insert_sub_request(state, selected, unknown_errors);
         }
         if !repeated_offsets.is_empty() {
             self.repetitions.insert_sub_request(state, self.open.select_updates(sub_request, &repeated_offsets));
@@ -584,6 +597,7 @@ impl UpdatePipeline {
         self.expire_undecided_sub_requests(state, outbox);
         self.shed_queued_sub_requests(state, outbox);
         self.forwarder.expire_sub_requests(state, outbox, &mut self.open);
+        self.unknown_names.resolve_sub_requests(state, outbox, &mut self.open);
         self.rulings.expire_sub_requests(state, outbox, &mut self.open);
         self.claims.expire_sub_requests(state, outbox, &mut self.open);
     }

@@ -58,14 +58,16 @@ impl Replicator {
         self.view.status.role.is_schema_current = is_current;
     }
 
-    /// Whether this learner's origin has had the newest schema after `time`. This replica has that schema too, because it
-    /// handles a probe reply only once it has the sender's catalog.
+    /// Whether this learner's origin or a spanning member has had the newest schema after `time`. This replica has that schema
+    /// too, because it handles a probe reply only once it has the sender's catalog.
     pub fn is_schema_confirmed_since(&self, time: Micros) -> bool {
-        let confirmed_target =
-            self.roles.get_target().filter(|&target| self.view.detector.is_confirmed_since(target, time));
-        confirmed_target
-            .and_then(|target| self.view.get_live_status(target))
-            .is_some_and(|status| status.role.is_schema_current)
+        let (view, membership) = (&self.view, &self.view.membership);
+        let spanning_members =
+            membership.get_spanning_region().into_iter().flat_map(|region| membership.get_region_members(region));
+        self.roles.get_target().into_iter().chain(spanning_members.copied()).any(|peer| {
+            view.detector.is_confirmed_since(peer, time)
+                && view.get_live_status(peer).is_some_and(|status| status.role.is_schema_current)
+        })
     }
 
     pub(super) fn is_forwarding(&self) -> bool {

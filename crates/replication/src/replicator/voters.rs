@@ -60,8 +60,7 @@ impl Replicator {
     fn plan_tie_loser(&self) -> Option<ReplicaId> {
         let (view, membership) = (&self.view, &self.view.membership);
         let voters = membership.get_voters(view.region).filter(|voters| voters.next.is_none())?;
-        // While a region is unreachable, no catalog change becomes final.
-        if !self.is_voter_coordinator() || view.has_unreachable_region() {
+        if !self.is_voter_coordinator() {
             return None;
         }
         let list_voters = || voters.current.iter().copied();

@@ -13,7 +13,10 @@ use crate::table::{Candidate, HashedName, NameHasher};
 
 /// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
 pub const CATALOG_KEYSPACE: &str = "$catalog";
+/// Starts the keys of that keyspace whose home is the spanning region. The keyspace's watermark does not apply to them.
+pub const SPANNING_CATALOG_PREFIX: &str = "$catalog:spanning-";
 pub const CATALOG_INDEX: u32 = 0;
+const OUTDATED_SCHEMA_SUFFIX: &str = ", but this replica may lack a schema change";
 
 /// The length and the first 8 bytes of a keyspace's name, which identify a short name without a string comparison.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +67,12 @@ pub struct Keyspaces {
     pub is_schema_current: bool,
     /// The names of the keyspaces with `is_seal_requested`.
     pub requested_seals: Vec<String>,
+}
+
+/// Returns the permanent error that `Keyspaces::reject_unknown_name` has converted to `error`, if it has.
+pub fn find_unknown_name_error(error: &CommandError) -> Option<CommandError> {
+    let message = error.message.strip_suffix(OUTDATED_SCHEMA_SUFFIX).filter(|_| error.code == ErrorCode::Lagging)?;
+    Some(CommandError::new_malformed(message.to_owned()))
 }
 
 impl Keyspaces {
@@ -185,7 +194,7 @@ impl Keyspaces {
         if self.is_schema_current {
             return error;
         }
-        CommandError::new(ErrorCode::Lagging, format!("{}, but this replica may lack a schema change", error.message))
+        CommandError::new(ErrorCode::Lagging, format!("{}{OUTDATED_SCHEMA_SUFFIX}", error.message))
     }
 
     #[cold]

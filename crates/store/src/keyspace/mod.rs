@@ -11,7 +11,7 @@ mod transfer;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces};
+pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces, SPANNING_CATALOG_PREFIX, find_unknown_name_error};
 pub use join::Observers;
 use latchdb_command::{CommandError, ErrorCode, ReasonCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};

@@ -11,6 +11,7 @@ use crate::Store;
 use crate::feed::EventState;
 use crate::finality::outcome::{get_slots, iter_disputed_indexes};
 use crate::keyspace::cell::Cell;
+use crate::keyspace::{CATALOG_INDEX, Keyspace, SPANNING_CATALOG_PREFIX};
 use crate::keyspace::{Requirement, Target};
 
 /// Limits on the values in a report. `CONFLICTS` returns all those of a final round.
@@ -45,6 +46,17 @@ pub struct KeyReport {
     pub summary: KeySummary,
 }
 
+impl Keyspace {
+    /// Returns the close timestamp of the first key that waits for the watermark of this keyspace.
+    fn find_oldest_close_timestamp(&self) -> Option<Timestamp> {
+        let &(timestamp, _) = self.closed_keys.iter().find(|&&(_, id)| {
+            self.index != CATALOG_INDEX
+                || !self.format_key(self.table.get_entry(id).name).starts_with(SPANNING_CATALOG_PREFIX.as_bytes())
+        })?;
+        (timestamp > self.watermark).then_some(timestamp)
+    }
+}
+
 impl Store {
     /// Dates the events that have fired since the last call, for `list_feed_statuses`.
     pub fn sample_events(&mut self) {
@@ -64,9 +76,7 @@ impl Store {
     /// Returns the earliest close timestamp of a key that is not final.
     pub fn find_oldest_close_timestamp(&self) -> Option<Timestamp> {
         let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired());
-        let first_keys =
-            keyspaces.filter_map(|keyspace| keyspace.closed_keys.first().filter(|key| key.0 > keyspace.watermark));
-        first_keys.map(|&(timestamp, _)| timestamp).min()
+        keyspaces.filter_map(Keyspace::find_oldest_close_timestamp).min()
     }
 
     /// Whether a keyspace with `home_region` has a closed key or a proposal from before `timestamp` that is not final.
@@ -74,7 +84,7 @@ impl Store {
         let keyspaces = self.keyspaces.iter_resident();
         keyspaces.filter(|keyspace| keyspace.home_region == home_region && !keyspace.is_retired()).any(|keyspace| {
             let proposal = self.observers.decisions.find_oldest_undecided_timestamp(keyspace);
-            let mut oldest = keyspace.closed_keys.first().map(|key| key.0).into_iter().chain(proposal);
+            let mut oldest = keyspace.find_oldest_close_timestamp().into_iter().chain(proposal);
             oldest.any(|awaited| keyspace.watermark < awaited && awaited < timestamp)
         })
     }

@@ -4,6 +4,7 @@
 
 mod acknowledgements;
 mod admission;
+mod catalog_keys;
 mod cold_keys;
 mod context;
 mod home_region;

@@ -7,7 +7,7 @@ use latchdb_schema::SealState;
 use super::Preparation;
 use super::outcome::{ValidationOutcome, refuse_update, reject_update};
 use crate::deduplication::writers::compute_fingerprint;
-use crate::keyspace::{Keyspace, Layout, Target, get_inline_number};
+use crate::keyspace::{Keyspace, Layout, SPANNING_CATALOG_PREFIX, Target, get_inline_number};
 use crate::store::convert_type_error;
 
 /// An operation, classified by the record that it needs.
@@ -17,6 +17,7 @@ enum ConvertedOperation<'a> {
     /// A `SEAL` in a sealed keyspace, which needs no record.
     RedundantSeal,
     Rule(Ruling<'a>),
+    SpanningCatalogFill(&'a [u8]),
     FeedAck {
         trigger: &'a str,
         group: &'a str,
@@ -59,6 +60,9 @@ impl<'a> Preparation<'a> {
             ConvertedOperation::Seal => return self.prepare_seal(update, keyspace, target),
             ConvertedOperation::RedundantSeal => return Ok(()),
             ConvertedOperation::Rule(ruling) => return self.prepare_ruling(update, ruling, keyspace, target),
+            ConvertedOperation::SpanningCatalogFill(value) => {
+                return self.prepare_spanning_catalog_fill(update, value, keyspace, target);
+            }
             ConvertedOperation::FeedAck { trigger, group } => {
                 return self.prepare_acknowledgement(update, target, trigger, group);
             }
@@ -110,6 +114,11 @@ impl<'a> Preparation<'a> {
             Operation::Min(number) => lattice::Update::Min(number),
             Operation::Add { member } => lattice::Update::Add { member },
             Operation::Score { member, score } => lattice::Update::Score { member, score },
+            Operation::Fill { value, .. }
+                if self.context.is_privileged && update.key.starts_with(SPANNING_CATALOG_PREFIX.as_bytes()) =>
+            {
+                return Ok(ConvertedOperation::SpanningCatalogFill(value));
+            }
             Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
                 let fill = lattice::Update::Fill { index, value, timestamp: 0 };
                 if keyspace.definition.requires_seal {

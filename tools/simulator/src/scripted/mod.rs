@@ -3,6 +3,7 @@
 mod backfill;
 mod backups;
 mod broadcast;
+mod catalog_home;
 mod checkpoints;
 mod closed_streams;
 mod closing;

@@ -10,7 +10,7 @@ use latchdb_schema::SchemaChange;
 
 use super::barrier::send_stream_report;
 use super::keyspace_seal::is_finality_held;
-use super::members::plan_voter_change;
+use super::members::{plan_catalog_home, plan_voter_change};
 use super::task::Task;
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
@@ -45,9 +45,9 @@ impl Completion<'_> {
             self.task.submit_updates(self.state, self.outbox, self.updates, packer.finish());
             return Ok(());
         }
-        let voter_change = plan_voter_change(self.state)
+        let regional_change = (plan_voter_change(self.state).or_else(|| plan_catalog_home(self.state)))
             .filter(|_| self.state.get_time() >= self.task.backoff_until && !self.state.has_catalog_proposal());
-        if let Some(change) = voter_change.or_else(|| self.plan_schema_change()) {
+        if let Some(change) = regional_change.or_else(|| self.plan_schema_change()) {
             self.task.propose_change(self.state, change, Vec::new());
         }
         Ok(())

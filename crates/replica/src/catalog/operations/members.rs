@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::admin::MemberDefinition;
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::{CommandError, ErrorCode, SPANNING_REGION_NAME};
 use latchdb_replication::VoterChange;
+use latchdb_stream::Scope;
 
 use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Step};
@@ -103,13 +104,44 @@ pub(super) fn plan_address_changes(state: &ReplicatedState, replicas: &[MemberDe
 /// Returns the next change that makes the running members of this region its voters, if this replica should propose it.
 pub(super) fn plan_voter_change(state: &ReplicatedState) -> Option<CatalogChange> {
     let (change, region) = (state.get_replicator().plan_voter_change()?, state.get_region());
-    // An unaccepted loss holds the finality of the catalog too.
-    state.list_unaccepted_losses().next().is_none().then_some(match change {
+    let has_local_loss = state.list_unaccepted_losses().any(|loss| state.is_local(loss.stream.get_origin()));
+    (!has_local_loss && !state.is_catalog_suspended()).then_some(match change {
         VoterChange::Begin(voters) => CatalogChange::BeginVoterChange { region, voters },
         VoterChange::BeginTieLoser(_) if state.get_wire_version() < TIE_LOSER_WIRE_VERSION => return None,
+        // While a region is unreachable, no global key becomes final.
+        VoterChange::BeginTieLoser(_)
+            if state.find_catalog_home().is_none() && state.get_replicator().has_unreachable_region() =>
+        {
+            return None;
+        }
         VoterChange::BeginTieLoser(tie_loser) => CatalogChange::BeginTieLoserChange { region, tie_loser },
         VoterChange::Finish => CatalogChange::FinishVoterChange(region),
     })
+}
+
+/// Returns the change that moves the catalog to the spanning region, if this replica is the first working origin there.
+pub(super) fn plan_catalog_home(state: &ReplicatedState) -> Option<CatalogChange> {
+    let (membership, replicator) = (state.get_membership(), state.get_replicator());
+    (membership.is_spanning(state.get_id())
+        && !state.get_catalog().has_spanning_home()
+        && Scope::BOTH.into_iter().all(|scope| replicator.is_admitted(scope))
+        && replicator.list_origins().into_iter().min() == Some(state.get_id()))
+    .then_some(CatalogChange::SetCatalogHome)
+}
+
+/// Fails if `name` is the spanning region, or a region in which a spanning member stands.
+fn check_spanning_departure(state: &ReplicatedState, name: &str) -> Result<(), CommandError> {
+    let mut members = state.get_membership().list_members().map(|id| state.get_catalog().get_member(id));
+    let message = if name == SPANNING_REGION_NAME {
+        "the spanning members cannot be removed as a region, because they decide the catalog".to_owned()
+    } else if let Some(member) =
+        members.find(|member| member.region == SPANNING_REGION_NAME && member.failure_group == name)
+    {
+        format!("the spanning member {:?} stands in region {name:?}: first run `replica remove` on it", member.name)
+    } else {
+        return Ok(());
+    };
+    Err(CommandError::new_malformed(message))
 }
 
 /// Whether a removed replica still has a vote in a region that has members.
@@ -129,6 +161,7 @@ impl CatalogOperation {
         outbox: &mut Outbox,
         name: &str,
     ) -> Result<Step, CommandError> {
+        check_spanning_departure(state, name)?;
         let (region, catalog, membership) =
             (find_other_region(state, name)?, state.get_catalog(), state.get_membership());
         let Some(&member) = membership.get_region_members(region).first() else { return Ok(Step::Done) };

@@ -2,12 +2,15 @@
 
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_store::CATALOG_KEYSPACE;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::barrier::Barrier;
 use super::checkpoint_barrier::CheckpointBarrier;
-use crate::catalog::{CatalogChange, format_catalog_key};
+use super::loss_acceptance::is_key_final;
+use crate::catalog::CatalogChange;
+use crate::catalog::proposals::format_version_key;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
@@ -28,6 +31,8 @@ pub(super) struct Task {
     pub backoff_until: Micros,
     /// The version that this task has proposed, with the change and its description.
     proposal: Option<(u32, CatalogChange, Vec<String>)>,
+    /// A new global key that must be final before `proposal` is sent to the spanning region.
+    check_key: Option<Vec<u8>>,
     has_updates_in_flight: bool,
     /// Whether some of the updates that were submitted last are not acknowledged.
     pub have_updates_failed: bool,
@@ -46,6 +51,7 @@ impl Task {
             next_step_at: 0,
             backoff_until: 0,
             proposal: None,
+            check_key: None,
             has_updates_in_flight: false,
             have_updates_failed: false,
             barrier: None,
@@ -76,8 +82,17 @@ impl Task {
         if self.has_updates_in_flight || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {
             return Ok(false);
         }
+        self.check_key.take_if(|key| is_key_final(state, key));
+        // The change was planned without knowledge of this loss.
+        if self.check_key.take_if(|_| state.list_unaccepted_losses().next().is_some()).is_some() {
+            self.proposal = None;
+        }
         let Some((version, change, _)) = &self.proposal else { return Ok(true) };
-        let (key, value) = (format_catalog_key(*version), encode_value(change));
+        let (key, value) = match &self.check_key {
+            Some(key) if state.get_store().find_catalog_close_timestamp(key).is_some() => return Ok(false),
+            Some(key) => (key.clone(), Vec::new()),
+            None => (format_version_key(*version, state.get_catalog_scope()), encode_value(change)),
+        };
         let mut packer = UpdatePacker::default();
         packer.push(&Update { key: &key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: &value } })?;
         self.submit_updates(state, outbox, updates, packer.finish());
@@ -86,6 +101,9 @@ impl Task {
 
     /// Proposes `change` as the next version, so it takes effect only on the catalog that it was planned against.
     pub fn propose_change(&mut self, state: &ReplicatedState, change: CatalogChange, description: Vec<String>) {
+        let needs_check = state.find_catalog_home().is_some() && change.needs_global_finality();
+        self.check_key =
+            needs_check.then(|| format!("{CATALOG_KEYSPACE}:change-check-{:x}", self.draw_id()).into_bytes());
         self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
     }
 

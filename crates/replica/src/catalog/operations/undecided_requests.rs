@@ -6,12 +6,13 @@ use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::SchemaChange;
 
 use super::seal_requests::is_seal_requested;
-use crate::catalog::{CatalogChange, format_catalog_key};
+use crate::catalog::CatalogChange;
+use crate::catalog::proposals::list_proposals;
 use crate::state::ReplicatedState;
 
 /// Returns the error for the client of `request`, which has ended with `error`.
 pub(super) fn adjust_error(state: &ReplicatedState, request: &AdminRequest, error: CommandError) -> CommandError {
-    let values = state.get_store().list_catalog_values(&format_catalog_key(state.get_catalog().get_version() + 1));
+    let values = list_proposals(state.get_store(), state.get_catalog().get_version() + 1);
     let mut proposals = values.iter().filter_map(|value| postcard::from_bytes(value).ok());
     let is_undecided = proposals.any(|change| is_proposal_of_request(state, &change, request))
         || matches!(request, AdminRequest::SealKeyspace { keyspace } if is_seal_requested(state, keyspace));

@@ -1,0 +1,62 @@
+//! Learns the catalog changes that have become final, and whether the schema is current.
+
+use latchdb_command::{RegionId, Timestamp};
+use latchdb_stream::Scope;
+
+use super::ReplicatedState;
+use crate::catalog::proposals::{format_version_key, list_proposals, resolve_proposals};
+
+impl ReplicatedState {
+    /// Returns the spanning region, if it decides the next catalog version. Once all its streams have ended, and any loss of
+    /// them is accepted, none of its keys can change, so the later versions have global keys again.
+    pub fn find_catalog_home(&self) -> Option<RegionId> {
+        let region = self.get_membership().get_spanning_region().filter(|_| self.catalog.has_spanning_home())?;
+        let watermark = self.get_table().get_finality_watermark(Scope::Regional, region);
+        (watermark < Timestamp::MAX || self.limit_finality(watermark, Scope::Regional, region) < Timestamp::MAX)
+            .then_some(region)
+    }
+
+    /// Returns the scope of the key that decides the next catalog version.
+    pub fn get_catalog_scope(&self) -> Scope {
+        if self.find_catalog_home().is_some() { Scope::Regional } else { Scope::Global }
+    }
+
+    /// Returns the scope and the close timestamp of the next version's key, if that has a proposal.
+    fn find_proposal_timestamp(&self) -> Option<(Scope, Timestamp)> {
+        let scopes = &Scope::BOTH[..1 + usize::from(self.catalog.has_spanning_home())];
+        scopes.iter().find_map(|&scope| {
+            let key = format_version_key(self.catalog.get_version() + 1, scope);
+            Some((scope, self.store.find_catalog_close_timestamp(&key)?))
+        })
+    }
+
+    /// Whether this replica has applied a proposal for the next catalog version.
+    pub fn has_catalog_proposal(&self) -> bool {
+        self.find_proposal_timestamp().is_some()
+    }
+
+    /// Applies the catalog changes that have become final here.
+    pub fn learn_final_changes(&mut self) {
+        while self
+            .find_proposal_timestamp()
+            .is_some_and(|(scope, timestamp)| timestamp <= self.get_catalog_watermark(scope))
+        {
+            self.apply_catalog_changes([resolve_proposals(&list_proposals(
+                &self.store,
+                self.catalog.get_version() + 1,
+            ))]);
+        }
+        self.check_schema_currency();
+    }
+
+    /// A catalog change becomes final only after the origin of every counted stream of its scope has applied its proposal.
+    /// So a replica that has such a stream, can still append to it, and knows no proposal, has the newest schema.
+    pub(super) fn check_schema_currency(&mut self) {
+        let is_current = self.replicator.find_refusal().is_none()
+            && self.find_catalog_home().is_none_or(|home| home == self.region)
+            && self.replicator.is_admitted(self.get_catalog_scope())
+            && !self.has_catalog_proposal();
+        self.store.set_schema_current(is_current);
+        self.replicator.set_schema_current(is_current);
+    }
+}

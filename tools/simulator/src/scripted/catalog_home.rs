@@ -1,0 +1,84 @@
+//! Catalog changes that the spanning region decides while the site of the first member is cut off.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{ErrorCode, Operation, Path, ResponseBody, Update, UpdatePacker, UpdateTokens};
+use latchdb_replica::{Reply, Settings};
+
+use super::script::Script;
+use crate::cluster::NodeIndex;
+use crate::scenario::define_members;
+use crate::spanning_scenario::define_spanning_member;
+use crate::time::SECOND;
+
+const DARK_NODE: NodeIndex = 0;
+const SURVIVING_NODE: NodeIndex = 3;
+const SPANNING_NODES: [NodeIndex; 3] = [9, 10, 11];
+const SCHEMA: &str = "[keyspaces.best]\ntype = 'max'\n";
+const MAX: Operation<'_> = Operation::Max(1);
+
+fn start_outage() -> Script {
+    let mut members = define_members(&[3; 3]);
+    members.extend((0..3).map(|site| define_spanning_member(SPANNING_NODES[site], &format!("r{site}"))));
+    let mut script = Script::new(0, members, SCHEMA.to_owned(), &Settings::default());
+    script.start_processes();
+    script.run_for(2 * SECOND);
+    let [victims, survivors] = script.cluster.split_by_site(|site| site == 0);
+    script.cut(&victims, &survivors);
+    script.run_for(2 * SECOND);
+    script
+}
+
+fn build_addition(definitions: &str) -> AdminRequest {
+    AdminRequest::ApplySchema { schema: format!("{SCHEMA}{definitions}"), backfill: Some(true) }
+}
+
+#[test]
+fn concurrent_additions_both_take_effect_and_reach_the_site_after_the_heal() {
+    let script = &mut start_outage();
+    let ids = [(1, "left"), (2, "right")].map(|(site, name)| {
+        let request = build_addition(&format!("[keyspaces.{name}]\ntype = 'max'"));
+        script.cluster.submit_admin_request(SPANNING_NODES[site], request)
+    });
+    for id in ids {
+        let reply = script.wait_for_reply(id);
+        assert!(matches!(reply, Reply::Admin(Ok(_))), "{reply:?}");
+    }
+    let [victims, survivors] = script.cluster.split_by_site(|site| site == 0);
+    script.heal(&victims, &survivors);
+    for key in ["left:ada", "right:ada"] {
+        script.wait_until(|script| script.run_update(DARK_NODE, key, MAX).is_none());
+    }
+}
+
+#[test]
+fn unknown_keyspace_is_rejected_only_after_a_spanning_member_confirms_the_schema() {
+    let script = &mut start_outage();
+    script.run_admin_request(SURVIVING_NODE, build_addition("[keyspaces.added]\ntype = 'max'")).unwrap();
+    assert_eq!(script.run_update(DARK_NODE, "added:ada", MAX), Some(ErrorCode::Lagging));
+    assert_eq!(script.run_update(SURVIVING_NODE, "added:ada", MAX), None);
+    assert_eq!(script.run_update(SURVIVING_NODE, "unknown:ada", MAX), Some(ErrorCode::Malformed));
+}
+
+#[test]
+fn retirement_waits_for_the_cut_site_and_blocks_no_addition() {
+    let script = &mut start_outage();
+    let retirement = AdminRequest::RetireKeyspace { keyspace: "best".to_owned(), discard_events: true };
+    assert_eq!(script.run_admin_request(SURVIVING_NODE, retirement).unwrap_err().code, ErrorCode::Unknown);
+    assert_eq!(script.run_update(SURVIVING_NODE, "best:ada", MAX), None);
+    script.run_admin_request(SURVIVING_NODE, build_addition("[keyspaces.added]\ntype = 'max'")).unwrap();
+}
+
+#[test]
+fn cut_site_refuses_a_finisher_of_a_race_whose_proposal_it_lacks() {
+    let script = &mut start_outage();
+    let race = build_addition("triggers.podium = { at_least = 1, first = 3, groups = ['payer'] }");
+    script.run_admin_request(SURVIVING_NODE, race).unwrap();
+    let id = script.submit_update(SURVIVING_NODE, "best:ada", MAX);
+    let (mut packer, mut tokens) = (UpdatePacker::default(), UpdateTokens::default());
+    tokens.push_token(0, Some(&script.wait_for_acknowledgement(id)));
+    packer.push(&Update { key: b"best:bob", path: Path::ROOT, operation: MAX }).unwrap();
+    let id = script.cluster.submit_updates(DARK_NODE, packer.finish(), tokens);
+    let ResponseBody::Updates { failures } = script.wait_for_response(id).body else { panic!("the request failed") };
+    assert_eq!(failures.first().map(|(_, error)| error.code), Some(ErrorCode::Refused));
+    assert_eq!(script.run_update(DARK_NODE, "best:eve", MAX), None);
+}
