@@ -73,6 +73,9 @@ pub enum AdminRequest {
     BeginBackup {
         #[serde(default)]
         allow_incomplete: bool,
+        /// Whether only the keyspaces with `survives = "region"` must be complete.
+        #[serde(default)]
+        is_spanning_only: bool,
     },
     /// Returns `BackupChunks`. `chunk_index` is the number of chunks that the client has received.
     ReadBackup { backup_id: u64, chunk_index: u64 },

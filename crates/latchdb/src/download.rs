@@ -15,6 +15,9 @@ pub struct CompletenessArguments {
     /// If acknowledged updates may be missing, mark the result as incomplete instead of failing.
     #[arg(long)]
     allow_incomplete: bool,
+    /// Require only the keyspaces with survives = "region" to be complete, as they can be while a region is unreachable.
+    #[arg(long, conflicts_with = "allow_incomplete")]
+    spanning_keyspaces: bool,
 }
 
 impl CompletenessArguments {
@@ -22,7 +25,8 @@ impl CompletenessArguments {
     pub fn decode_header(self, chunk: &[u8]) -> anyhow::Result<BackupHeader> {
         let header = BackupHeader::decode(chunk)?;
         if let Some(description) = describe_omission(&header) {
-            ensure!(self.allow_incomplete, "{description}: pass --allow-incomplete to use it");
+            let is_allowed = self.allow_incomplete || self.spanning_keyspaces && header.has_complete_spanning_keyspaces;
+            ensure!(is_allowed, "{description}: pass --allow-incomplete to use it");
             eprintln!("warning: {description}");
         }
         Ok(header)
@@ -31,7 +35,9 @@ impl CompletenessArguments {
 
 pub fn describe_omission(header: &BackupHeader) -> Option<String> {
     let reason = header.omission.as_ref()?;
-    Some(format!("the snapshot is marked as incomplete, and may lack acknowledged updates ({reason})"))
+    let scope =
+        if header.has_complete_spanning_keyspaces { " of the keyspaces without survives = \"region\"" } else { "" };
+    Some(format!("the snapshot is marked as incomplete, and may lack acknowledged updates{scope} ({reason})"))
 }
 
 /// A snapshot that a replica is serving.
@@ -47,8 +53,9 @@ pub struct Download {
 
 impl Download {
     pub fn request_snapshot(connection: Connection, completeness: CompletenessArguments) -> anyhow::Result<Download> {
-        let CompletenessArguments { allow_incomplete } = completeness;
-        let (backup_id, header) = match connection.retry_request(&AdminRequest::BeginBackup { allow_incomplete }) {
+        let CompletenessArguments { allow_incomplete, spanning_keyspaces: is_spanning_only } = completeness;
+        let request = AdminRequest::BeginBackup { allow_incomplete, is_spanning_only };
+        let (backup_id, header) = match connection.retry_request(&request) {
             Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
             Ok(response) => return Err(build_response_error(&response)),
             Err(error) if error.code == ErrorCode::Lagging && !allow_incomplete => {

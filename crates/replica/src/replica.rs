@@ -393,8 +393,8 @@ impl Replica {
             {
                 Err(CommandError::new(ErrorCode::Refused, "the state of this replica differs from that of a peer"))
             }
-            AdminRequest::BeginBackup { allow_incomplete } => {
-                return self.backups.begin_backup(state, outbox, id, allow_incomplete);
+            AdminRequest::BeginBackup { allow_incomplete, is_spanning_only } => {
+                return self.backups.begin_backup(state, outbox, id, allow_incomplete, is_spanning_only);
             }
             AdminRequest::ReadBackup { backup_id, chunk_index } => {
                 return self.backups.read_backup(state.get_time(), outbox, id, backup_id, chunk_index);

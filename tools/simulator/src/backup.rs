@@ -25,10 +25,11 @@ impl Backup {
         allow_incomplete: bool,
         mut run_request: impl FnMut(AdminRequest) -> Result<Result<AdminResponse, CommandError>, Violation>,
     ) -> Result<Result<Backup, String>, Violation> {
-        let (backup_id, header) = match run_request(AdminRequest::BeginBackup { allow_incomplete })? {
-            Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
-            response => return Ok(Err(format!("{response:?}"))),
-        };
+        let (backup_id, header) =
+            match run_request(AdminRequest::BeginBackup { allow_incomplete, is_spanning_only: false })? {
+                Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
+                response => return Ok(Err(format!("{response:?}"))),
+            };
         let header = BackupHeader::decode(&header.0).map_err(|error| violation!("malformed_reply", "{error}"))?;
         let mut backup = Backup { requested_at, header, chunks: Vec::new() };
         loop {

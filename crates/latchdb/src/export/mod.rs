@@ -113,7 +113,11 @@ fn write_rows(
     output: impl Write,
 ) -> io::Result<u64> {
     let (mut writer, mut row_count) = (RowWriter::new(format, BufWriter::new(output))?, 0);
-    if header.omission.is_some() {
+    let is_complete = |name: &String| {
+        header.has_complete_spanning_keyspaces
+            && store.get_schema().find_keyspace(name.as_bytes()).is_some_and(|keyspace| keyspace.is_spanning())
+    };
+    if header.omission.is_some() && (names.is_empty() || !names.iter().all(is_complete)) {
         writer.write_incomplete_marker()?;
     }
     let keyspaces = store.get_schema().get_keyspaces().iter().filter(|keyspace| !keyspace.is_receiving_keys());

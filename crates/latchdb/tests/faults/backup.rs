@@ -122,7 +122,9 @@ async fn restores_digest_and_repairs_wiped_replica_of_idle_cluster() {
 async fn cancels_scans_of_clients_that_vanish() {
     let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], LEDGER_SCHEMA)).await;
     let client = cluster.connect_pinned_client("eu-1").await.unwrap();
-    let begin_backup = async || client.send_admin_request(AdminRequest::BeginBackup { allow_incomplete: false }).await;
+    let begin_backup = async || {
+        client.send_admin_request(AdminRequest::BeginBackup { allow_incomplete: false, is_spanning_only: false }).await
+    };
     let Ok(AdminResponse::BackupStarted { backup_id, .. }) = begin_backup().await else { panic!("no backup started") };
     begin_backup().await.unwrap();
     assert_eq!(begin_backup().await.unwrap_err().code, ErrorCode::Overloaded);

@@ -32,6 +32,9 @@ pub struct BackupHeader {
     pub source: String,
     /// Why the backup may lack an update that was acknowledged before it began, if it may.
     pub omission: Option<String>,
+    /// Whether `omission` concerns no spanning keyspace. It follows the header, where earlier releases ignore it.
+    #[serde(skip)]
+    pub has_complete_spanning_keyspaces: bool,
 }
 
 #[derive(Deserialize)]
@@ -51,8 +54,16 @@ impl HeaderVersion1 {
     fn upgrade_header(self) -> Result<BackupHeader, StartError> {
         let HeaderVersion1 { genesis, catalog, max_timestamp, key_count, source, unreachable_names: names, .. } = self;
         let omission = (!names.is_empty()).then(|| format!("the logs of {} are unreachable", names.join(", ")));
-        let header =
-            BackupHeader { genesis, catalog, max_timestamp, watermarks: Vec::new(), key_count, source, omission };
+        let header = BackupHeader {
+            genesis,
+            catalog,
+            max_timestamp,
+            watermarks: Vec::new(),
+            key_count,
+            source,
+            omission,
+            has_complete_spanning_keyspaces: false,
+        };
         let mut store = header.create_store()?;
         store.advance_finality(self.global_watermark, &self.regional_watermarks);
         Ok(BackupHeader { watermarks: store.list_keyspace_watermarks(), ..header })
@@ -72,6 +83,7 @@ impl BackupHeader {
             key_count: state.get_store().get_statistics().key_count,
             source: state.get_member_name(state.get_id()).to_owned(),
             omission,
+            has_complete_spanning_keyspaces: false,
         }
     }
 
@@ -85,7 +97,7 @@ impl BackupHeader {
     }
 
     pub(super) fn encode(&self) -> Bytes {
-        encode_value(&(BACKUP_VERSION, self))
+        encode_value(&(BACKUP_VERSION, self, self.has_complete_spanning_keyspaces))
     }
 
     pub fn decode(chunk: &[u8]) -> Result<BackupHeader, StartError> {
@@ -94,7 +106,8 @@ impl BackupHeader {
             (BACKUP_VERSION, remainder) => {
                 let (_, changes) = postcard::take_from_bytes::<Genesis>(remainder).map_err(describe_error)?;
                 check_encoded_changes(changes, WireVersions::SUPPORTED)?;
-                postcard::from_bytes(remainder).map_err(describe_error)
+                let (header, flags) = postcard::take_from_bytes(remainder).map_err(describe_error)?;
+                Ok(BackupHeader { has_complete_spanning_keyspaces: postcard::from_bytes(flags) == Ok(true), ..header })
             }
             (1, remainder) => {
                 postcard::from_bytes::<HeaderVersion1>(remainder).map_err(describe_error)?.upgrade_header()

@@ -148,18 +148,23 @@ impl LogCollector {
     }
 
     /// Returns why `state` and the undecided batches may lack an acknowledged update, if they may.
-    pub fn find_omission(&self, state: &ReplicatedState) -> Option<String> {
-        let (name, mut reasons) = (state.get_member_name(state.get_id()), Vec::new());
-        let needed_names =
-            Vec::from_iter(self.list_needed_members(state).into_iter().map(|id| state.get_member_name(id)));
-        if state.list_unaccepted_losses().next().is_some() {
+    /// With `is_spanning_only`, only the updates of spanning keyspaces count, which are all in streams of the spanning region.
+    pub fn find_omission(&self, state: &ReplicatedState, is_spanning_only: bool) -> Option<String> {
+        let (name, membership, mut reasons) =
+            (state.get_member_name(state.get_id()), state.get_membership(), Vec::new());
+        let is_needed = |replica: ReplicaId| !is_spanning_only || membership.is_spanning(replica);
+        let needed_members = self.list_needed_members(state).into_iter().filter(|&member| is_needed(member));
+        let needed_names = Vec::from_iter(needed_members.map(|member| state.get_member_name(member)));
+        let mut applied = self.applied.clone();
+        applied.retain(|stream, _| is_needed(stream.get_origin()));
+        let has_gap = || self.list_undecided_batches(state).1.iter().any(|(stream, _)| is_needed(stream.get_origin()));
+        if state.list_unaccepted_losses().any(|loss| is_needed(loss.stream.get_origin())) {
             reasons.push("two replicas have lost their logs, and `replica accept-loss` has not run".to_owned());
         } else if !needed_names.is_empty() {
             reasons.push(format!("the logs of {} are unreachable or lost", needed_names.join(", ")));
-        } else if !state.get_table().dominates(&self.applied) || !self.list_undecided_batches(state).1.is_empty() {
+        } else if !state.get_table().dominates(&applied) || has_gap() {
             reasons.push(format!("{name} is behind its peers"));
         }
-        let membership = state.get_membership();
         let mut genesis_streams =
             membership.list_regions().map(|region| membership.get_genesis_descriptor(region).stream);
         if genesis_streams.all(|stream| state.get_table().get_sequence(stream) == 0) {

@@ -32,6 +32,7 @@ struct Preparation {
     id: RequestId,
     started_at: Micros,
     allow_incomplete: bool,
+    is_spanning_only: bool,
     collector: LogCollector,
 }
 
@@ -82,7 +83,12 @@ impl BackupSource {
         outbox: &mut Outbox,
         id: RequestId,
         allow_incomplete: bool,
+        is_spanning_only: bool,
     ) {
+        if is_spanning_only && state.get_membership().get_spanning_region().is_none() {
+            let error = CommandError::new_malformed("--spanning-keyspaces needs a cluster with spanning members");
+            return outbox.send_admin_response(id, Err(error));
+        }
         if self.preparations.len() + self.transfers.len() >= MAX_BACKUP_COUNT {
             let message = format!("this replica is serving {MAX_BACKUP_COUNT} backups already");
             return outbox.send_admin_response(id, Err(CommandError::new(ErrorCode::Overloaded, message)));
@@ -90,7 +96,13 @@ impl BackupSource {
         let mut collector = LogCollector::new(self.random.random());
         let (report, unsurveyed_members) = (self.survey.build_report(state), self.survey.list_missing_members(state));
         collector.handle_report(state, state.get_id(), report, unsurveyed_members);
-        self.preparations.push(Preparation { id, started_at: state.get_time(), allow_incomplete, collector });
+        self.preparations.push(Preparation {
+            id,
+            started_at: state.get_time(),
+            allow_incomplete,
+            is_spanning_only,
+            collector,
+        });
     }
 
     pub fn handle_message(
@@ -152,12 +164,16 @@ impl BackupSource {
             let is_expired = elapsed >= REQUEST_TIMEOUT;
             collector.send_requests(state, outbox, elapsed >= REPORT_TIMEOUT);
             if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
-                && (collector.find_omission(state).is_none() || (is_expired && preparation.allow_incomplete))
+                && (collector.find_omission(state, preparation.is_spanning_only).is_none()
+                    || (is_expired && preparation.allow_incomplete))
                 && state.can_take_snapshot()
             {
                 outbox.send_admin_response(preparation.id, self.begin_transfer(state, collector));
             } else if is_expired {
-                let message = match collector.find_omission(state).filter(|_| !preparation.allow_incomplete) {
+                let message = match collector
+                    .find_omission(state, preparation.is_spanning_only)
+                    .filter(|_| !preparation.allow_incomplete)
+                {
                     Some(reason) => format!("acknowledged updates may be missing, because {reason}"),
                     None => "this replica is behind its peers".to_owned(),
                 };
@@ -174,7 +190,9 @@ impl BackupSource {
         state: &mut ReplicatedState,
         collector: &LogCollector,
     ) -> Result<AdminResponse, CommandError> {
-        let mut header = BackupHeader::new(state, &self.genesis, collector.find_omission(state));
+        let mut header = BackupHeader::new(state, &self.genesis, collector.find_omission(state, false));
+        header.has_complete_spanning_keyspaces =
+            state.get_membership().get_spanning_region().is_some() && collector.find_omission(state, true).is_none();
         let batches = Vec::from_iter(collector.list_undecided_batches(state).0.into_iter().map(|batch| UpdateBatch {
             region: state.get_membership().get_stream_region(batch.stream),
             timestamp: batch.timestamp,

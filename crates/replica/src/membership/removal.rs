@@ -391,6 +391,13 @@ fn check_removable(state: &ReplicatedState, replica: ReplicaId, is_destroyed: bo
     }
     let needs_its_region = !is_destroyed || (is_member && !state.list_reachable_members(region).is_empty());
     if region != state.get_region() && needs_its_region {
+        if membership.is_spanning(replica) {
+            let peers = state.list_reachable_members(region).into_iter().map(|peer| state.get_member_name(peer));
+            return Err(format!(
+                "only another spanning member can tell whether {name:?} is running: send the request to one of {:?}",
+                Vec::from_iter(peers)
+            ));
+        }
         return Err(format!(
             "send the request to a replica in the region of {name:?}, which can tell whether it is running"
         ));

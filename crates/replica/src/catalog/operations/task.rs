@@ -90,7 +90,7 @@ impl Task {
         let Some((version, change, _)) = &self.proposal else { return Ok(true) };
         let (key, value) = match &self.check_key {
             Some(key) if state.get_store().find_catalog_close_timestamp(key).is_some() => return Ok(false),
-            Some(key) => (key.clone(), Vec::new()),
+            Some(key) => (key.clone(), Default::default()),
             None => (format_version_key(*version, state.get_catalog_scope()), encode_value(change)),
         };
         let mut packer = UpdatePacker::default();
