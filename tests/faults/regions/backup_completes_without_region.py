@@ -4,6 +4,8 @@ Steps: write wins in every region, and destroy eu. Take backups before and after
 no `accept-loss`. CONTROL=1 destroys nothing.
 Promise: O13.
 Expected: a plain backup fails. One with `--spanning-keyspaces` has every win, and marks only the other keyspaces.
+
+Tags: loss
 """
 
 from fault_steps import IS_CONTROL, declare_destroyed

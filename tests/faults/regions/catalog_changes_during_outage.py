@@ -5,6 +5,8 @@ CONTROL=1 cuts nothing off.
 Promise: docs/guarantees.md#only-delayed.
 Expected: every addition succeeds. A name that no schema has is rejected for good in us. eu, which cannot know the schema,
 neither rejects the new keyspace for good nor accepts an update that may finish the new race.
+
+Tags: wrong
 """
 
 from fault_steps import IS_CONTROL
