@@ -27,7 +27,8 @@ A final global key proved that every counted origin had applied the proposal, an
 | A change that finishes a barrier cannot overtake a loss. | Its proposer first waits for a new global key. Deciding that the next version is global again would be simpler, but an outage between the two would block every addition. |
 | An origin refuses an update whose token covers a proposed race of its keyspace. | It also refuses one whose token has a version of which it lacks the proposal. |
 
-The design missed the third rule. Without it, a cut-off region acknowledged a finisher whose token covered an earlier one.
+The design missed the third rule. Without it, a cut-off region could acknowledge a finisher whose token covers an earlier one. The minority of an ordinary
+region has the same gap, so the rule applies in every cluster.
 
 The design also made every change after `HoldSeals` wait for a global key. Only `Void` does. An addition there is harmless, since the barrier of
 any later `FinishSeal` is for a later version. Waiting would have blocked additions from `declare-destroyed` until `accept-loss`.

@@ -53,11 +53,11 @@ def check_additions(cluster: Cluster) -> Verdict:
         check_reply("eu-1", "LAGGING", "FILL", "cups:1", 0, "ada")
         check_reply("eu-1", "LAGGING", "FINAL", "cups:1")
         check_reply("eu-1", "OK", "MAX", "best:ada", 1)
-        with cluster.open_session("us-1") as session, cluster.open_session("eu-1") as moved_session:
-            session.execute_command("MAX", "laps:ada", 1)
-            moved_session.execute_command("SESSION", session.execute_command("SESSION"))
-            if (reply := moved_session.execute_command("MAX", "laps:bob", 1)) == "OK":
-                failures.append(f"eu-1 replies {reply} to a finisher of a race that only its token covers")
+        session, moved_session = cluster.open_session("us-1"), cluster.open_session("eu-1")
+        session.execute_command("MAX", "laps:ada", 1)
+        moved_session.execute_command("SESSION", session.execute_command("SESSION"))
+        if (reply := moved_session.execute_command("MAX", "laps:bob", 1)) == "OK":
+            failures.append(f"eu-1 replies {reply} to a finisher of a race that only its token covers")
     cluster.run_action("heal")
     failures += list_seal_failures(cluster, ["eu-1", "eu-spanning"], "cups:healed")
     if (reply := repeat_update(cluster, "eu-1", ("MAX", "laps:bob", 1))) != "OK":
