@@ -48,9 +48,8 @@ enum HolderState {
     Running,
     /// A later process has reported, with the same log or with an older copy of it.
     Restarted,
+    /// It has another log, or is no longer a member.
     LostLog,
-    /// The operator has given up its disk.
-    Removed,
     Unreachable,
 }
 
@@ -209,7 +208,7 @@ impl LogCollector {
         match self.reports.get(&holder.replica).map(|report| Holder { incarnation: report.incarnation, ..holder }) {
             Some(process) if process == holder => HolderState::Running,
             Some(process) if !descriptor.has_lost_log(process) => HolderState::Restarted,
-            _ if !state.get_membership().is_member(holder.replica) => HolderState::Removed,
+            _ if !state.get_membership().is_member(holder.replica) => HolderState::LostLog,
             Some(_) => HolderState::LostLog,
             None => HolderState::Unreachable,
         }
@@ -217,7 +216,7 @@ impl LogCollector {
 
     /// Returns those of `list_needed_members` that the stream of `descriptor` needs.
     fn list_needed_holders(&self, state: &ReplicatedState, descriptor: &Descriptor) -> Vec<ReplicaId> {
-        use HolderState::{LostLog, Restarted, Running, Unreachable};
+        use HolderState::{Restarted, Running, Unreachable};
         // An origin sends no batch to incarnation 0.
         let mirrors = descriptor.holders[1..].iter().filter(|mirror| mirror.incarnation != 0);
         let pairs = mirrors.map(|&mirror| {
@@ -229,6 +228,6 @@ impl LogCollector {
             has_state(Running) || (has_state(Restarted) && !has_state(Unreachable))
         };
         let holders = pairs.filter(|pair| !is_covered(pair)).flatten();
-        holders.filter(|(_, state)| matches!(state, LostLog | Unreachable)).map(|(replica, _)| replica).collect()
+        holders.filter(|(_, state)| *state != Restarted).map(|(replica, _)| replica).collect()
     }
 }
