@@ -35,8 +35,8 @@ pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, Inst
 pub use deduplication::writers::{StreamSuccession, UnappliedDots, WriterOwner};
 pub use feed::Shard;
 pub use finality::decision::UnappliedIncrements;
+pub use finality::gate::{FinalityWatermarks, LossWatermarks};
 pub use finality::outcome::RoundOutcome;
-pub use finality::suspension::LossWatermarks;
 pub use growth_history::GrowthHistory;
 pub use keyspace::{CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, find_unknown_name_error};
 pub use query::watch::WatchId;

@@ -87,9 +87,7 @@ impl Store {
     /// Queries see the result at once. If many keys become final, `run_maintenance` reports the rest of them to their
     /// watches and feeds.
     pub fn advance_finality(&mut self, global: Timestamp, regional: &[Timestamp]) {
-        self.global_watermark = self.global_watermark.max(global);
-        self.regional_watermarks.resize(self.regional_watermarks.len().max(regional.len()), 0);
-        self.regional_watermarks.iter_mut().zip(regional).for_each(|(old, &new)| *old = new.max(*old));
+        self.gate.advance_watermarks(global, regional);
         self.assign_watermarks();
         let mut budget = STEP_BUDGET;
         self.finalize_keys(&mut budget);
@@ -99,7 +97,7 @@ impl Store {
     /// Lets the keys of the catalog keyspace become final up to `watermark`, even beyond the global watermark. It takes
     /// effect with the next `advance_finality`.
     pub fn advance_catalog_finality(&mut self, watermark: Timestamp) {
-        self.catalog_watermark = self.catalog_watermark.max(watermark);
+        self.gate.advance_catalog_watermark(watermark);
     }
 
     /// Returns the newest timestamp that finality has to pass for some answer to be decided, or 0.

@@ -8,7 +8,7 @@ use crate::apply::Scratch;
 use crate::cold::ColdTier;
 use crate::deduplication::writers::Writers;
 use crate::feed::InactiveGroup;
-use crate::finality::suspension::{FinalitySuspension, LossWatermarks};
+use crate::finality::gate::FinalityGate;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::watch::WatchId;
@@ -53,15 +53,7 @@ pub struct Store {
     pub(crate) applied_update_count: u64,
     pub(crate) retired_record_count: usize,
     pub(crate) wall_clock: Timestamp,
-    pub(crate) global_watermark: Timestamp,
-    /// See `advance_catalog_finality`.
-    pub(crate) catalog_watermark: Timestamp,
-    /// Indexed by region.
-    pub(crate) regional_watermarks: Vec<Timestamp>,
-    pub(crate) hold: Option<FinalitySuspension>,
-    pub(crate) loss_watermarks: Option<LossWatermarks>,
-    /// See `confirm_restored_keys`.
-    pub(crate) restored_timestamp: Timestamp,
+    pub(crate) gate: FinalityGate,
     pub(crate) region_names: Vec<String>,
 }
 
@@ -75,26 +67,6 @@ pub fn convert_type_error(error: TypeError) -> CommandError {
 #[cold]
 pub fn build_key_error(code: ErrorCode, key: &[u8], problem: &str) -> CommandError {
     CommandError::new(code, format!("key {} {problem}", quote_bytes(key)))
-}
-
-/// Returns the finality watermark of `keyspace`, or `None` if it is the destination of a move and may lack keys.
-pub(crate) fn compute_watermark(
-    keyspace: &Keyspace,
-    (global, regional): (Timestamp, &[Timestamp]),
-    restored_timestamp: Timestamp,
-    hold: Option<&FinalitySuspension>,
-) -> Option<Timestamp> {
-    // The copy is in globally counted streams, so it is applied once their watermark has passed it.
-    if keyspace.definition.moved_from.is_some_and(|source| global.max(restored_timestamp) < source.copy_timestamp) {
-        return None;
-    }
-    let regional = keyspace.home_region.and_then(|region| regional.get(usize::from(region.0)));
-    let watermark = match keyspace.definition.home_region {
-        _ if keyspace.index == CATALOG_INDEX => global,
-        Some(_) => regional.copied().unwrap_or(0).max(restored_timestamp),
-        None => global.max(restored_timestamp),
-    };
-    Some(hold.map_or(watermark, |hold| watermark.min(hold.get_watermark_limit(keyspace))))
 }
 
 impl Store {
@@ -118,12 +90,7 @@ impl Store {
             applied_update_count: 0,
             retired_record_count: 0,
             wall_clock: 0,
-            global_watermark: 0,
-            catalog_watermark: 0,
-            regional_watermarks: Vec::new(),
-            hold: None,
-            loss_watermarks: None,
-            restored_timestamp: 0,
+            gate: FinalityGate::default(),
             region_names: Vec::new(),
         }
     }
@@ -170,15 +137,13 @@ impl Store {
 
     /// Gives each keyspace the finality watermark of its scope, unless a move or a suspension limits it.
     pub(crate) fn assign_watermarks(&mut self) {
-        self.release_suspension_if_final();
+        self.gate.end_restore_if_final(self.get_release_timestamp());
         self.assign_watermarks_from(0);
     }
 
     fn assign_watermarks_from(&mut self, first_index: usize) {
         self.keyspaces.modify_resident_from(first_index, |keyspace| {
-            let minimum = if keyspace.index == CATALOG_INDEX { self.catalog_watermark } else { 0 };
-            let watermarks = (self.global_watermark.max(minimum), &self.regional_watermarks[..]);
-            let watermark = compute_watermark(keyspace, watermarks, self.restored_timestamp, self.hold.as_ref());
+            let watermark = self.gate.compute_watermark(keyspace);
             (keyspace.lacks_keys, keyspace.watermark) = (watermark.is_none(), watermark.unwrap_or(0));
             keyspace.is_moving = keyspace.lacks_keys || keyspace.definition.moved_to.is_some();
         });

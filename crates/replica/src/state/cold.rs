@@ -6,7 +6,7 @@ use latchdb_command::{RegionSet, Timestamp};
 use latchdb_disk::{ColdError, FileSystem};
 use latchdb_schema::SchemaChange;
 use latchdb_state_transfer::SnapshotPosition;
-use latchdb_store::{ColdJob, ColdManifest, Epoch, InstallPreview};
+use latchdb_store::{ColdJob, ColdManifest, Epoch, FinalityWatermarks, InstallPreview};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
@@ -67,12 +67,11 @@ impl ReplicatedState {
         let can_seal = lossy_streams.is_empty() && self.bulk.is_empty();
         let preview = InstallPreview {
             lagging_regions: RegionSet::ALL.difference(table.find_dominating_regions(own_table.get_streams())),
-            global_watermark: compute_watermark(Scope::Global, self.region),
-            regional_watermarks: membership
-                .list_regions()
-                .map(|region| compute_watermark(Scope::Regional, region))
-                .collect(),
-            restored_timestamp: self.find_restored_timestamp(&table).unwrap_or(0),
+            watermarks: FinalityWatermarks {
+                global: compute_watermark(Scope::Global, self.region),
+                regional: membership.list_regions().map(|region| compute_watermark(Scope::Regional, region)).collect(),
+                restored: self.find_restored_timestamp(&table).unwrap_or(0),
+            },
             sealed_keyspaces: if can_seal { self.list_sealed_keyspaces(&table) } else { Vec::new() },
         };
         self.store.preview_install(preview);

@@ -287,7 +287,8 @@ impl Store {
     /// the suspension of a restore has let it accept a replay.
     fn can_evict_counters(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
         let copy_timestamp = keyspace.definition.moved_from.map(|source| source.copy_timestamp);
-        let is_copied = |timestamp| keyspace.lacks_keys && self.hold.is_none() && cell.is_final(timestamp);
+        let is_copied =
+            |timestamp| keyspace.lacks_keys && !self.gate.is_suspended_by_restore() && cell.is_final(timestamp);
         keyspace.is_final(cell)
             || keyspace.definition.is_receiving_keys()
             || copy_timestamp.is_some_and(is_copied)

@@ -4,21 +4,18 @@
 //! the end of an installation. But if the store then has everything that the source had, it gets no further update to a key
 //! that was final at the source.
 
-use latchdb_command::{RegionSet, Timestamp};
+use latchdb_command::RegionSet;
 
 use crate::Store;
+use crate::finality::gate::FinalityWatermarks;
 use crate::keyspace::Keyspace;
 use crate::keyspace::cell::Cell;
-use crate::store::compute_watermark;
 
 /// The finality at the position of a snapshot.
 pub struct InstallPreview {
     /// The regions in which the store lacks a part of that position. The preview applies only if they are adopted.
     pub lagging_regions: RegionSet,
-    /// See `Store::advance_finality` and `Store::confirm_restored_keys`.
-    pub global_watermark: Timestamp,
-    pub regional_watermarks: Vec<Timestamp>,
-    pub restored_timestamp: Timestamp,
+    pub watermarks: FinalityWatermarks,
     /// The names of the keyspaces whose `FinishSeal` takes effect at that position.
     pub sealed_keyspaces: Vec<String>,
 }
@@ -51,10 +48,7 @@ impl Store {
 
     pub(super) fn is_final_in_snapshot(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
         let Some(preview) = self.cold.installation.get_preview() else { return false };
-        let InstallPreview { global_watermark, regional_watermarks, restored_timestamp, .. } = preview;
-        let hold = self.hold.as_ref().filter(|_| !self.is_suspension_final(*global_watermark));
-        let watermark =
-            compute_watermark(keyspace, (*global_watermark, regional_watermarks), *restored_timestamp, hold);
+        let watermark = self.gate.preview_watermark(keyspace, &preview.watermarks, self.get_release_timestamp());
         watermark.is_some_and(|watermark| cell.is_final(watermark)) || self.is_sealed_in_snapshot(keyspace)
     }
 }

@@ -166,8 +166,10 @@ impl Store {
 
     /// Returns those of `list_marking_groups` that do not have to wait for the end of the suspension after a restore.
     pub fn list_activatable_groups(&self) -> Vec<u32> {
-        let groups =
-            self.inactive_groups.iter().filter(|group| self.hold.is_none() || !self.is_awaiting_finality(group));
+        let groups = self
+            .inactive_groups
+            .iter()
+            .filter(|group| !self.gate.is_suspended_by_restore() || !self.is_awaiting_finality(group));
         groups.map(|group| group.group_index).collect()
     }
 }

@@ -2,5 +2,6 @@
 //! three.
 
 pub(crate) mod decision;
+pub(crate) mod gate;
 pub(crate) mod outcome;
 pub(crate) mod suspension;

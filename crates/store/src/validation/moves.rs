@@ -17,7 +17,7 @@ impl Preparation<'_> {
             && (context.is_privileged
                 || context.is_baseline
                 || !context.is_admitted_globally
-                || !self.store.is_move_source_reopened(keyspace))
+                || !self.store.gate.is_move_source_reopened(keyspace))
     }
 
     /// Accepts only the updates of `Store::read_moved_keys`. No key of the destination is final before all of them are

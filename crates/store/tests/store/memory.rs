@@ -6,7 +6,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionId, RegionSet, StandingsQuery};
 use latchdb_disk::{FileSystem, MemoryFileSystem};
 use latchdb_schema::SchemaChange;
-use latchdb_store::{InstallPreview, MemoryPressure, MoveCursor, PayloadBuilder};
+use latchdb_store::{FinalityWatermarks, InstallPreview, MemoryPressure, MoveCursor, PayloadBuilder};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -436,9 +436,7 @@ fn key_with_counters_leaves_during_an_installation_only_if_no_increment_can_foll
         replica.apply_schema_change(&SchemaChange::BeginSeal { keyspace: "spend".to_owned() }).unwrap();
         replica.preview_install(InstallPreview {
             lagging_regions,
-            global_watermark: 2,
-            regional_watermarks: Vec::new(),
-            restored_timestamp: 0,
+            watermarks: FinalityWatermarks { global: 2, ..FinalityWatermarks::default() },
             sealed_keyspaces: Vec::from_iter(is_sealed.then(|| "spend".to_owned())),
         });
         source.take_snapshot(0).iter().for_each(|chunk| replica.install_chunk(chunk, adopted).unwrap());

@@ -211,7 +211,7 @@ impl Store {
         keyspace.accepts_claims()
             && self.observers.decisions.iter_keyspace_selections(keyspace.index).any(|(_, selection)| {
                 selection.candidates.get_key_count() > 0
-                    || self.hold.is_none() && selection.proposals.get_undecided_count() > 0
+                    || !self.gate.is_suspended_by_restore() && selection.proposals.get_undecided_count() > 0
             })
     }
 
