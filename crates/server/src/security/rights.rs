@@ -169,6 +169,10 @@ mod tests {
             assert_eq!([Right::Write, Right::Seal, Right::Read].map(is_granted), expected, "{keyspace}");
         }
         assert!(rights.authorize_admin(&AdminRequest::CreateWriter).is_ok());
-        assert!(rights.authorize_admin(&AdminRequest::BeginBackup { allow_incomplete: false }).is_err());
+        assert!(
+            rights
+                .authorize_admin(&AdminRequest::BeginBackup { allow_incomplete: false, is_spanning_only: false })
+                .is_err()
+        );
     }
 }

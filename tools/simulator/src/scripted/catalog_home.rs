@@ -2,10 +2,10 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, Path, ResponseBody, Update, UpdatePacker, UpdateTokens};
-use latchdb_replica::{Reply, Settings};
+use latchdb_replica::Settings;
 
 use super::script::Script;
-use crate::cluster::NodeIndex;
+use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_members;
 use crate::spanning_scenario::define_spanning_member;
 use crate::time::SECOND;
