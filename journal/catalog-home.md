@@ -7,7 +7,8 @@ in `UNKNOWN` for the whole outage, although rounds in spanning keyspaces sealed.
 
 ## Decision
 
-The first working spanning origin proposes `SetCatalogHome`, which is itself decided globally. Later versions have the keys
+A cluster that is created with spanning members starts with `SetCatalogHome`. After a restore, or the addition of such members, the first
+working spanning origin proposes it, and it is decided globally. Later versions have the keys
 `$catalog:spanning-n`. Only a regionally admitted spanning origin fills one, and it is final at the spanning region's watermark.
 
 | Option for those keys | Result |

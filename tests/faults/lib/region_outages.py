@@ -5,7 +5,7 @@ import threading
 from collections.abc import Iterator, Sequence
 
 from fault_steps import partition_network
-from harness import Cluster, require_equal, wait_until
+from harness import Cluster, wait_until
 from membership_changes import get_cluster_directory, register_replicas, write_topology
 from resp import Command, Error, Reply
 
@@ -32,15 +32,6 @@ def start_spanning_cluster(
 ) -> None:
     cluster.start_regions(regions, "--spanning", "--round-trip-ms", round_trip_ms, *options, schema=schema)
     skip_used_ports(cluster)
-
-
-def require_spanning_catalog(cluster: Cluster) -> None:
-    """Waits until a new cluster has moved its catalog to the spanning region, which follows its wire version."""
-
-    def has_moved() -> bool:
-        return all(cluster.get_status(name)["catalog_version"] >= 2 for name in cluster.replicas)
-
-    require_equal(wait_until(has_moved, 15), True, "move of the catalog within 15 s")
 
 
 def skip_used_ports(cluster: Cluster) -> None:

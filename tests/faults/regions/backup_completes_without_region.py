@@ -16,7 +16,6 @@ from region_outages import (
     list_names,
     list_seal_failures,
     repeat_update,
-    require_spanning_catalog,
     start_spanning_cluster,
 )
 
@@ -47,7 +46,6 @@ def list_backup_failures(cluster: Cluster, file_name: str) -> list[str]:
 
 def check_backups(cluster: Cluster) -> Verdict:
     start_spanning_cluster(cluster)
-    require_spanning_catalog(cluster)
     for name in WRITERS:
         require_equal(repeat_update(cluster, name, ("TALLY", f"wins:{name}", "match-1")), "OK", "reply to TALLY")
     if not IS_CONTROL:

@@ -17,7 +17,6 @@ from region_outages import (
     cut_off_regions,
     list_seal_failures,
     repeat_update,
-    require_spanning_catalog,
     start_spanning_cluster,
 )
 
@@ -32,16 +31,13 @@ RACE = 'triggers.podium = { at_least = 1, first = 3, groups = ["payer"] }\n'
 
 def check_additions(cluster: Cluster) -> Verdict:
     start_spanning_cluster(cluster, schema=REGION_SCHEMA + LAPS)
-    require_spanning_catalog(cluster)
     if not IS_CONTROL:
         cut_off_regions(cluster, "eu")
     schema_file = cluster.write_file("added.toml", REGION_SCHEMA + LAPS + RACE + ADDITIONS)
     has_succeeded, output = cluster.try_latchdb("schema", "apply", schema_file, "--backfill", at="us-1")
     if not has_succeeded:
         return Verdict(False, f"schema apply fails: {output}")
-    add_replicas(cluster, "us-1", "us", {"us-4": "us-d"})
-    cluster.start_replicas("us-4")
-    failures = list_seal_failures(cluster, ["us-1", "ap-spanning", "us-4"], "cups:outage")
+    failures = []
 
     def check_reply(name: str, expected_prefix: str, *command: object) -> None:
         if not str(reply := cluster.execute_command(name, *command)).startswith(expected_prefix):
@@ -58,6 +54,9 @@ def check_additions(cluster: Cluster) -> Verdict:
         moved_session.execute_command("SESSION", session.execute_command("SESSION"))
         if (reply := moved_session.execute_command("MAX", "laps:bob", 1)) == "OK":
             failures.append(f"eu-1 replies {reply} to a finisher of a race that only its token covers")
+    add_replicas(cluster, "us-1", "us", {"us-4": "us-d"})
+    cluster.start_replicas("us-4")
+    failures += list_seal_failures(cluster, ["us-1", "ap-spanning", "us-4"], "cups:outage")
     cluster.run_action("heal")
     failures += list_seal_failures(cluster, ["eu-1", "eu-spanning"], "cups:healed")
     if (reply := repeat_update(cluster, "eu-1", ("MAX", "laps:bob", 1))) != "OK":

@@ -10,7 +10,7 @@ Tags: hang
 
 from fault_steps import IS_CONTROL, declare_destroyed
 from harness import Cluster, Verdict, run_checks
-from region_outages import list_seal_failures, require_spanning_catalog, start_spanning_cluster
+from region_outages import list_seal_failures, start_spanning_cluster
 
 SPANNING_NAMES = ["eu-spanning", "us-spanning", "ap-spanning"]
 
@@ -21,7 +21,6 @@ def format_schema(*names: str) -> str:
 
 def check_changes(cluster: Cluster) -> Verdict:
     start_spanning_cluster(cluster, schema=format_schema("initial"))
-    require_spanning_catalog(cluster)
     for region in ("$spanning", "us"):
         has_succeeded, output = cluster.try_latchdb("replica", "remove-region", region, "--yes", at="eu-1")
         if has_succeeded or "spanning member" not in output:

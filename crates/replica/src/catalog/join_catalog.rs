@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use latchdb_command::ReplicaId;
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ReplicaId, SPANNING_REGION_NAME};
 
 use crate::backup::BackupHeader;
 use crate::catalog::genesis::{Genesis, StartError};
@@ -15,8 +16,12 @@ use crate::wire::version::WireVersions;
 
 /// Returns `StartOptions::join_catalog` for the initial members of a new cluster. It activates the newest wire version,
 /// so that version's rules hold from the first message, and an older release refuses to start.
-pub fn encode_initial_catalog() -> Vec<u8> {
-    let changes = vec![CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest)];
+/// If there are spanning `members`, they decide every later change.
+pub fn encode_initial_catalog(members: &[MemberDefinition]) -> Vec<u8> {
+    let mut changes = vec![CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest)];
+    changes.extend(
+        members.iter().any(|member| member.region == SPANNING_REGION_NAME).then_some(CatalogChange::SetCatalogHome),
+    );
     encode_value(&(changes, Vec::<ReplicaId>::new())).into()
 }
 

@@ -1,6 +1,7 @@
 //! Learns the catalog changes that have become final, and whether the schema is current.
 
-use latchdb_command::{RegionId, Timestamp};
+use latchdb_command::{CommandError, RegionId, Timestamp};
+use latchdb_store::find_unknown_name_error;
 use latchdb_stream::Scope;
 
 use super::ReplicatedState;
@@ -47,6 +48,15 @@ impl ReplicatedState {
             ))]);
         }
         self.check_schema_currency();
+    }
+
+    /// If `error` rejects a name that only a spanning member can confirm to be unknown, asks those, and returns `true`.
+    pub fn request_name_confirmation(&mut self, error: &CommandError) -> bool {
+        let is_needed = find_unknown_name_error(error).is_some() && self.find_catalog_home().is_some();
+        if is_needed {
+            self.replicator.request_schema_confirmation();
+        }
+        is_needed
     }
 
     /// A catalog change becomes final only after the origin of every counted stream of its scope has applied its proposal.

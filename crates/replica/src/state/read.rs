@@ -46,6 +46,12 @@ impl ReplicatedState {
         self.store.set_schema_current(is_schema_current || self.replicator.is_schema_confirmed_since(received_at));
         self.store.evaluate_query_prefix(queries, false, &mut results, watches, budget);
         self.store.set_schema_current(is_schema_current);
+        if !is_schema_current && self.catalog.has_spanning_home() {
+            results
+                .iter()
+                .filter_map(|result| result.as_ref().err())
+                .any(|error| self.request_name_confirmation(error));
+        }
         results
     }
 

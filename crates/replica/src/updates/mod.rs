@@ -461,7 +461,7 @@ impl UpdatePipeline {
                 sub_request.exclude_update(offset);
             }
             match exception {
-                ValidationOutcome::Rejected(error) if UnknownNames::needs_confirmation(state, &error) => {
+                ValidationOutcome::Rejected(error) if state.request_name_confirmation(&error) => {
                     unknown_offsets.push(offset);
                     unknown_errors.push(error);
                 }

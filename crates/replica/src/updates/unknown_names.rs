@@ -2,7 +2,7 @@
 //!
 //! Such an update is never validated again, so it cannot overtake a later one.
 
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::CommandError;
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::find_unknown_name_error;
 
@@ -26,12 +26,6 @@ pub(super) struct UnknownNames {
 }
 
 impl UnknownNames {
-    pub fn needs_confirmation(state: &ReplicatedState, error: &CommandError) -> bool {
-        error.code == ErrorCode::Lagging
-            && state.find_catalog_home().is_some()
-            && find_unknown_name_error(error).is_some()
-    }
-
     pub fn insert_sub_request(&mut self, state: &ReplicatedState, sub_request: SubRequest, errors: Vec<CommandError>) {
         let (catalog_version, rejected_at) = (state.get_catalog().get_version(), state.get_time());
         self.rejections.push(Rejection { sub_request, errors, catalog_version, rejected_at });

@@ -70,6 +70,16 @@ impl Replicator {
         })
     }
 
+    /// Probes the spanning members ahead of their interval, because a request waits for `is_schema_confirmed_since`.
+    pub fn request_schema_confirmation(&mut self) {
+        let (region, view) = (self.view.membership.get_spanning_region(), &mut self.view);
+        for &member in region.into_iter().flat_map(|region| view.membership.get_region_members(region)) {
+            if view.detector.is_probed(member) {
+                view.detector.request_probe(member, view.now);
+            }
+        }
+    }
+
     pub(super) fn is_forwarding(&self) -> bool {
         !self.is_origin() && self.origin.get_stream().is_none()
     }

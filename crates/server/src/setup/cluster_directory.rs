@@ -102,7 +102,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
             genesis.enable_keyed_event_hash();
             genesis.record_spanning_default();
             validate_genesis(&genesis)?;
-            encode_initial_catalog()
+            encode_initial_catalog(&genesis.members)
         }
     };
 

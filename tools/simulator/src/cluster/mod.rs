@@ -177,7 +177,8 @@ impl Cluster {
             logged_batch_count: 0,
             coverage: Coverage::default(),
         };
-        cluster.add_nodes(members, &encode_initial_catalog());
+        let join_catalog = encode_initial_catalog(&members);
+        cluster.add_nodes(members, &join_catalog);
         cluster
     }
 

@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, Path, ResponseBody, Update, UpdatePacker, UpdateTokens};
-use latchdb_replica::Settings;
+use latchdb_replica::{Settings, encode_initial_catalog};
 
 use super::script::Script;
 use crate::cluster::{NodeIndex, Reply};
@@ -20,6 +20,9 @@ fn start_outage() -> Script {
     let mut members = define_members(&[3; 3]);
     members.extend((0..3).map(|site| define_spanning_member(SPANNING_NODES[site], &format!("r{site}"))));
     let mut script = Script::new(0, members, SCHEMA.to_owned(), &Settings::default());
+    // As after a restore, the spanning members must move the catalog themselves.
+    (0..=SPANNING_NODES[2])
+        .for_each(|node| script.cluster.get_node_mut(node).join_catalog = encode_initial_catalog(&[]));
     script.start_processes();
     script.run_for(2 * SECOND);
     let [victims, survivors] = script.cluster.split_by_site(|site| site == 0);
@@ -41,7 +44,11 @@ fn concurrent_additions_both_take_effect_and_reach_the_site_after_the_heal() {
     });
     for id in ids {
         let reply = script.wait_for_reply(id);
-        assert!(matches!(reply, Reply::Admin(Ok(_))), "{reply:?}");
+        assert!(
+            matches!(reply, Reply::Admin(Ok(_))),
+            "{reply:?} at version {}",
+            script.get_status(SURVIVING_NODE).catalog_version
+        );
     }
     let [victims, survivors] = script.cluster.split_by_site(|site| site == 0);
     script.heal(&victims, &survivors);
