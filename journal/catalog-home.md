@@ -17,6 +17,9 @@ working spanning origin proposes it, and it is decided globally. Later versions 
 | Give all of `$catalog` a home | Rejected. The keys that accept a loss or a restore must be final globally, since every origin must have stopped replays. |
 | **A name prefix within `$catalog`** | Chosen. One stage of validation, and no format changes. Validation does not depend on the origin's catalog version. |
 
+At first, each spanning origin logged the proposals of its own site. Two concurrent additions then timed out in the simulator: a commit between sites
+can take longer than the 150 ms of jitter in their retries. Proposals now go to the first working spanning origin, which rejects the second one.
+
 ## What relied on a global decision
 
 A final global key proved that every counted origin had applied the proposal, and that no loss was unaccepted. Three rules used that.

@@ -1,6 +1,6 @@
 //! Learns the catalog changes that have become final, and whether the schema is current.
 
-use latchdb_command::{CommandError, RegionId, Timestamp};
+use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
 use latchdb_store::find_unknown_name_error;
 use latchdb_stream::Scope;
 
@@ -15,6 +15,15 @@ impl ReplicatedState {
         let watermark = self.get_table().get_finality_watermark(Scope::Regional, region);
         (watermark < Timestamp::MAX || self.limit_finality(watermark, Scope::Regional, region) < Timestamp::MAX)
             .then_some(region)
+    }
+
+    /// Returns the first working spanning origin, if this replica is another spanning member. Any of them may log a proposal,
+    /// but two that do so within a commit between sites conflict.
+    pub fn find_proposal_target(&self) -> Option<ReplicaId> {
+        let region = self.get_membership().get_spanning_region().filter(|&region| region == self.region)?;
+        let members = self.get_membership().get_region_members(region).iter().copied();
+        (members.take_while(|&member| member != self.id))
+            .find(|&member| self.replicator.is_working_origin(member) && self.replicator.is_responsive(member))
     }
 
     /// Returns the scope of the key that decides the next catalog version.

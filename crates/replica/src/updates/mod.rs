@@ -398,12 +398,20 @@ impl UpdatePipeline {
         let is_busy = state.get_replicator().has_applicable_entries();
         let max_bytes = if is_busy { MAX_BUSY_BATCH_BYTES } else { MAX_BATCH_BYTES };
         let max_bytes = max_bytes.min(state.get_replicator().get_window_bytes());
+        let (proposal_target, mut proposals) = (state.find_proposal_target(), Vec::new());
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
             while validated.len() < sub_request_count
                 && (update_count == 0 || batch.get_size() < max_bytes)
                 && let Some(sub_request) = self.dequeue_sub_request(|_| true)
             {
+                if let Some(target) = proposal_target
+                    && sub_request.is_spanning_proposal()
+                    && self.open.get_hop_count(&sub_request) < MAX_HOP_COUNT
+                {
+                    proposals.push((sub_request, target));
+                    continue;
+                }
                 update_count += sub_request.updates.get_count();
                 let permissions = UpdatePermissions {
                     memory_pressure: self.memory_pressure,
@@ -424,6 +432,9 @@ impl UpdatePipeline {
             }
             byte_count = batch.get_size();
         });
+        for (sub_request, target) in proposals {
+            self.forwarder.send_sub_request(state, outbox, &self.open, sub_request, target);
+        }
         self.validated_update_count += u64::from(update_count);
         let mut sub_requests = Vec::new();
         for (validation, mut sub_request) in validated {

@@ -12,6 +12,7 @@ use latchdb_command::{
     ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
+use latchdb_store::SPANNING_CATALOG_PREFIX;
 use serde::{Deserialize, Serialize};
 
 use crate::interface::RequestId;
@@ -115,6 +116,12 @@ pub(crate) struct SubRequest {
 impl SubRequest {
     pub fn is_privileged(&self) -> bool {
         self.kind == RequestKind::Operation
+    }
+
+    /// Whether it proposes a catalog version to the spanning region.
+    pub fn is_spanning_proposal(&self) -> bool {
+        self.is_privileged()
+            && self.updates.iter().any(|update| update.key.starts_with(SPANNING_CATALOG_PREFIX.as_bytes()))
     }
 
     /// Orders sub-requests by the arrival of their requests.
