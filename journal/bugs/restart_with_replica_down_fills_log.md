@@ -22,3 +22,5 @@
 - **Tests:** `availability/restart_with_replica_down_fills_log`, `availability/restart_with_replica_down_refuses_fills`, `scripted/deposits.rs` in the simulator, the unit
   tests of `deposit.rs`, and the storage model, in which a wiped replica now counts its own last frontier. `availability/crash_with_replica_down_refuses_fills` is
   expected to fail.
+- **A spanning region of three members** has the same limit while one region is dark: `regions/crash_with_one_of_three_regions_dark`. With four, the streams have
+  three reachable holders again after the failover, and `regions/faults_during_long_outage` holds.
