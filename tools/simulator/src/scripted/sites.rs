@@ -105,6 +105,30 @@ fn others_seal_within_two_seconds_of_a_cut_and_the_cut_site_refuses() {
 }
 
 #[test]
+fn others_seal_within_two_seconds_of_a_one_way_cut() {
+    for (dark_site, is_outbound) in [(0, false), (0, true), (1, false)] {
+        let script = &mut start_cluster(&build_settings());
+        let [victims, survivors] = script.cluster.split_by_site(|site| site == dark_site);
+        let links = if is_outbound { list_links(&victims, &survivors) } else { list_links(&survivors, &victims) };
+        script.cluster.network.cut_links(&links);
+        let delay = seal_rounds(script, &list_other_sites(dark_site), 5 * SECOND, |script| {
+            let key = format!("home_probes:dark-{}", script.cluster.get_time());
+            script.submit_update(get_spanning_node(dark_site), &key, FILL);
+        });
+        assert!(delay <= 2 * SECOND, "a seal without site {dark_site} took {delay} us, is_outbound {is_outbound}");
+    }
+}
+
+#[test]
+fn every_site_seals_while_two_do_not_reach_each_other() {
+    let script = &mut start_cluster(&build_settings());
+    let [[left, _], [right, _]] = [0, 1].map(|cut_site| script.cluster.split_by_site(|site| site == cut_site));
+    script.cut(&left, &right);
+    let delay = seal_rounds(script, &Vec::from_iter(0..SITE_COUNT), 4 * SECOND, |_| {});
+    assert!(delay <= 2 * SECOND, "a seal took {delay} us");
+}
+
+#[test]
 fn mirrors_are_the_nearest_sites_again_after_an_outage() {
     let script = &mut start_cluster(&build_settings());
     let list_mirror_sites = |script: &Script| [1, 2, 3, 4].map(|site| get_mirror_sites(script, site));
