@@ -168,6 +168,27 @@ impl Replicator {
         is_covered
     }
 
+    /// Logs each applied `Close` of a stream that names an earlier process of this replica, unless the checkpoint has it.
+    ///
+    /// After `find_copied_log`, this replica votes like a holder that has lost nothing, so its own disk must prevent a second
+    /// `Close`. Call it before an audit starts, since the own report of that follows a sync.
+    pub(super) fn log_inherited_closes(&mut self) {
+        let (view, checkpoint) = (&self.view, self.disk.get_checkpoint());
+        if !self.disk.is_log_working() || self.get_redundancy() == Redundancy::TwoCopies {
+            return;
+        }
+        let is_earlier_process = |holder: Holder| holder.replica == view.replica && !view.is_own_process(holder);
+        for state in view.table.list_unimplied_streams(checkpoint, [view.region].into_iter().collect()) {
+            if let Some(close) = &state.close
+                && checkpoint.get_sequence(state.descriptor.stream) < state.sequence
+                && state.descriptor.list_known_holders().any(is_earlier_process)
+                && let Some(record) = self.held.store_close_copy(Box::new(close.clone()))
+            {
+                self.outbox.write_record(record);
+            }
+        }
+    }
+
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
         if self.disk.is_log_working() && !self.catch_up.is_state_damaged {
             let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.voting.can_vote_on_truncation());

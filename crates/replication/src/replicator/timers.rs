@@ -66,6 +66,7 @@ impl Replicator {
         self.set_initial_clock();
         self.run_witness_survey();
         self.maintain_streams();
+        self.log_inherited_closes();
         self.update_handover();
         self.update_tie_breaker_timer();
 

@@ -295,3 +295,21 @@ fn loss_record_with_an_accepted_close_is_not_closed_as_unknown() {
         });
     }
 }
+
+/// In seed 40096241 of release 0.3.0, such a holder voted for a second `Close` after two further disks were lost.
+#[test]
+fn repaired_holder_has_the_closes_of_its_lost_log_on_its_own_disk() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
+        script.restart_node(0);
+        script.run_for(4 * SECOND);
+        stop_nodes(script, &[0]);
+        wipe_disk(script, 0);
+        start_nodes(script, &[0]);
+        script.wait_until(|script| script.get_status(0).is_ready && script.get_status(0).restart_blocker.is_none());
+        stop_nodes(script, &[0]);
+        start_nodes(script, &[0]);
+        let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+        assert!(replicator.get_held_streams().find_close(replicator.get_table(), stream).is_some());
+    });
+}
