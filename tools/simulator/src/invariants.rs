@@ -323,6 +323,8 @@ impl Invariants {
                 return Err(violation!("late_reply", "n{node} has not answered request {id}"));
             }
             let replicator = process.replica.get_replicator();
+            let mismatch_count = process.replica.get_digest_mismatch_count();
+            ensure!(mismatch_count == 0, "digest_mismatch", "n{node} has reported {mismatch_count} mismatches");
             let (held_bytes, inbox_bytes) = (replicator.get_held_bytes(), replicator.get_inbox_bytes());
             let max_held_bytes = self.max_held_bytes.max(process.view.replayed_bytes);
             ensure!(held_bytes <= max_held_bytes + slack, "unbounded_log", "n{node} holds {held_bytes} bytes");

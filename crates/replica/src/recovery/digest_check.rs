@@ -121,11 +121,7 @@ impl DigestChecker {
             return;
         };
         self.next_report_at = draw_deadline(&mut self.random, state.get_time(), REPORT_INTERVAL);
-        let regions = state.get_membership().list_regions();
-        let peers: Vec<ReplicaId> = regions
-            .flat_map(|region| state.list_reachable_members(region))
-            .filter(|&peer| peer != state.get_id())
-            .collect();
+        let peers = list_reachable_peers(state);
         let position_hash = hash_position(state);
         self.divergence.set_own_digest(state.get_time(), position_hash, digest);
         let destinations = if self.divergence.is_vote_open() {
@@ -162,6 +158,11 @@ impl DigestChecker {
             );
         }
     }
+}
+
+pub(super) fn list_reachable_peers(state: &ReplicatedState) -> Vec<ReplicaId> {
+    let members = state.get_membership().list_regions().flat_map(|region| state.list_reachable_members(region));
+    members.filter(|&peer| peer != state.get_id()).collect()
 }
 
 fn send_report(state: &ReplicatedState, outbox: &mut Outbox, peers: Vec<ReplicaId>, position_hash: u128, digest: u128) {

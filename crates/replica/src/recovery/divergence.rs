@@ -12,6 +12,7 @@ use latchdb_disk::DataDirectory;
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::ColdJob;
 use latchdb_stream::LogId;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::monitoring::alarms::Alarms;
 use crate::persistence::stored_value::StoredValue;
@@ -27,7 +28,7 @@ const ALARM: &str = "state_diverged";
 /// The peers whose digests differ, and are not outvoted, with the logs that they had.
 type DisputingPeers = BTreeMap<ReplicaId, Option<LogId>>;
 
-/// The digests of the replicas that were idle at one position.
+/// The digests of the replicas that were idle at one position, or their hashes of one final key.
 struct Comparison {
     position_hash: u128,
     own_digest: u128,
@@ -96,6 +97,35 @@ impl DivergenceMonitor {
             comparison.vote_started_at = now;
         }
         comparison.peer_digests.insert(peer, digest) != Some(digest)
+    }
+
+    /// Compares the hashes of the final `key`. Returns whether that has to be repeated.
+    ///
+    /// A key starts a vote only if this replica loses it, because a peer that has evicted the key abstains. It never ends a
+    /// vote on another key, or on the whole state.
+    pub fn record_key_votes(
+        &mut self,
+        state: &ReplicatedState,
+        key: &[u8],
+        own_hash: u64,
+        peer_hashes: impl Iterator<Item = (ReplicaId, u64)>,
+    ) -> bool {
+        let position_hash = xxh3_128(key);
+        let previous =
+            self.comparison.as_ref().filter(|previous| previous.position_hash == position_hash && self.is_vote_open());
+        let comparison = Comparison {
+            position_hash,
+            own_digest: own_hash.into(),
+            peer_digests: peer_hashes.map(|(peer, hash)| (peer, hash.into())).collect(),
+            vote_started_at: previous.map_or(state.get_time(), |previous| previous.vote_started_at),
+            has_mismatch: true,
+        };
+        let (own_count, other_count) = comparison.count_votes(state);
+        let is_counted = previous.is_some() || (!self.is_vote_open() && other_count > own_count);
+        if is_counted {
+            self.comparison = Some(comparison);
+        }
+        is_counted
     }
 
     /// Whether this replica needs the digests of all its peers.

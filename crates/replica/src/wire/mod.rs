@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
+use crate::recovery::final_key_check::FinalHashQuery;
 use crate::updates::open_requests::RequestKind;
 use crate::wire::encoding::encode_with_prefix;
 
@@ -193,6 +194,13 @@ pub(crate) enum PeerMessage {
     ReportCopy {
         log: PeerLog,
         is_copied: bool,
+    },
+    /// Since wire version 6.
+    QueryFinalHashes(FinalHashQuery),
+    /// Has `Store::find_final_hash` of each key of the query.
+    ReportFinalHashes {
+        round_id: u64,
+        hashes: Vec<Option<u64>>,
     },
 }
 

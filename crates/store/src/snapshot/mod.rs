@@ -2,6 +2,7 @@
 
 pub(crate) mod column_merge;
 pub(crate) mod export;
+mod final_hashes;
 mod install;
 pub(crate) mod key_move;
 pub(crate) mod parallel_install;

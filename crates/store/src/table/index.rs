@@ -140,6 +140,12 @@ impl Index {
         Probe { bucket: self.get_bucket(self.get_home_bucket(tag.get())), tag }
     }
 
+    /// Returns the entries in the first bucket that a search for `tag` reads.
+    pub fn list_bucket_entries(&self, tag: Tag) -> impl Iterator<Item = EntryId> {
+        let Bucket { tags, entries } = *self.get_bucket(self.get_home_bucket(tag.get()));
+        tags.into_iter().zip(entries).filter(|&(tag, _)| tag != 0).map(|(_, id)| id)
+    }
+
     /// Returns the bucket number, the slot index and the entry of the first slot with `tag` that satisfies `is_match`.
     #[inline(always)]
     fn find_slot(&self, tag: Tag, mut is_match: impl FnMut(EntryId) -> bool) -> Option<(usize, usize, EntryId)> {

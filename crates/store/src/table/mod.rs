@@ -162,6 +162,11 @@ impl KeyTable {
         !self.is_compacting
     }
 
+    /// Returns up to eight entries, which `random_bits` selects.
+    pub fn sample_entries(&self, random_bits: u32) -> impl Iterator<Item = Entry<'_>> {
+        self.index.list_bucket_entries(index::compute_tag(random_bits)).map(|id| self.arena.get_entry(id))
+    }
+
     /// See [`Arena::visit_entries`].
     #[inline(always)]
     pub fn visit_entries<'a>(
