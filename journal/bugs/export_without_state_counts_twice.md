@@ -11,4 +11,4 @@
 - **Tests:** `tests/faults/import/export_without_state_counts_twice.py`,
   `recognizes_an_export_whose_state_is_ignored_or_deleted`.
 
-`import/json_export_without_state_counts_twice` shows the part that is open, and is expected to fail.
+JSON Lines needed [another fix](json_export_without_state_counts_twice.md).

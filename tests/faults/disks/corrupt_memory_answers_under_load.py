@@ -2,7 +2,6 @@
 
 Steps: those of `corrupt_state_answers_under_load`, but the checksum of the batch is changed too. The result equals a fault
 in the memory of the store. With CONTROL=1, the record is not changed.
-Cause: replicas compare digests only at equal frontiers, after 2 s without updates.
 Promises: G5, G9. Expected: eu-1 gives the right final value, or no answer.
 
 Tags: wrong

@@ -1,0 +1,32 @@
+# A corrupt store kept answering while updates continued
+
+**Symptom.** A replica whose final value was corrupt under valid checksums gave that value for as long as the cluster had no pause of 2 s.
+
+**Cause.** Digests are comparable only at equal frontiers.
+
+**Fix, for final keys (version 6).** A final key is the same at every frontier. Each second, a replica sends a peer the final keys of 32 random buckets of its
+hash indexes, and compares the peer's hashes with its own. It asks every reachable member about a key that differs, and stops answering if it is outvoted.
+A tie only raises the alarm, because a peer that has evicted the key abstains, and a correct replica must not stop for that. The simulator fails a schedule
+in which any replica reports a mismatch.
+
+By calculation, one corrupt key among 100,000 final ones in memory is found after about 11 minutes. A fault that changes 1% of them is found within seconds.
+
+| Rejected option | Reason |
+|---|---|
+| Compare a running hash of each stream's batch checksums | It passes the script, which changes a log record, and finds no fault of the store. |
+| Digest the final keys up to a timestamp | Replicas evict different keys, and the digest of the cold files is one sum. |
+| Walk the table with a cursor | A compaction invalidates the cursor, or would have to wait for the walk. |
+| Digest the whole state at an agreed timestamp | It covers every key. But each replica must hold back later batches until it has all earlier ones, which stalls its answers for a trip between regions, and must then scan the store. It was not built. |
+
+**Open.** Keys that are not final, cold keys and values of over 8 KiB are compared only in a pause: `disks/corrupt_open_key_answers_under_load`. The last option would fix that.
+
+## What has no fix
+
+**Answers before the comparison.** In run 1, a client fills a round with b. In run 2, it fills it with a, and a fault then changes replica R into exactly its state of run 1.
+R is now cut off, and is asked for the round. It has the same state and inputs in both runs. In run 1 it must answer b, since a partition delays no final answer that a replica
+has. So it answers b in run 2. Only asking another replica before each answer avoids that, at the cost of every answer during a partition.
+
+**Copies that outvote the correct state.** In run 1, the round is b, and replica C is corrupted to a. In run 2, the round is a, replica A is corrupted to b, and B loses its disk and
+copies A, as it also does in run 1. All three states are the same in both runs, and the correct value differs. So the loser of a vote keeps its data, and an operator decides.
+
+**Tests.** `disks/corrupt_memory_answers_under_load`.
