@@ -26,6 +26,8 @@ By calculation, one corrupt key among 100,000 final ones in memory is found afte
 R is now cut off, and is asked for the round. It has the same state and inputs in both runs. In run 1 it must answer b, since a partition delays no final answer that a replica
 has. So it answers b in run 2. Only asking another replica before each answer avoids that, at the cost of every answer during a partition.
 
+This covers only a fault that yields another valid state. A checksum of each final value in memory, verified before each answer, would catch an ordinary bit flip. That was not built.
+
 **Copies that outvote the correct state.** In run 1, the round is b, and replica C is corrupted to a. In run 2, the round is a, replica A is corrupted to b, and B loses its disk and
 copies A, as it also does in run 1. All three states are the same in both runs, and the correct value differs. So the loser of a vote keeps its data, and an operator decides.
 
