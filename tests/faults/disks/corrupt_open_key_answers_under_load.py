@@ -8,14 +8,14 @@ Tags: wrong
 """
 
 from corrupt_replica import restart_under_load
-from fault_steps import query_replicas
+from fault_steps import query_replicas, retry_update
 from harness import EU_NAMES, Cluster, Verdict, run_checks
 from log_corruption import RIGHT_VALUE, WRONG_VALUE, replace_value_and_batch_checksum
 
 
 def check_answers(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu")
-    cluster.write_updates("eu-1", ("SADD", "badges:bob", RIGHT_VALUE))
+    retry_update(cluster, "eu-1", "SADD", "badges:bob", RIGHT_VALUE)
     cluster.require_replies(EU_NAMES, ("CONTAINS", "badges:bob", RIGHT_VALUE), 1)
     restart_under_load(cluster, replace_value_and_batch_checksum)
     replies = query_replicas(cluster, EU_NAMES, "CONTAINS", "badges:bob", WRONG_VALUE)
