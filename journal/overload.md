@@ -72,9 +72,10 @@ and the rest was `OVERLOADED`, without either change.
 
 ## Still open
 
+[Statistics are now shed first](shedding.md).
+
 - Admitted updates wait 50 ms in the queue by design, far above the 10 ms target. Serving the newest first would lower
   that, but would reorder a connection's pipeline.
-- Refusals are spread over all requests, so under overload almost no round of 64 fills unless the application retries.
 - The Python client has no budget for retries after `OVERLOADED`.
 - Overload was not measured for longer than 30 s.
 - The replicas that keep up shed only bulk updates for [a slow one](bugs/slowest_replica_backlog_grows.md).

@@ -13,5 +13,8 @@ could be reworded. At the memory limit, the engine also formatted three strings 
 The Rust library of 0.3.0 compares the whole text of the two errors that say that seals wait. With a suffix, it would retry those in another region. They therefore keep
 their text, which is now part of the protocol, and decoders map it to `awaiting_finality`.
 
-The reasons are the labels that `latchdb_refusals_total` already had. A refusal is now counted by the reason of its error, which removed nine separate calls.
+The reasons are the labels that `latchdb_refusals_total` already had. A refusal is now counted by the reason of its error.
 A refusal that a whole keyspace can get no longer names the key, so it is a constant: the reply says which update it belongs to.
+
+**Gain.** Three replicas shared one core of a busy machine at their memory limit, and 90% of the updates had new keys. In three alternating runs each, acknowledged updates
+rose from 61, 64 and 58 thousand a second to 75, 70 and 78. The attempts that the queue or the backlog shed fell from 4.0, 3.2 and 3.5 million to 2.2, 1.1 and 0.8.
