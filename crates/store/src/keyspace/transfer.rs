@@ -161,9 +161,16 @@ impl Keyspace {
         cell.value
     }
 
+    /// A running checkpoint does not name the file that has the key's new record.
+    fn preserve_evicted_entry(&mut self, id: EntryId, observers: &mut Observers) {
+        if self.preserve_entry(id, self.table.get_entry(id), observers) {
+            self.table.stamp_entry(id, observers.epoch);
+        }
+    }
+
     /// Removes a key whose record has its value and its acknowledgements, and returns that value.
     pub fn evict_key(&mut self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) -> Value {
-        self.preserve_entry(id, self.table.get_entry(id), observers);
+        self.preserve_evicted_entry(id, observers);
         observers.scans.preserve_acknowledgements(self, key, &observers.feeds);
         self.triggers.iter().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
         self.cold.absent_names.0.remove(key.name);
@@ -178,9 +185,7 @@ impl Keyspace {
 
     /// Makes a stub of a key whose record has all of its value except `remainder`, and returns the value.
     pub fn evict_value(&mut self, id: EntryId, remainder: Value, summary: Summary, observers: &mut Observers) -> Value {
-        if self.preserve_entry(id, self.table.get_entry(id), observers) {
-            self.table.stamp_entry(id, observers.epoch);
-        }
+        self.preserve_evicted_entry(id, observers);
         let cell_index = get_cell_index(self.table.get_entry(id));
         self.cold.set_residency(cell_index, Residency::Stub(summary));
         self.heap_bytes += remainder.get_heap_size();
