@@ -1,6 +1,7 @@
 //! `latchdb status`: prints the state of one replica.
 
 use std::process::ExitCode;
+use std::time::Instant;
 
 use clap::Args;
 use latchdb_command::admin::{AdminRequest, AdminResponse, SealBlocker, Status};
@@ -20,13 +21,30 @@ pub struct Arguments {
     no_digest: bool,
 }
 
+/// Omits the digest if it outlasts the timeout, as that of a store with millions of cold tallies can.
+fn fetch_status(arguments: &Arguments) -> anyhow::Result<(AdminResponse, ExitCode)> {
+    let response = arguments.connection.send_request(AdminRequest::GetStatus { include_digest: false })?;
+    if arguments.no_digest {
+        return Ok((response, ExitCode::SUCCESS));
+    }
+    let (connection, started_at) = (arguments.connection.open_connection()?, Instant::now());
+    match connection.retry_request(&AdminRequest::GetStatus { include_digest: true }) {
+        Err(_) if started_at.elapsed() >= connection.get_timeout() => {
+            eprintln!("the digest was not ready in time: raise --timeout-seconds, or pass --no-digest");
+            Ok((response, ExitCode::FAILURE))
+        }
+        result => Ok((result?, ExitCode::SUCCESS)),
+    }
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    match arguments.connection.send_request(AdminRequest::GetStatus { include_digest: !arguments.no_digest })? {
+    let (response, exit_code) = fetch_status(&arguments)?;
+    match response {
         AdminResponse::Status(status) if arguments.json => println!("{}", serde_json::to_string_pretty(&status)?),
         AdminResponse::Status(status) => print!("{}", format_status(&status)),
         response => return Err(build_response_error(&response)),
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(exit_code)
 }
 
 /// Says which keyspaces an outage affects.

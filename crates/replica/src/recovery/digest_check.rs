@@ -91,6 +91,13 @@ impl DigestChecker {
             let requests = cancelled.into_iter().flat_map(|running| running.requests);
             return Some((None, requests.chain(self.queued_requests.drain(..)).collect()));
         }
+        // Only requests use the digest of an earlier state, and its reads of cold records can take a minute.
+        let is_obsolete = |running: &mut DigestScan| {
+            running.requests.is_empty() && running.store_version != state.get_store().get_version()
+        };
+        if let Some(obsolete) = self.running.take_if(is_obsolete) {
+            state.cancel_scan(obsolete.scan);
+        }
         if self.running.is_none() && !self.queued_requests.is_empty() {
             self.begin_scan(state);
         }
