@@ -238,6 +238,8 @@ def verify_replicas(cluster: Cluster, names: list[str], model: Model) -> None:
         compare_sets(f"the feed of {name}", partial(read_pending_events, cluster, name), events)
         compare_sets(f"the old sessions at {name}", partial(list_token_errors, cluster, name, model.tokens), set())
     compare_sets("the number of digests", partial(count_digests, cluster, names), {1})
+    if any(cluster.get_counter(name, "digest_mismatches") for name in names):
+        raise ModelViolation("a replica has counted a digest mismatch, although every replica equals the model")
     send_requests(cluster, [random.choice(names)], model.build_queries())
     cluster.run_latchdb("backup", "state.backup", at=random.choice(names))
     compare_sets("the backup", partial(export_rows, cluster, *selection, "--backup-file", "state.backup"), rows)
