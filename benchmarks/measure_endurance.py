@@ -8,6 +8,7 @@
   engine      the CPU time of the engine thread for each update, for three mixes
 
 A second is normal if its threshold excess p99 is under 250 ms and its sealed p99 under 1 s.
+The replicas are idle between two runs, for minutes at full size, while the generator replays the earlier ones.
 The exit status is 1 if a run had a wrong answer or was not verified. The script needs the redis package.
 """
 
@@ -221,10 +222,13 @@ def age_store(cluster: Cluster) -> None:
     duration_s = max(1, round(cluster.options.age_hours * 3_600 * urgent_rate / AGING_RATE))
     # Without retries, a refusal would leave rounds incomplete.
     arguments = ["--mix=counter=0,max=0,leaderboard=0", "--warmup-s=0", "--retry", "--retry-timeout-s=3000"]
+    # One consumer of each feed falls behind at this rate, and a key with a pending event keeps its entry.
+    arguments.append("--feed-consumers=8")
     run = cluster.run_load("aging", AGING_RATE, duration_s, *arguments, query_rate=10_000)
     status = cluster.read_status(cluster.read_replicas()[0])
     sizes = f"store {status['memory_bytes'] >> 20:,} MiB, cold files {status['cold_file_bytes'] >> 20:,} MiB"
-    cluster.print_result("aging", f"{cluster.options.age_hours} hours", run.format_failures(), sizes)
+    backlog = f"{sum(feed['event_count'] for feed in status['feed_backlogs']):,} events pending"
+    cluster.print_result("aging", f"{cluster.options.age_hours} hours", run.format_failures(), sizes, backlog)
 
 
 def measure_recovery(cluster: Cluster, name: str, duration_s: int, *, is_disk_lost: bool) -> None:
