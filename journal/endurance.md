@@ -34,10 +34,13 @@ eviction it would halve the checkpoints, less those full ones.
 | Routine eviction | After an hour at peak, a replica's checkpoint has 390 to 420 MiB instead of 1,990, and its store 2,100 instead of 3,780. |
 | The log must grow by three times a checkpoint, or to 40% of its limit, to cause the next | One for about 55 million updates on an old store. A new store had one for about 35 million, and an old one wrote them back to back. |
 | 48 spare segments instead of 4 | 5.2 bytes of zeros for each update became none, once the log had reached its usual size. |
-| A checkpoint gets the keys that leave, instead of holding them back | After 310 million tallies and results, flushes and merges had written 1,440 MB instead of 630. Rounds no longer keep their entries. |
+| A checkpoint gets the keys that leave, instead of holding them back | After 345 million tallies and results, flushes and merges had written 1,670 MB instead of 630. Rounds no longer keep their entries. |
 | Old cold files merge apart from recent ones | A state delta reads only the recent files, also after a large merge. Tested, not timed. |
 | The default log limit is at least a quarter of the memory limit | Not measured. It is for a store whose mutable keys alone are large. |
 | [The log's memory budget](bugs/log_exceeds_memory_limit.md), [sealed numbers](bugs/sealed_numbers_stay_in_memory.md) | See those entries. |
+
+The fixed share costs updates under overload. Two clusters at a quarter of the size ran the row `statistics` at once on the same eight cores. Neither filled its log. The median
+was 2.5 million updates a second without the share, and 2.0 with it. The generators were up to 1 and 2.5 s late, so that difference is uncertain.
 
 An abandoned round leaves memory like a closed key, with no new rule. An incomplete round fires the same events whether or not its keyspace is sealed, and a later fill loads it.
 
