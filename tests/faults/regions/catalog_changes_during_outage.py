@@ -4,7 +4,7 @@ Steps: cut off eu, which has the first member. Add two keyspaces with triggers a
 CONTROL=1 cuts nothing off.
 Promise: docs/guarantees.md#only-delayed.
 Expected: every addition succeeds. A name that no schema has is rejected for good in us. eu, which cannot know the schema,
-neither rejects the new keyspace for good nor accepts an update that may finish the new race.
+neither rejects the new keyspace for good nor accepts an update whose token may cover a new race.
 
 Tags: wrong
 """
@@ -25,15 +25,18 @@ ADDITIONS = """
 type = "slots(1)"
 triggers.ended = { outcome = "sealed", groups = ["payer"] }
 """
-LAPS = '\n[keyspaces.laps]\ntype = "max"\nsurvives = "failure_group"\n'
-RACE = 'triggers.podium = { at_least = 1, first = 3, groups = ["payer"] }\n'
+RACE = """
+[keyspaces.laps]
+type = "max"
+triggers.podium = { at_least = 1, first = 3, groups = ["payer"] }
+"""
 
 
 def check_additions(cluster: Cluster) -> Verdict:
-    start_spanning_cluster(cluster, schema=REGION_SCHEMA + LAPS)
+    start_spanning_cluster(cluster)
     if not IS_CONTROL:
         cut_off_regions(cluster, "eu")
-    schema_file = cluster.write_file("added.toml", REGION_SCHEMA + LAPS + RACE + ADDITIONS)
+    schema_file = cluster.write_file("added.toml", REGION_SCHEMA + RACE + ADDITIONS)
     has_succeeded, output = cluster.try_latchdb("schema", "apply", schema_file, "--backfill", at="us-1")
     if not has_succeeded:
         return Verdict(False, f"schema apply fails: {output}")
@@ -52,8 +55,8 @@ def check_additions(cluster: Cluster) -> Verdict:
         session, moved_session = cluster.open_session("us-1"), cluster.open_session("eu-1")
         session.execute_command("MAX", "laps:ada", 1)
         moved_session.execute_command("SESSION", session.execute_command("SESSION"))
-        if (reply := moved_session.execute_command("MAX", "laps:bob", 1)) == "OK":
-            failures.append(f"eu-1 replies {reply} to a finisher of a race that only its token covers")
+        if (reply := moved_session.execute_command("MAX", "best:bob", 1)) == "OK":
+            failures.append(f"eu-1 replies {reply} to an update whose token covers an unknown catalog version")
     add_replicas(cluster, "us-1", "us", {"us-4": "us-d"})
     cluster.start_replicas("us-4")
     failures += list_seal_failures(cluster, ["us-1", "ap-spanning", "us-4"], "cups:outage")

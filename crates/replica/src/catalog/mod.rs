@@ -22,7 +22,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::catalog::genesis::{Genesis, StartError};
-use crate::catalog::proposals::list_proposals;
+use crate::catalog::proposals::{iter_race_keyspaces, list_proposals};
 use crate::membership::region_departure::Departure;
 use crate::wire::encoding::encode_value;
 use crate::wire::version::WireVersions;
@@ -87,12 +87,17 @@ pub(crate) enum CatalogChange {
 
 impl CatalogChange {
     /// Whether the change finishes a barrier or needs every member, so that it must not overtake a loss in any region.
-    pub fn needs_global_finality(&self) -> bool {
+    /// A race on an existing keyspace needs every origin of that keyspace, since one that lacks it does not order its finishers.
+    pub fn needs_global_finality(&self, schema: &Schema) -> bool {
+        let is_ordinary =
+            |name: &String| schema.find_keyspace(name.as_bytes()).is_some_and(|keyspace| !keyspace.is_spanning());
         let deletes_keys = |change: &SchemaChange| {
             matches!(change, SchemaChange::FinishMove { .. } | SchemaChange::RetireKeyspace { .. })
         };
         match self {
-            CatalogChange::Schema(changes) => changes.iter().any(deletes_keys),
+            CatalogChange::Schema(changes) => {
+                changes.iter().any(deletes_keys) || iter_race_keyspaces(changes).any(is_ordinary)
+            }
             CatalogChange::Void
             | CatalogChange::Activate { .. }
             | CatalogChange::ActivateWireVersion(_)

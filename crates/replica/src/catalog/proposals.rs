@@ -27,6 +27,14 @@ pub(crate) fn resolve_proposals(proposals: &[Vec<u8>]) -> CatalogChange {
     }
 }
 
+/// Yields the keyspace of each race that `changes` add.
+pub(super) fn iter_race_keyspaces(changes: &[SchemaChange]) -> impl Iterator<Item = &String> {
+    changes.windows(2).filter_map(|pair| match pair {
+        [SchemaChange::AddTrigger { keyspace, .. }, SchemaChange::LimitTrigger { .. }] => Some(keyspace),
+        _ => None,
+    })
+}
+
 /// Returns the version and the keyspace of each race that a proposal for a catalog after `version` adds. The last
 /// item has the first version without a proposal in `store`, and no keyspace, since it may add a race to any.
 pub(crate) fn list_possible_races(store: &Store, version: u32) -> Vec<(u32, Option<String>)> {
@@ -37,12 +45,7 @@ pub(crate) fn list_possible_races(store: &Store, version: u32) -> Vec<(u32, Opti
             break;
         }
         let CatalogChange::Schema(changes) = resolve_proposals(&values) else { continue };
-        races.extend(changes.windows(2).filter_map(|pair| match pair {
-            [SchemaChange::AddTrigger { keyspace, .. }, SchemaChange::LimitTrigger { .. }] => {
-                Some((version, Some(keyspace.clone())))
-            }
-            _ => None,
-        }));
+        races.extend(iter_race_keyspaces(&changes).map(|keyspace| (version, Some(keyspace.clone()))));
     }
     races
 }

@@ -76,10 +76,11 @@ fn retirement_waits_for_the_cut_site_and_blocks_no_addition() {
 }
 
 #[test]
-fn cut_site_refuses_a_finisher_of_a_race_whose_proposal_it_lacks() {
+fn race_on_an_ordinary_keyspace_waits_and_the_cut_site_refuses_a_token_of_an_unknown_version() {
     let script = &mut start_outage();
     let race = build_addition("triggers.podium = { at_least = 1, first = 3, groups = ['payer'] }");
-    script.run_admin_request(SURVIVING_NODE, race).unwrap();
+    assert_eq!(script.run_admin_request(SURVIVING_NODE, race).unwrap_err().code, ErrorCode::Unknown);
+    script.run_admin_request(SURVIVING_NODE, build_addition("[keyspaces.added]\ntype = 'max'")).unwrap();
     let id = script.submit_update(SURVIVING_NODE, "best:ada", MAX);
     let (mut packer, mut tokens) = (UpdatePacker::default(), UpdateTokens::default());
     tokens.push_token(0, Some(&script.wait_for_acknowledgement(id)));

@@ -101,7 +101,8 @@ impl Task {
 
     /// Proposes `change` as the next version, so it takes effect only on the catalog that it was planned against.
     pub fn propose_change(&mut self, state: &ReplicatedState, change: CatalogChange, description: Vec<String>) {
-        let needs_check = state.find_catalog_home().is_some() && change.needs_global_finality();
+        let needs_check =
+            state.find_catalog_home().is_some() && change.needs_global_finality(state.get_store().get_schema());
         self.check_key =
             needs_check.then(|| format!("{CATALOG_KEYSPACE}:change-check-{:x}", self.draw_id()).into_bytes());
         self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
