@@ -163,8 +163,10 @@ impl BackupSource {
             let (collector, elapsed) = (&mut preparation.collector, state.get_time() - preparation.started_at);
             let is_expired = elapsed >= REQUEST_TIMEOUT;
             collector.send_requests(state, outbox, elapsed >= REPORT_TIMEOUT);
+            // The other keyspaces get that long to become complete too.
+            let is_spanning_only = preparation.is_spanning_only && elapsed >= REPORT_TIMEOUT;
             if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
-                && (collector.find_omission(state, preparation.is_spanning_only).is_none()
+                && (collector.find_omission(state, is_spanning_only).is_none()
                     || (is_expired && preparation.allow_incomplete))
                 && state.can_take_snapshot()
             {
