@@ -21,6 +21,8 @@ A file in this directory records one design decision: the problem, each option w
 - [Two hubs](two-hubs.md)
 - [Urgent sections first](urgent-first.md)
 - [The stages of validation](validation-stages.md)
+- [The interface of keyspaces that survive a region](spanning-interface.md)
+- [Replication in the spanning region](spanning-replication.md)
 
 <details><summary>Bugs</summary>
 
@@ -79,6 +81,7 @@ A file in this directory records one design decision: the problem, each option w
 - [slow_disk_close_livelock](bugs/slow_disk_close_livelock.md)
 - [start_read_error_deletes_checkpoints](bugs/start_read_error_deletes_checkpoints.md)
 - [unreadable_sector_prevents_start](bugs/unreadable_sector_prevents_start.md)
+- [corrupt_memory_answers_under_load](bugs/corrupt_memory_answers_under_load.md)
 
 </details>
 
@@ -244,6 +247,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Moving keys to another keyspace](keyspace-move.md)
 - [Sealing a keyspace](keyspace-seal.md)
+- [The catalog's home](catalog-home.md)
 
 <details><summary>Bugs</summary>
 
@@ -276,6 +280,7 @@ A file in this directory records one design decision: the problem, each option w
 </details>
 
 ## Request order
+- [The owner of "updates keep their order"](update-order.md)
 
 <details><summary>Bugs</summary>
 
@@ -297,6 +302,8 @@ A file in this directory records one design decision: the problem, each option w
 - [retry_disputes_round_closed_by_seal](bugs/retry_disputes_round_closed_by_seal.md)
 - [retry_disputes_round_that_others_began](bugs/retry_disputes_round_that_others_began.md)
 - [seal_overtakes_forwarded_tally](bugs/seal_overtakes_forwarded_tally.md)
+- [mixed_pipeline_timeouts_add_up](bugs/mixed_pipeline_timeouts_add_up.md)
+- [pipelined_seal_omits_expired_increment](bugs/pipelined_seal_omits_expired_increment.md)
 
 </details>
 
@@ -344,6 +351,7 @@ A file in this directory records one design decision: the problem, each option w
 - [region_without_new_race_reorders_finishers](bugs/region_without_new_race_reorders_finishers.md)
 - [restart_during_delta_reorders_finishers](bugs/restart_during_delta_reorders_finishers.md)
 - [restarts_advance_race_clock](bugs/restarts_advance_race_clock.md)
+- [dark_region_reorders_finishers_of_new_race](bugs/dark_region_reorders_finishers_of_new_race.md)
 
 </details>
 
@@ -376,6 +384,7 @@ A file in this directory records one design decision: the problem, each option w
 - [returned_increment_is_missing_from_session](bugs/returned_increment_is_missing_from_session.md)
 - [session_export_forgets_reads](bugs/session_export_forgets_reads.md)
 - [session_forgets_imported_token](bugs/session_forgets_imported_token.md)
+- [session_names_missing_recovery_dependency](bugs/session_names_missing_recovery_dependency.md)
 
 </details>
 
@@ -423,6 +432,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Cold data
 
 - [Cold data](cold-data.md)
+- [Checkpoints on an old store](endurance.md)
 
 <details><summary>Bugs</summary>
 
@@ -463,6 +473,8 @@ A file in this directory records one design decision: the problem, each option w
 - [Bounded turns](bounded-turns.md)
 - [Large values](large-values.md)
 - [Overload](overload.md)
+- [Reason codes](reason-codes.md)
+- [Statistics are shed first](shedding.md)
 
 <details><summary>Bugs</summary>
 
@@ -484,6 +496,7 @@ A file in this directory records one design decision: the problem, each option w
 - [replay_exceeds_memory_limit](bugs/replay_exceeds_memory_limit.md)
 - [rulings_bypass_memory_limit](bugs/rulings_bypass_memory_limit.md)
 - [waits_with_many_thresholds_are_undercharged](bugs/waits_with_many_thresholds_are_undercharged.md)
+- [log_exceeds_memory_limit](bugs/log_exceeds_memory_limit.md)
 
 </details>
 
@@ -508,6 +521,7 @@ A file in this directory records one design decision: the problem, each option w
 - [restore_starts_without_restored_data](bugs/restore_starts_without_restored_data.md)
 - [restored_move_waits_for_race](bugs/restored_move_waits_for_race.md)
 - [second_restore_reopens_final_keys](bugs/second_restore_reopens_final_keys.md)
+- [backup_precedes_lossy_close](bugs/backup_precedes_lossy_close.md)
 
 </details>
 
@@ -586,6 +600,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Deployment
 
 - [Signals for load balancers and operators](signals.md)
+- [Connectors](connectors.md)
 
 <details><summary>Bugs</summary>
 

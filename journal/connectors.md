@@ -20,7 +20,6 @@ Tried as a new user would, reading a queue took 90 lines and paying took 54. Eac
 ## Speed
 
 `benchmarks/measure_connect.py`, one run each, with the connector on two cores of a machine with a load average near 30. A message has two updates.
-[The manual](../docs/performance.md#connectors) has the figures of an idle machine.
 
 | | Per second | Connector CPU for each |
 |---|---|---|

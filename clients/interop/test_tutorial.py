@@ -15,12 +15,12 @@ MAX_ATTEMPT_COUNT = 20
 
 
 def read_replies(transcript: str, directory: Path) -> list[str]:
-    """As the tutorial says, it repeats a transcript in which the `FILL` after the outage gets a transient error."""
+    """As the tutorial says, it repeats a transcript after a change of the network, while that is undecided."""
     command, *lines = transcript.removeprefix("$ ").splitlines()
     requests = "".join(f"{line.removeprefix('> ')}\n" for line in lines if line.startswith("> "))
     for _ in range(MAX_ATTEMPT_COUNT):
         output = run_script(f"{command} --no-raw", directory, requests)
-        if "FILL" not in requests or not re.search("REFUSED|UNKNOWN", output):
+        if "FINAL" not in requests or not re.search(r"REFUSED|UNKNOWN|\(nil\)", output):
             break
     output = re.sub(r'^1\) ".*"(?=\n2\) 1\))', '1) "CURSOR"', output, flags=re.MULTILINE)
     output = re.sub(r'"[0-9a-f]{32}"', '"EVENT_ID"', output)
