@@ -16,7 +16,7 @@ const SPANNING_NODES: [NodeIndex; 3] = [9, 10, 11];
 const SCHEMA: &str = "[keyspaces.best]\ntype = 'max'\n";
 const MAX: Operation<'_> = Operation::Max(1);
 
-fn start_outage() -> Script {
+fn start_cluster() -> Script {
     let mut members = define_members(&[3; 3]);
     members.extend((0..3).map(|site| define_spanning_member(SPANNING_NODES[site], &format!("r{site}"))));
     let mut script = Script::new(0, members, SCHEMA.to_owned(), &Settings::default());
@@ -25,6 +25,11 @@ fn start_outage() -> Script {
         .for_each(|node| script.cluster.get_node_mut(node).join_catalog = encode_initial_catalog(&[]));
     script.start_processes();
     script.run_for(2 * SECOND);
+    script
+}
+
+fn start_outage() -> Script {
+    let mut script = start_cluster();
     let [victims, survivors] = script.cluster.split_by_site(|site| site == 0);
     script.cut(&victims, &survivors);
     script.run_for(2 * SECOND);
@@ -33,6 +38,19 @@ fn start_outage() -> Script {
 
 fn build_addition(definitions: &str) -> AdminRequest {
     AdminRequest::ApplySchema { schema: format!("{SCHEMA}{definitions}"), backfill: Some(true) }
+}
+
+#[test]
+fn version_is_decided_only_after_the_stream_of_a_cut_spanning_member_is_closed() {
+    let script = &mut start_cluster();
+    let [node, _, cut_node] = SPANNING_NODES;
+    let stream = script.cluster.get_replica(cut_node).unwrap().get_replicator().get_own_stream().unwrap();
+    let version = script.get_status(node).catalog_version;
+    let [victims, survivors] = script.cluster.split_by_site(|site| site == 2);
+    script.cut(&victims, &survivors);
+    script.cluster.submit_admin_request(node, build_addition("[keyspaces.added]\ntype = 'max'"));
+    script.wait_until(|script| script.get_status(node).catalog_version > version);
+    assert!(script.cluster.get_replica(node).unwrap().get_replicator().get_table().is_closed(stream));
 }
 
 #[test]
