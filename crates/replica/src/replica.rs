@@ -48,7 +48,7 @@ use crate::state::ReplicatedState;
 use crate::updates::open_requests::Requester;
 use crate::updates::{UpdatePipeline, WriterRequester};
 use crate::wire::frame_router::FrameRouter;
-use crate::wire::{Envelope, MessageHeader, PairReport, PeerMessage};
+use crate::wire::{Envelope, MessageHeader, PeerMessage};
 
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 const MAX_POSTPONED_BYTES: usize = 32 << 20;
@@ -552,9 +552,7 @@ impl Replica {
             PeerMessage::RequestStreams { id, old_event_check } => {
                 self.operations.handle_stream_request(state, outbox, &mut self.updates, source, id, old_event_check)
             }
-            PeerMessage::ReportStreams { id, report } => {
-                self.operations.handle_stream_report(state, source, id, &report, &PairReport::default())
-            }
+            PeerMessage::ReportStreams { .. } => {}
             PeerMessage::ReportStreams2 { id, report, pairs } => {
                 self.operations.handle_stream_report(state, source, id, &report, &pairs);
                 self.operations.relay.relay_report(state, outbox, source, id, report, pairs)

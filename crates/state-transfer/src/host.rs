@@ -12,7 +12,6 @@ use crate::position::SnapshotPosition;
 pub trait Host {
     fn get_time(&self) -> Micros;
     fn get_id(&self) -> ReplicaId;
-    fn get_wire_version(&self) -> u16;
     fn get_member_name(&self, replica: ReplicaId) -> &str;
     fn get_replicator(&self) -> &Replicator;
     fn get_store(&self) -> &Store;

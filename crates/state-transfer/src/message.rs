@@ -125,9 +125,6 @@ pub enum ChunkContent {
     Discarded,
 }
 
-/// The wire version that introduces `ChunkContent::Discarded`.
-pub(crate) const DISCARDED_WIRE_VERSION: u16 = 5;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DeltaMessage {
     Request(DeltaRequest),
@@ -174,9 +171,6 @@ pub enum DeltaMessage {
         forgotten_sets: Vec<StreamIdSet>,
     },
 }
-
-/// The wire version that introduces `DeltaMessage::RequestWithForgottenStreams`.
-pub(crate) const FORGOTTEN_STREAMS_WIRE_VERSION: u16 = 5;
 
 impl DeltaMessage {
     pub fn is_bulk(&self) -> bool {

@@ -14,7 +14,7 @@ use crate::base::is_base_wasteful;
 use crate::download::{ChunkRequests, Download};
 use crate::gate::{GateState, InstallGate, count_missing_entries};
 use crate::host::Host;
-use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, FORGOTTEN_STREAMS_WIRE_VERSION};
+use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
 use crate::timing::{EVENT_SPREAD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -260,7 +260,7 @@ impl DeltaReceiver {
         let owners = select_owners(host, lagging);
         let request = DeltaRequest { frontier, region, regions: lagging, owners, secondary_source_candidates };
         let forgotten_sets = Vec::from_iter(host.get_table().list_forgotten_sets().cloned());
-        let message = match forgotten_sets.is_empty() || host.get_wire_version() < FORGOTTEN_STREAMS_WIRE_VERSION {
+        let message = match forgotten_sets.is_empty() {
             true => DeltaMessage::Request(request),
             false => DeltaMessage::RequestWithForgottenStreams { request, forgotten_sets },
         };

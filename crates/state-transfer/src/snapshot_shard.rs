@@ -12,9 +12,7 @@ use latchdb_store::{
 
 use crate::history::EpochHistory;
 use crate::host::Host;
-use crate::message::{
-    ChunkContent, ChunkGroup, DISCARDED_WIRE_VERSION, DeltaId, DeltaMessage, ShardAssignment, SnapshotShardBounds,
-};
+use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, SnapshotShardBounds};
 use crate::selection::MAX_SECONDARY_SOURCE_COUNT;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -158,8 +156,7 @@ impl SnapshotShardScan {
         for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
             let content = match self.groups.get(&index) {
                 Some(group) => ChunkContent::Data(group.clone()),
-                None if host.get_wire_version() >= DISCARDED_WIRE_VERSION => ChunkContent::Discarded,
-                None => continue,
+                None => ChunkContent::Discarded,
             };
             host.send_message(requester, DeltaMessage::Chunk { id, index, content });
             self.unsent_indexes.remove(&index);

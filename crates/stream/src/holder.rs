@@ -122,17 +122,11 @@ pub struct HeldStreams {
     /// would let their replicas close a genesis stream a second time. The last of three votes needs no permit, as it
     /// needs no log. A forced ballot needs every member, so only its proposer needs one.
     may_vote_on_genesis: bool,
-    has_batch_limits: bool,
 }
 
 impl HeldStreams {
     pub fn new(may_vote_on_genesis: bool) -> HeldStreams {
-        HeldStreams { streams: BTreeMap::new(), may_vote_on_genesis, has_batch_limits: false }
-    }
-
-    /// Enables `find_batch_limit`. Raising a limit takes wire version 5.
-    pub fn enable_batch_limits(&mut self, is_enabled: bool) {
-        self.has_batch_limits = is_enabled;
+        HeldStreams { streams: BTreeMap::new(), may_vote_on_genesis }
     }
 
     pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
@@ -228,7 +222,7 @@ impl HeldStreams {
     /// A `Close` whose batches are lost is superseded by a shorter one, so only the result of the forced ballot lifts the
     /// limit. No ballot discards a batch that some member has on disk.
     pub fn find_batch_limit(&self, table: &StreamTable, stream: StreamId) -> Option<u64> {
-        let held = self.streams.get(&stream).filter(|held| held.is_frozen && self.has_batch_limits)?;
+        let held = self.streams.get(&stream).filter(|held| held.is_frozen)?;
         let is_decided =
             held.is_accept_forced && held.accepted.as_ref().map(|(_, value)| &value.close) == held.close.as_ref();
         (!is_decided && !table.is_closed(stream)).then_some(held.batch_limit)

@@ -1,7 +1,7 @@
-"""After `replica activate-version 5` has returned, a region of three survives the crash of one replica.
+"""After an upgrade from 0.2.0 has activated wire version 5 by itself, a region of three survives the crash of one replica.
 
-Steps: under release 0.2.0 (`LATCHDB_0_2_0`), replace eu-1 by eu-4. Upgrade each replica, and activate version 5.
-Kill eu-3 when that command has returned. Read a feed, and write 48 MiB at the other two.
+Steps: under release 0.2.0 (`LATCHDB_0_2_0`), replace eu-1 by eu-4. Restart all replicas with the new release.
+Kill eu-3 once the catalog has two more changes. Read a feed, and write 48 MiB at the other two.
 CONTROL=1 leaves the earlier replacement out.
 Promises: G7, G19, O21. Expected: two of three failure groups deliver events, and accept updates.
 
@@ -50,13 +50,13 @@ def find_refusal(cluster: Cluster, name: str) -> str | None:
 
 def check_crash_after_activation(cluster: Cluster) -> Verdict:
     names = start_previous_release(cluster)
-    for name in names:
-        cluster.run_latchdb("replica", "check-restart", "--timeout-seconds", 60, at=name)
-        cluster.kill_replicas(name)
-        cluster.start_replicas(name)
-        cluster.require_readiness(name)
+    version = max(cluster.get_status(name)["catalog_version"] for name in names) + (1 if IS_CONTROL else 2)
+    cluster.kill_replicas(*names)
+    cluster.start_replicas(*names)
+    cluster.require_readiness(*names)
     cluster.run_latchdb("replica", "check-restart", "--timeout-seconds", 60, at="eu-3")
-    cluster.run_latchdb("replica", "activate-version", 5, at="eu-2")
+    if not wait_until(lambda: cluster.get_status("eu-2")["catalog_version"] >= version, 15):
+        return Verdict(False, f"the catalog has not reached version {version} within 15 s of the upgrade")
     cluster.kill_replicas("eu-3")
     time.sleep(5)
 

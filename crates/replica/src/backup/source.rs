@@ -120,7 +120,7 @@ impl BackupSource {
                 return outbox.send_message(state, source, PeerMessage::BackupLog(reply));
             }
             LogMessage::Batches(batches) => return collectors.for_each(|collector| collector.handle_batches(&batches)),
-            LogMessage::Report { collector_id, report } => (collector_id, report, Vec::new()),
+            LogMessage::Report { .. } => return,
             LogMessage::Report2 { collector_id, report, unsurveyed_members } => {
                 (collector_id, report, unsurveyed_members)
             }
@@ -134,11 +134,8 @@ impl BackupSource {
     fn send_report(&mut self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, collector_id: u64) {
         self.survey.handle_request(requester);
         let report = self.survey.build_report(state);
-        let reply = if state.get_wire_version() >= 5 {
-            LogMessage::Report2 { collector_id, report, unsurveyed_members: self.survey.list_missing_members(state) }
-        } else {
-            LogMessage::Report { collector_id, report }
-        };
+        let reply =
+            LogMessage::Report2 { collector_id, report, unsurveyed_members: self.survey.list_missing_members(state) };
         outbox.send_message(state, requester, PeerMessage::BackupLog(reply));
     }
 

@@ -11,7 +11,7 @@ use latchdb_store::CATALOG_KEYSPACE;
 
 use crate::membership::peer_reports::REQUEST_INTERVAL;
 use crate::outbox::Outbox;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 /// Returns the catalog key by which `replica accept-loss` gives up the log of `removed`, unless the store has that key.
@@ -60,13 +60,7 @@ impl ConfirmedRemovals {
         removed: ReplicaId,
     ) {
         self.replicas.insert(removed);
-        if state.get_wire_version() >= LOSS_WIRE_VERSION {
-            outbox.multicast_message(
-                state,
-                peers.to_vec(),
-                &PeerMessage::ReportRemoval { removed, is_confirmed: true },
-            );
-        }
+        outbox.multicast_message(state, peers.to_vec(), &PeerMessage::ReportRemoval { removed, is_confirmed: true });
     }
 
     pub fn send_reply(&self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, removed: ReplicaId) {

@@ -28,8 +28,6 @@ use crate::wire::{PeerMessage, PeerReport};
 
 /// Seals count as stuck once one catalog proposal has been undecided for this long, which is within `REQUEST_TIMEOUT`.
 const STUCK_PROPOSAL_TIMEOUT: Micros = 3 * SECOND;
-/// Before this wire version, a peer may be of a release whose probe replies do not name the members that it cannot reach.
-const UNREACHABLE_REPORT_WIRE_VERSION: u16 = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -287,7 +285,7 @@ impl PendingRemoval {
     /// This replica's own link to the one that leaves may be broken.
     fn check_stopped(&self, state: &ReplicatedState) -> Result<(), String> {
         let members = self.replicas.iter().filter(|&&replica| state.get_membership().is_member(replica));
-        for &replica in members.filter(|_| state.get_wire_version() >= UNREACHABLE_REPORT_WIRE_VERSION) {
+        for &replica in members {
             if let Some(peer) = state.get_replicator().find_peer_that_may_reach(replica) {
                 let [name, peer_name] = [replica, peer].map(|member| state.get_member_name(member));
                 return Err(format!("replica {name:?} is running, according to {peer_name}; stop it first"));

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::outbox::Outbox;
 use crate::persistence::checkpoint::Checkpointer;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::ReplicatedState;
 use crate::wire::encoding::encode_value;
 
 const FILE_PREFIX: &str = "remote-";
@@ -105,8 +105,7 @@ fn is_writing_member(state: &ReplicatedState) -> bool {
         groups.iter_mut().for_each(|group| group.retain(|member| voters.current.contains(member)));
         groups.retain(|group| !group.is_empty());
     }
-    state.get_wire_version() >= LOSS_WIRE_VERSION
-        && groups.iter().take(WRITER_COUNT).any(|group| group.get(group.len() / 2) == Some(&state.get_id()))
+    groups.iter().take(WRITER_COUNT).any(|group| group.get(group.len() / 2) == Some(&state.get_id()))
 }
 
 pub(crate) struct RemoteLog {

@@ -6,7 +6,7 @@ use latchdb_replication::Micros;
 
 use crate::monitoring::alarms::Alarms;
 use crate::outbox::Outbox;
-use crate::state::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::{LOSS_REPORT_LIFETIME, ReplicatedState};
 use crate::wire::PeerMessage;
 
 const ALARM: &str = "logs_lost";
@@ -21,10 +21,7 @@ pub(crate) struct LossReporter {
 impl LossReporter {
     pub fn run_timers(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
         let streams = Vec::from_iter(state.get_replicator().list_unclosed_losses().map(|descriptor| descriptor.stream));
-        if !streams.is_empty()
-            && state.get_time() >= self.next_report_at
-            && state.get_wire_version() >= LOSS_WIRE_VERSION
-        {
+        if !streams.is_empty() && state.get_time() >= self.next_report_at {
             self.next_report_at = state.get_time() + REPORT_INTERVAL;
             let peers = state.get_membership().list_members().filter(|&member| member != state.get_id());
             outbox.multicast_message(state, peers.collect(), &PeerMessage::ReportUnclosedLosses(streams));

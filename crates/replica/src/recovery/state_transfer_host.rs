@@ -23,10 +23,6 @@ impl Host for RepairHost<'_> {
         self.state.get_id()
     }
 
-    fn get_wire_version(&self) -> u16 {
-        self.state.get_wire_version()
-    }
-
     fn get_member_name(&self, replica: ReplicaId) -> &str {
         self.state.get_member_name(replica)
     }

@@ -14,7 +14,6 @@ use super::bulk_queue::BulkQueue;
 use crate::catalog::proposals::list_possible_races;
 use crate::updates::ObservedPositions;
 
-const ALIAS_STREAM_WIRE_VERSION: u16 = 5;
 /// A working stream commits a heartbeat within a fraction of this time after any update.
 const ALIAS_OWNER_TIMEOUT: Micros = SECOND;
 
@@ -28,8 +27,6 @@ pub(crate) struct OpenBatch<'a> {
     context: OriginContext<'a>,
     /// Whether the outcome of some update depends on this batch.
     is_needed: bool,
-    /// Whether the active wire version lets a new writer name an alias stream.
-    can_name_alias_stream: bool,
     region_names: &'a [String],
 }
 
@@ -92,8 +89,7 @@ impl OpenBatch<'_> {
                 (&self.region_names[usize::from(region.0)], self.store.get_schema().get_keyspaces());
             keyspaces.iter().any(|keyspace| !keyspace.is_retired && keyspace.home_region.as_ref() == Some(name))
         };
-        let regions =
-            self.table.list_regions().filter(|&region| self.can_name_alias_stream && region != self.context.region);
+        let regions = self.table.list_regions().filter(|&region| region != self.context.region);
         let substitutes = regions.filter_map(|region| self.table.find_genesis_substitute(region, ALIAS_OWNER_TIMEOUT));
         substitutes.filter(|state| is_home(state.region)).map(|state| state.descriptor.stream).collect()
     }
@@ -193,7 +189,6 @@ impl ReplicatedState {
                 && self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
         let mut batch = OpenBatch {
-            can_name_alias_stream: self.get_wire_version() >= ALIAS_STREAM_WIRE_VERSION,
             catalog_version: self.catalog.get_version(),
             region_names: self.catalog.get_regions(),
             table,

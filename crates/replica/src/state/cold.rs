@@ -102,7 +102,7 @@ impl ReplicatedState {
     }
 
     fn update_eviction_rules(&mut self) {
-        if self.get_wire_version() >= SEALED_EVICTION_WIRE_VERSION {
+        if self.catalog.get_activated_wire_version() >= SEALED_EVICTION_WIRE_VERSION {
             self.store.enable_sealed_keyspace_eviction();
         }
         if self.get_wire_version() >= NUMBER_EVICTION_WIRE_VERSION {

@@ -19,8 +19,8 @@ use latchdb_stream::{BlockingStream, Close, Descriptor, Holder, Loss, Scope};
 
 use super::ReplicatedState;
 
-/// The wire version that reopens keys, and has `PeerMessage::ReportUnclosedLosses`.
-pub(crate) const LOSS_WIRE_VERSION: u16 = 5;
+/// Keys are reopened once the catalog has activated this version. Before that, an acceptance took effect without being final.
+const LOSS_WIRE_VERSION: u16 = 5;
 /// A peer repeats its report of an unclosed loss several times within this period.
 pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 
@@ -122,7 +122,8 @@ impl ReplicatedState {
 
     /// Returns the keys that must be filled for the catalog to change before the losses are accepted.
     pub fn list_unfilled_catalog_release_keys(&self) -> Vec<Vec<u8>> {
-        let streams = self.list_replayable_streams().filter(|_| self.get_wire_version() >= LOSS_WIRE_VERSION);
+        let streams =
+            self.list_replayable_streams().filter(|_| self.catalog.get_activated_wire_version() >= LOSS_WIRE_VERSION);
         let held = streams.filter(|&stream| self.find_catalog_release_timestamp(stream).is_none());
         held.map(format_catalog_release_key).collect()
     }
@@ -131,7 +132,7 @@ impl ReplicatedState {
         let streams = Vec::from_iter(self.list_unaccepted_losses().map(|descriptor| descriptor.stream));
         let find_acceptance = |&stream: &StreamId| Some((stream, self.find_acceptance_timestamp(stream)?));
         let mut acceptances = BTreeMap::from_iter(streams.iter().filter_map(find_acceptance));
-        if self.get_wire_version() >= LOSS_WIRE_VERSION {
+        if self.catalog.get_activated_wire_version() >= LOSS_WIRE_VERSION {
             self.retain_final_releases(&streams, &mut acceptances);
             if !streams.is_empty() {
                 let watermark = self.retain_final_releases(&streams, &mut self.list_catalog_releases(&streams));

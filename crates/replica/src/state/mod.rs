@@ -44,7 +44,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
-pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION, PairStatus};
+pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, PairStatus};
 use self::merge::PendingMerge;
 use self::orphans::OrphanState;
 use self::ruling_copies::RulingCopies;

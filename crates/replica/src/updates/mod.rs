@@ -174,8 +174,7 @@ impl UpdatePipeline {
         updates: PackedUpdates,
         context: UpdateContext,
     ) {
-        let is_overdue = context.is_overdue && state.get_wire_version() >= 5;
-        let requester = if is_overdue { Requester::OverdueClient(id) } else { Requester::Client(id) };
+        let requester = if context.is_overdue { Requester::OverdueClient(id) } else { Requester::Client(id) };
         let counted_delay = context.delay.min(REQUEST_TIMEOUT).saturating_sub(MAX_UNCOUNTED_DELAY);
         let mut sub_request =
             self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));

@@ -132,11 +132,12 @@ pub(crate) enum PeerMessage {
         id: u64,
         old_event_check: Option<OldEventCheck>,
     },
+    /// Only wire version 4 sends it, so it is ignored. It keeps the positions of the later variants.
     ReportStreams {
         id: u64,
         report: StreamReport,
     },
-    /// From wire version 5 on, asks the receiver to send a `RequestStreams` to `destinations`.
+    /// Asks the receiver to send a `RequestStreams` to `destinations`.
     RelayStreamRequest {
         id: u64,
         old_event_check: Option<OldEventCheck>,
@@ -149,9 +150,9 @@ pub(crate) enum PeerMessage {
         report: StreamReport,
         pairs: PairReport,
     },
-    /// Open streams whose logs two holders have lost. Since wire version 5.
+    /// Open streams whose logs two holders have lost.
     ReportUnclosedLosses(Vec<StreamId>),
-    /// Asks whether the receiver's log is an older copy than that of its earlier process `incarnation`. Since wire version 5.
+    /// Asks whether the receiver's log is an older copy than that of its earlier process `incarnation`.
     QueryProcess {
         incarnation: u64,
     },
@@ -159,13 +160,12 @@ pub(crate) enum PeerMessage {
         incarnation: u64,
         is_rolled_back: bool,
     },
-    /// Replaces `ReportStreams` from wire version 5 on.
     ReportStreams2 {
         id: u64,
         report: StreamReport,
         pairs: PairReport,
     },
-    /// Asks whether the receiver has had a `ConfirmRemoval` of this replica. Since wire version 5.
+    /// Asks whether the receiver has had a `ConfirmRemoval` of this replica.
     QueryRemoval(ReplicaId),
     ReportRemoval {
         removed: ReplicaId,
@@ -270,6 +270,7 @@ pub(crate) enum LogMessage {
     RequestReport {
         collector_id: u64,
     },
+    /// Only wire version 4 sends it, so it is ignored. It keeps the positions of the later variants.
     Report {
         collector_id: u64,
         report: LogReport,
@@ -280,7 +281,7 @@ pub(crate) enum LogMessage {
         first_sequence: u64,
     },
     Batches(Vec<Batch>),
-    /// Replaces `Report` from wire version 5 on. `unsurveyed_members` is `StreamSurvey::list_missing_members`.
+    /// `unsurveyed_members` is `StreamSurvey::list_missing_members`.
     Report2 {
         collector_id: u64,
         report: LogReport,

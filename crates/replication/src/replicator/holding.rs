@@ -8,7 +8,6 @@ use latchdb_stream::{
 use super::Replicator;
 use super::witnesses::WITNESS_WIRE_VERSION;
 use crate::message::Message;
-use crate::truncation::shutdown_record::SHUTDOWN_RECORD_WIRE_VERSION;
 
 /// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
 /// overload, and hide the backlog from admission control.
@@ -16,17 +15,12 @@ const MAX_PRIORITIZED_PAYLOAD_BYTES: usize = 8 << 10;
 /// These cover the batches that an origin has committed, and that may still be on their way out of its region.
 const MAX_LAST_BATCH_COUNT: u64 = 16;
 const MAX_LAST_BATCH_BYTES: usize = 64 << 10;
-/// The wire version that introduces `Reply::ForcedPromise`, and with it `Close::admitted`.
-const FORCED_PROMISE_WIRE_VERSION: u16 = 5;
 
 impl Replicator {
     /// Call with the active wire version, at the start and whenever it changes.
     pub fn set_wire_version(&mut self, wire_version: u16) {
         self.origin.wire_version = wire_version;
-        self.shutdown_records.is_enabled = wire_version >= SHUTDOWN_RECORD_WIRE_VERSION;
         self.survey.is_enabled = wire_version >= WITNESS_WIRE_VERSION;
-        self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
-        self.held.enable_batch_limits(self.can_report_surviving_streams);
         self.origin.has_checksums = wire_version >= Batch::CHECKSUM_WIRE_VERSION;
     }
 
@@ -112,7 +106,7 @@ impl Replicator {
                     self.write_requested_record(record);
                 }
                 let reply = match reply {
-                    Reply::Promise(promise) if is_forced && self.can_report_surviving_streams => {
+                    Reply::Promise(promise) if is_forced => {
                         let mut surviving_streams =
                             self.held.list_surviving_streams(&self.view.table, &self.view.membership, stream);
                         let membership = &self.view.membership;

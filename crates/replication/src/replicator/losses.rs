@@ -74,15 +74,13 @@ impl Replicator {
 
     /// Records in the table that the store has keys of lost batches of `region`.
     pub fn add_recovery_dependency(&mut self, region: RegionId) {
-        if self.can_report_surviving_streams {
-            let descriptor = (self.recovery.promised_recovery_dependencies.remove(&region)).unwrap_or_else(|| {
-                Descriptor::new_recovery_dependency(&self.view.membership, region, self.random.random())
-            });
-            tracing::warn!(region = region.0, "offering the keys of lost batches to the other replicas");
-            let regions = RegionSet::from_iter([region]);
-            self.view.table.adopt_streams(&[StreamState::new_recovery_dependency(descriptor, region)], regions);
-            self.redundancy.invalidate_regions(regions);
-        }
+        let descriptor = (self.recovery.promised_recovery_dependencies.remove(&region)).unwrap_or_else(|| {
+            Descriptor::new_recovery_dependency(&self.view.membership, region, self.random.random())
+        });
+        tracing::warn!(region = region.0, "offering the keys of lost batches to the other replicas");
+        let regions = RegionSet::from_iter([region]);
+        self.view.table.adopt_streams(&[StreamState::new_recovery_dependency(descriptor, region)], regions);
+        self.redundancy.invalidate_regions(regions);
     }
 
     /// Adopts the recovery dependencies of the table `streams`, after the installation of a whole state delta of one
@@ -142,11 +140,9 @@ impl Replicator {
     }
 
     pub(super) fn run_loss_recovery(&mut self) {
-        if self.can_report_surviving_streams {
-            self.close_lost_streams();
-            self.query_durable_lengths();
-            self.run_merge_timers();
-        }
+        self.close_lost_streams();
+        self.query_durable_lengths();
+        self.run_merge_timers();
     }
 
     fn close_lost_streams(&mut self) {

@@ -128,8 +128,6 @@ pub struct Replicator {
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
     is_draining: bool,
-    /// Whether the active wire version has `Reply::ForcedPromise`.
-    can_report_surviving_streams: bool,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
     has_reached_majority: bool,
@@ -215,7 +213,6 @@ impl Replicator {
             merging: MergeState::default(),
             is_log_overfull: false,
             is_draining: false,
-            can_report_surviving_streams: false,
             majority_bytes: None,
             has_reached_majority: false,
             backlogged_since: None,

@@ -57,7 +57,6 @@ impl Replicator {
         let view = &self.view;
         let is_other_member = |member| member != view.replica && view.membership.is_member(member);
         if self.needs_rotation()
-            && self.shutdown_records.is_enabled
             && view.status.can_vote
             && view.is_local(peer)
             && view.membership.is_majority(view.region, is_other_member)
@@ -80,9 +79,7 @@ impl Replicator {
     /// Returns the number of failure groups that rotate before this one. Without announcements, each lower one may.
     fn compute_rotation_rank(&self) -> u64 {
         let get_group = |replica| self.view.membership.get_failure_group(replica);
-        let is_rotating = |group| {
-            !self.shutdown_records.is_enabled || self.list_rotating_peers().any(|peer| get_group(peer) == group)
-        };
+        let is_rotating = |group| self.list_rotating_peers().any(|peer| get_group(peer) == group);
         (0..get_group(self.view.replica)).filter(|&group| is_rotating(group)).count() as u64
     }
 

@@ -12,8 +12,6 @@ use crate::truncation::shutdown_record::{ReturnedShutdownRecords, ShutdownRecord
 
 #[derive(Default)]
 pub(super) struct ShutdownRecordState {
-    /// Whether the active wire version has shutdown records.
-    pub is_enabled: bool,
     /// When this process began to stop.
     leaving_since: Option<Micros>,
     /// The shutdown record of this process, which is stopping, and the witnesses that have not been sent it.
@@ -31,7 +29,6 @@ impl Replicator {
             self.shutdown_records.leaving_since.get_or_insert(self.view.now);
         }
         if self.view.status.is_leaving
-            && self.shutdown_records.is_enabled
             && self.shutdown_records.outgoing.is_none()
             && self.catch_up.is_caught_up()
             && let Some(shutdown_record) =
@@ -77,7 +74,7 @@ impl Replicator {
     pub(super) fn is_shutdown_record_pending(&self) -> bool {
         let is_recent =
             self.shutdown_records.leaving_since.is_some_and(|since| self.view.now < since + RESPONSE_TIMEOUT);
-        (self.shutdown_records.is_enabled && is_recent && self.find_unreachable_peer().is_some())
+        (is_recent && self.find_unreachable_peer().is_some())
             || self.is_shutdown_record_deferred()
             || self
                 .shutdown_records
@@ -90,8 +87,7 @@ impl Replicator {
     /// Whether this process is stopping, and leaves a shutdown record once it has caught up. Until then it asks its
     /// peers for their frontiers, which has used up the shutdown record of its predecessor, and would use up its own.
     fn is_shutdown_record_deferred(&self) -> bool {
-        self.shutdown_records.is_enabled
-            && self.view.status.is_leaving
+        self.view.status.is_leaving
             && self.shutdown_records.outgoing.is_none()
             && ShutdownRecord::create_if_needed(&self.view, self.voting.can_vote_on_truncation(), 0).is_some()
     }

@@ -24,8 +24,6 @@ use crate::clock::{Micros, SECOND};
 use crate::failure_detection::health::PeerStatus;
 use crate::view::ClusterView;
 
-/// The wire version that introduces `Message::StoreShutdownRecord` and `Message::ReturnShutdownRecord`.
-pub(crate) const SHUTDOWN_RECORD_WIRE_VERSION: u16 = 5;
 /// A successor that has not taken the reserved incarnation by then has another log, or has lost a witness.
 const RESERVATION_TIMEOUT: Micros = 3 * SECOND;
 

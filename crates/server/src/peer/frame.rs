@@ -14,8 +14,6 @@ const HEADER_BYTES: usize = 8;
 const MAX_FRAGMENT_COUNT: usize = 65;
 /// Set in the length of every fragment but the last.
 const CONTINUATION_FLAG: u32 = 1 << 31;
-/// A peer whose newest wire version is lower closes the connection when it reads `CONTINUATION_FLAG`.
-pub(super) const FRAGMENT_WIRE_VERSION: u16 = 5;
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Two slices per frame stay within `IOV_MAX`.
 pub(super) const MAX_FRAMES_PER_WRITE: usize = 512;

@@ -117,7 +117,6 @@ impl Acceptor {
     ) {
         let Ok(options) = SockRef::from(stream.get_socket()).try_clone() else { return };
         let Some(replaced) = self.register_connection(preamble, accept_index) else { return };
-        self.transport.newest_peer_versions.lock().unwrap().insert(preamble.source, preamble.wire_versions.newest);
         let mut members = self.transport.members.subscribe();
         let source_index = usize::from(preamble.source.0);
         let ((reader, writer), progress) = (tokio::io::split(stream), Notify::new());

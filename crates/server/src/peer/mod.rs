@@ -13,7 +13,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -76,8 +76,6 @@ pub(crate) struct Transport {
     /// Once it is cancelled, each writer ends when its queue is empty.
     shutdown: CancellationToken,
     writers: TaskTracker,
-    /// The newest wire version that each peer supports, by its last inbound connection.
-    newest_peer_versions: Mutex<HashMap<ReplicaId, u16>>,
     /// The catalog version of this replica while its disk is empty. Only unknown members may then be left to repair it.
     empty_catalog_version: Mutex<Option<u32>>,
     /// The members whose next handshake is answered with a request for the catalog, if `may_lack_address` still holds.
@@ -110,7 +108,6 @@ impl Transport {
             metrics,
             shutdown: CancellationToken::new(),
             writers: TaskTracker::new(),
-            newest_peer_versions: Mutex::default(),
             empty_catalog_version: Mutex::default(),
             catalog_sources: Mutex::default(),
             removal_informant: SetOnce::new(),

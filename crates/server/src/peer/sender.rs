@@ -11,7 +11,7 @@ use latchdb_replica::{Lane, MAX_MESSAGE_BYTES};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
-use super::frame::{FRAGMENT_WIRE_VERSION, Frame};
+use super::frame::Frame;
 use super::outbound::{Link, run_writer};
 use super::{LANES, ROTATION_LENGTH, Transport};
 
@@ -79,31 +79,10 @@ impl PeerSender {
     /// Never blocks. The message may stay queued until `wake_writers`.
     pub fn queue_message(&mut self, destinations: &[ReplicaId], lane: Lane, message: Bytes) {
         if message.len() > MAX_MESSAGE_BYTES {
-            return self.queue_fragments(destinations, lane, &message);
+            // Probes would be dropped while the fragments fill the queue of the control lane.
+            return self.queue_frames(destinations, Lane::Repair, &Frame::split_message(&message));
         }
         self.queue_frames(destinations, lane, &[Frame::new(message)]);
-    }
-
-    /// Uses the repair lane, because probes would be dropped while the fragments fill the queue of the control lane.
-    #[cold]
-    fn queue_fragments(&mut self, destinations: &[ReplicaId], lane: Lane, message: &Bytes) {
-        let (capable, outdated): (Vec<_>, Vec<_>) = {
-            let versions = self.transport.newest_peer_versions.lock().unwrap();
-            destinations
-                .iter()
-                .partition(|peer| versions.get(peer).is_some_and(|&newest| newest >= FRAGMENT_WIRE_VERSION))
-        };
-        if !outdated.is_empty() {
-            tracing::error!(
-                byte_count = message.len(),
-                ?lane,
-                "dropped a peer message of more than {MAX_MESSAGE_BYTES} bytes: upgrade the replicas {outdated:?}"
-            );
-            self.transport.metrics.dropped_peer_messages[lane as usize].inc_by(outdated.len() as u64);
-        }
-        if !capable.is_empty() {
-            self.queue_frames(&capable, Lane::Repair, &Frame::split_message(message));
-        }
     }
 
     fn queue_frames(&mut self, destinations: &[ReplicaId], lane: Lane, frames: &[Frame]) {

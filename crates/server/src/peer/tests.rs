@@ -419,23 +419,11 @@ async fn queue_accepts_messages_in_place_of_those_that_are_written() {
 async fn delivers_an_oversized_message_in_fragments() {
     let mut fixture = Fixture::new(false);
     fixture.start_acceptor();
-    fixture.dialer.transport.newest_peer_versions.lock().unwrap().insert(ACCEPTOR, WIRE_VERSIONS.newest);
     let pattern = Vec::from_iter(0..251);
     let expected = Bytes::from(pattern.repeat(2 * latchdb_replica::MAX_MESSAGE_BYTES / pattern.len() + 1));
     fixture.dialer.send_message(Lane::Control, expected.clone());
     assert!(fixture.acceptor.receive_messages(1).await == [expected]);
-    assert_eq!(fixture.acceptor.transport.newest_peer_versions.lock().unwrap()[&DIALER], WIRE_VERSIONS.newest);
     fixture.wait_for_probe(Lane::Repair).await;
-}
-
-#[tokio::test]
-async fn drops_an_oversized_message_for_the_previous_release_and_delivers_the_next() {
-    let mut fixture = Fixture::new(false);
-    fixture.start_acceptor();
-    fixture.dialer.transport.newest_peer_versions.lock().unwrap().insert(ACCEPTOR, 4);
-    fixture.dialer.send_message(Lane::Control, vec![0; latchdb_replica::MAX_MESSAGE_BYTES + 1]);
-    assert_eq!(fixture.dialer.transport.metrics.dropped_peer_messages[Lane::Control as usize].get(), 1);
-    fixture.wait_for_probe(Lane::Control).await;
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::report_requests::RequestSender;
 use crate::outbox::Outbox;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::ReplicatedState;
 use crate::wire::{OldEventCheck, PairReport, PeerMessage, StreamReport};
 
 /// How long a barrier that has every report waits for a reported stream to enter the stream table.
@@ -171,11 +171,7 @@ fn build_pair_report(state: &ReplicatedState) -> PairReport {
 /// Answers a request of the barrier `id` if it can. The request is repeated otherwise.
 pub(super) fn send_stream_report(state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, id: u64) {
     if let Some(report) = build_report(state, outbox) {
-        let message = if state.get_wire_version() >= LOSS_WIRE_VERSION {
-            PeerMessage::ReportStreams2 { id, report, pairs: build_pair_report(state) }
-        } else {
-            PeerMessage::ReportStreams { id, report }
-        };
+        let message = PeerMessage::ReportStreams2 { id, report, pairs: build_pair_report(state) };
         outbox.send_message(state, requester, message);
     }
 }

@@ -24,11 +24,8 @@ use super::task::Task;
 use super::{CatalogOperation, OPERATION_TIMEOUT, Step, convert_schema_error, propose_schema_changes};
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
-
-/// From this wire version on, a keyspace with a counter can be moved.
-const COUNTER_MOVE_WIRE_VERSION: u16 = 5;
 
 impl CatalogOperation {
     /// Looks for every reason for a failure before the source stops accepting updates.
@@ -75,11 +72,6 @@ impl CatalogOperation {
         planned.apply_change(change).map_err(convert_schema_error)?;
         let [source, destination] = [source_name, destination_name]
             .map(|name| planned.find_keyspace(name.as_bytes()).expect("the move is planned"));
-        if source.lattice_type.has_counter() && state.get_wire_version() < COUNTER_MOVE_WIRE_VERSION {
-            return reject(format!(
-                "it has a counter: run `latchdb replica activate-version {COUNTER_MOVE_WIRE_VERSION}` first"
-            ));
-        }
         let required_bytes = store.get_statistics().memory_bytes + store.get_keyspace_memory_bytes(source);
         if let Some(limit) = self.memory_limit_bytes.filter(|&limit| required_bytes > limit) {
             return reject(format!(
@@ -231,8 +223,7 @@ impl KeyMover {
 
     /// Proposes the change that shows every origin that the next catalog version does not finish the move.
     fn permit_replays(&mut self, state: &ReplicatedState) {
-        if state.get_wire_version() >= LOSS_WIRE_VERSION
-            && state.get_time() >= self.task.backoff_until
+        if state.get_time() >= self.task.backoff_until
             && !state.get_catalog().are_seals_held()
             && !state.list_unfilled_acceptance_keys().is_empty()
         {

@@ -14,7 +14,7 @@ use super::seal_requests::find_unfilled_request_key;
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::ReplicatedState;
 
 /// Whether acknowledged updates may be missing, and can still be replayed.
 pub(super) fn is_finality_held(state: &ReplicatedState) -> bool {
@@ -101,8 +101,7 @@ impl Completion<'_> {
         let are_seals_held = self.state.get_catalog().are_seals_held();
         if is_finality_held(self.state) {
             let is_replay_refused = !are_seals_held && !self.state.list_unfilled_acceptance_keys().is_empty();
-            return (is_replay_refused && self.state.get_wire_version() >= LOSS_WIRE_VERSION)
-                .then_some(CatalogChange::HoldSeals);
+            return is_replay_refused.then_some(CatalogChange::HoldSeals);
         }
         if are_seals_held {
             return Some(CatalogChange::Void);

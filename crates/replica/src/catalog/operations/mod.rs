@@ -35,7 +35,7 @@ use self::seal_requests::SealRequestReader;
 use self::task::Task;
 use self::timeout_causes::add_timeout_causes;
 use self::undecided_requests::adjust_error;
-use self::upgrade::VersionActivation;
+use self::upgrade::{VersionActivation, find_automatic_activation};
 use crate::catalog::CatalogChange;
 use crate::catalog::join_catalog::JoinCatalog;
 use crate::interface::RequestId;
@@ -65,7 +65,8 @@ enum Step {
 }
 
 struct CatalogOperation {
-    id: RequestId,
+    /// `None` if this replica has made the request itself.
+    id: Option<RequestId>,
     request: AdminRequest,
     deadline: Micros,
     timeout_error: CommandError,
@@ -120,6 +121,10 @@ impl Operations {
                 Err(CommandError::new(ErrorCode::Overloaded, "too many catalog changes are in progress")),
             );
         }
+        self.start_operation(state, Some(id), request);
+    }
+
+    fn start_operation(&mut self, state: &ReplicatedState, id: Option<RequestId>, request: AdminRequest) {
         let version_activation = match request {
             AdminRequest::ActivateWireVersion { version, is_dry_run } => {
                 Some(VersionActivation::new(version, is_dry_run, &mut self.random))
@@ -201,6 +206,11 @@ impl Operations {
         if let Err(error) = self.key_mover.run_step(state, outbox, updates) {
             tracing::error!(%error, "cannot move a keyspace");
         }
+        if let Some(request) = find_automatic_activation(state, &self.removed_before_voters)
+            && self.running.iter().all(|operation| operation.version_activation.is_none())
+        {
+            self.start_operation(state, None, request);
+        }
         self.running.retain_mut(|operation| {
             let response = match operation.advance_operation(
                 state,
@@ -215,7 +225,9 @@ impl Operations {
                 Err(error) => Err(error),
             };
             let response = response.map_err(|error| adjust_error(state, &operation.request, error));
-            outbox.send_admin_response(operation.id, response);
+            if let Some(id) = operation.id {
+                outbox.send_admin_response(id, response);
+            }
             false
         });
     }

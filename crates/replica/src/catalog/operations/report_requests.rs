@@ -14,8 +14,6 @@ use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::{OldEventCheck, PairReport, PeerMessage, StreamReport};
 
-/// The wire version that introduces `PeerMessage::RelayStreamRequest`.
-const RELAY_WIRE_VERSION: u16 = 5;
 /// A direct request is answered within this time, unless its link is broken or its check needs work.
 const RELAY_DELAY: Micros = 500 * MILLISECOND;
 
@@ -42,7 +40,7 @@ impl RequestSender {
         let is_relay_due = now >= *self.first_request_at.get_or_insert(now) + RELAY_DELAY;
         let mut relays = Vec::from_iter(state.get_membership().list_members());
         relays.retain(|&member| member != state.get_id() && poll.has_reply(member));
-        if is_relay_due && !relays.is_empty() && state.get_wire_version() >= RELAY_WIRE_VERSION {
+        if is_relay_due && !relays.is_empty() {
             self.relayed_count += 1;
             let request =
                 PeerMessage::RelayStreamRequest { id, old_event_check: build_check(), destinations: peers.clone() };

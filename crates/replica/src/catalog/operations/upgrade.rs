@@ -4,15 +4,40 @@
 
 use std::collections::BTreeMap;
 
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode, ReplicaId};
 use rand_chacha::ChaCha8Rng;
 
+use super::completion::is_completing_member;
 use super::{NOT_FINAL, Step};
 use crate::catalog::{CatalogChange, VOTERS_WIRE_VERSION};
 use crate::membership::peer_reports::ReportCollector;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::wire::PeerReport;
+
+/// Whether the catalog is that of release 0.1.0 or 0.2.0. Its replicas send the oldest supported version, but keep their
+/// voting rule and their event hash: to change those other than by a catalog change would make them differ between replicas.
+fn lacks_voters(state: &ReplicatedState) -> bool {
+    state.get_catalog().get_activated_wire_version() < VOTERS_WIRE_VERSION
+}
+
+fn has_voter_among(state: &ReplicatedState, replicas: &[ReplicaId]) -> bool {
+    let mut voters = state.get_catalog().list_voters().flat_map(|(_, voters)| &voters.current);
+    !replicas.is_empty() && voters.any(|voter| replicas.contains(voter))
+}
+
+/// Returns the request that the first member makes by itself to bring an old catalog to the version that it sends.
+pub(super) fn find_automatic_activation(
+    state: &ReplicatedState,
+    removed_before_voters: &[ReplicaId],
+) -> Option<AdminRequest> {
+    ((lacks_voters(state) || has_voter_among(state, removed_before_voters))
+        && state.get_wire_version() == VOTERS_WIRE_VERSION
+        && state.get_replicator().is_serving()
+        && is_completing_member(state))
+    .then_some(AdminRequest::ActivateWireVersion { version: VOTERS_WIRE_VERSION, is_dry_run: false })
+}
 
 pub(super) struct VersionActivation {
     version: u16,
@@ -48,16 +73,15 @@ impl VersionActivation {
         removed_before_voters: &mut Vec<ReplicaId>,
     ) -> Result<Step, CommandError> {
         let (version, active_version) = (self.version, state.get_wire_version());
+        if !self.is_dry_run && has_voter_among(state, removed_before_voters) {
+            return Ok(Step::Propose(CatalogChange::DropInitialVoters(removed_before_voters.clone()), Vec::new()));
+        }
         if version < active_version {
             return Err(CommandError::new_malformed(format!(
                 "cannot activate wire version {version}: version {active_version} is active, which cannot be undone"
             )));
         }
-        if version == active_version {
-            let mut voters = state.get_catalog().list_voters().flat_map(|(_, voters)| &voters.current);
-            if !self.is_dry_run && voters.any(|voter| removed_before_voters.contains(voter)) {
-                return Ok(Step::Propose(CatalogChange::DropInitialVoters(removed_before_voters.clone()), Vec::new()));
-            }
+        if version == active_version && !lacks_voters(state) {
             report.extend(report.is_empty().then(|| format!("wire version {version} is active")));
             return Ok(Step::Done);
         }
@@ -92,7 +116,7 @@ impl VersionActivation {
             report.push(format!("every member supports wire version {version}"));
             return Ok(Step::Done);
         }
-        if active_version < VOTERS_WIRE_VERSION {
+        if lacks_voters(state) {
             *removed_before_voters = self.requested_removals.clone().unwrap_or_default();
         }
         let description = vec![format!("activated wire version {version}")];

@@ -31,7 +31,7 @@ pub(crate) use self::peer_processes::build_copy_report;
 use crate::membership::confirmed_removals::{ConfirmedRemovals, find_unfilled_removal_key};
 use crate::outbox::Outbox;
 use crate::persistence::stored_value::StoredValue;
-use crate::state::{LOSS_WIRE_VERSION, PairStatus, ReplicatedState};
+use crate::state::{PairStatus, ReplicatedState};
 use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::encoding::encode_value;
 
@@ -153,16 +153,14 @@ impl DiskLossTracker {
         logs.extend(self.exposed_pairs.keys().chain(&self.lost_pairs).flatten());
         self.processes.retain_answers(&logs, self.lost_pairs.first());
         self.store_files(state);
-        if state.get_wire_version() >= LOSS_WIRE_VERSION {
-            let mut last_processes = BTreeMap::new();
-            let mut find_process =
-                |log| *last_processes.entry(log).or_insert_with(|| self.processes.find_last_process(log));
-            state.set_pair_status(PairStatus {
-                loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(logs).stream),
-                exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(&mut find_process)).collect(),
-                unfilled_version_key: self.file_version.find_unfilled_key(state),
-            });
-        }
+        let mut last_processes = BTreeMap::new();
+        let mut find_process =
+            |log| *last_processes.entry(log).or_insert_with(|| self.processes.find_last_process(log));
+        state.set_pair_status(PairStatus {
+            loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(logs).stream),
+            exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(&mut find_process)).collect(),
+            unfilled_version_key: self.file_version.find_unfilled_key(state),
+        });
     }
 
     /// Leaves this replica with what it would know after the loss of its disk.
@@ -296,9 +294,8 @@ impl DiskLossTracker {
             let mut holders = table.list_lossy_closes().flat_map(|close| close.descriptor.list_known_holders());
             holders.any(|holder| (holder.replica, LogId::from_incarnation(holder.incarnation)) == *log)
         };
-        let is_needed = state.get_wire_version() >= LOSS_WIRE_VERSION
-            && state.get_replicator().find_open_genesis().is_none()
-            && state.list_unaccepted_losses().next().is_none();
+        let is_needed =
+            state.get_replicator().find_open_genesis().is_none() && state.list_unaccepted_losses().next().is_none();
         // An old disk can have a pair that the others have dropped because of a loss that is accepted by now.
         let is_accepted = |&(peer, log_id): &PeerLog| {
             find_unfilled_removal_key(state, peer).is_none()

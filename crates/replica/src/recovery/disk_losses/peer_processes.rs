@@ -8,7 +8,7 @@ use latchdb_stream::{Holder, LogId};
 
 use super::{PeerLog, REQUEST_INTERVAL};
 use crate::outbox::Outbox;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 /// Bounds each list of the processes of a peer that keeps restarting.
@@ -58,12 +58,8 @@ impl PeerProcesses {
             let Some(incarnation) = state.get_replicator().find_incarnation(peer) else { continue };
             if !self.incarnations.contains(&(peer, incarnation)) {
                 let known = Vec::from_iter(self.list_incarnations(peer));
-                // The oldest process and the newest ones stay. Before that wire version, no query exists.
-                let dropped = match state.get_wire_version() < LOSS_WIRE_VERSION {
-                    true => &known[..],
-                    false if known.len() >= MAX_PROCESS_COUNT => &known[1..2],
-                    false => &[],
-                };
+                // The oldest process and the newest ones stay.
+                let dropped = if known.len() >= MAX_PROCESS_COUNT { &known[1..2] } else { &[] };
                 self.incarnations.retain(|(replica, other)| *replica != peer || !dropped.contains(other));
                 self.incarnations.push((peer, incarnation));
             }
