@@ -316,7 +316,10 @@ mod tests {
         while let Some(output) = replicator.poll_output() {
             match output {
                 Output::Write { ticket, .. } => replicator.handle_sync(ticket),
-                Output::Send { message: Message::Reply(Reply::Promise(promise)), .. } => promises.push(*promise),
+                Output::Send {
+                    message: Message::Reply(Reply::Promise(promise) | Reply::ForcedPromise { promise, .. }),
+                    ..
+                } => promises.push(*promise),
                 _ => {}
             }
         }
