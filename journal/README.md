@@ -134,6 +134,7 @@ A file in this directory records one design decision: the problem, each option w
 - [partial_delta_outlives_loss](bugs/partial_delta_outlives_loss.md)
 - [race_positions_differ_between_replicas](bugs/race_positions_differ_between_replicas.md)
 - [refused_ruling_wins_after_loss](bugs/refused_ruling_wins_after_loss.md)
+- [removal_raises_false_loss_alarm](bugs/removal_raises_false_loss_alarm.md)
 - [remove_after_declaration_hides_lost_pair](bugs/remove_after_declaration_hides_lost_pair.md)
 - [remove_hides_rolled_back_pair](bugs/remove_hides_rolled_back_pair.md)
 - [repaired_rollback_raises_logs_lost](bugs/repaired_rollback_raises_logs_lost.md)
@@ -637,6 +638,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [The baseline](baseline.md)
 - [The cost of the fixes after 0.3.0](baseline-after-fixes.md)
+- [First runs of outages, overload and age](outage-and-overload-runs.md)
 - [Cheaper joins](cheaper-joins.md)
 - [The path of a frame](frame-path.md)
 - [The step to 100 times the load](hundredfold-load.md)
