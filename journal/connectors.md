@@ -29,8 +29,16 @@ Tried as a new user would, reading a queue took 90 lines and paying took 54. Eac
 | PostgreSQL; with verdicts | 4,100; 4,000 | 78; 122 µs |
 | Webhook, to a Python server | 4,600 | 90 µs |
 
-With NATS the connector used 0.7 of its two cores, so the server is probably the limit: it processes one acknowledgement for each message. Acknowledging a whole prefix would
-avoid that, but with two instances on one consumer it would acknowledge the other's unfinished messages.
+The aim is 200,000 messages/s. On an idle machine, Kafka reached 375,000, 376,000 and 406,000. These attempts for NATS ran alternately, twice each:
+
+| Attempt | Messages/s |
+|---|---|
+| As shipped | 133,000; 122,000 |
+| A prefetch of 32,768 instead of 8,192 | 138,000; 123,000 |
+| At most 8,192 unacknowledged messages instead of 65,536 | 138,000; 127,000 |
+| One acknowledgement for each batch, with the policy `All` | 378,000; 373,000 |
+
+So single acknowledgements are the limit. The last attempt is not shipped: it also acknowledges a message that must be retried, and those that another instance has not finished.
 
 ## A real Kafka broker
 
