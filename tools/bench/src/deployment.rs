@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::connection::Connection;
@@ -14,6 +14,9 @@ use crate::history::{History, HistoryOptions};
 use crate::monitor::{Monitor, wait_for_convergence};
 use crate::report::Convergence;
 use crate::workload::{Dataset, Lane};
+
+/// The lanes of a region all connect to its origins, whose TLS handshakes would otherwise delay their probes.
+const MAX_CONNECTING_LANE_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Args)]
 pub struct DeploymentOptions {
@@ -61,7 +64,8 @@ impl Deployment {
             let monitor = Monitor::new(pinned, group.clock.clone()).await;
             anyhow::Ok(Arc::new(Target { lane, connection, monitor }))
         };
-        let targets = try_join_all(lanes.into_iter().map(connect_target)).await?;
+        let connecting = stream::iter(Vec::from_iter(lanes.into_iter().map(connect_target)));
+        let targets: Vec<Arc<Target>> = connecting.buffered(MAX_CONNECTING_LANE_COUNT).try_collect().await?;
         let schema = targets[0].connection.fetch_schema().await.context("cannot read the cluster's schema")?;
         let history = Arc::new(History::create(&options.history, schema, &group.clock)?);
         Ok(Deployment {

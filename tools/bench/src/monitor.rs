@@ -18,9 +18,10 @@ use crate::report::{Convergence, ReplicaUsage};
 /// Every command replies within this time.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const LOADED_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The resolution of the convergence time.
-const QUIESCENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A digest scans every key, so it is requested only after no replica has changed for this long.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A status lists every member, so this bounds the work of the polls at each replica.
+const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
+/// A digest scans every key, so it is requested only after no replica has changed for this long, and for three polls.
 const QUIET_PERIOD_US: u64 = 300_000;
 
 #[derive(Default)]
@@ -32,6 +33,14 @@ struct State {
     last_change_us: u64,
     digest: Option<String>,
     usage: ReplicaUsage,
+}
+
+impl State {
+    /// Returns the interval between polls after the last write, which is the resolution of the convergence time.
+    fn get_quiescent_poll_interval(&self) -> Duration {
+        let member_count = self.status.as_ref().map_or(0, |status| status.members.len());
+        MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_MEMBER * member_count as u32)
+    }
 }
 
 /// A replica is down while it does not serve, or does not answer a status request in time.
@@ -72,7 +81,8 @@ impl Monitor {
             loop {
                 monitor.poll_status().await;
                 let remaining = monitor.clock.get_duration_until(writes_end_us);
-                sleep(remaining.clamp(QUIESCENT_POLL_INTERVAL, LOADED_POLL_INTERVAL)).await;
+                let quiescent_interval = monitor.lock_state().get_quiescent_poll_interval();
+                sleep(remaining.min(LOADED_POLL_INTERVAL).max(quiescent_interval)).await;
             }
         }))
     }
@@ -130,10 +140,11 @@ impl Monitor {
     fn take_sample(&self) -> Sample {
         let state = self.lock_state();
         let is_repairing = state.status.as_ref().is_some_and(|status| status.is_repairing);
+        let quiet_period_us = QUIET_PERIOD_US.max(3 * state.get_quiescent_poll_interval().as_micros() as u64);
         Sample {
             name: self.connection.name.clone(),
             is_down: state.is_down,
-            is_quiet: !is_repairing && state.last_change_us + QUIET_PERIOD_US <= self.clock.get_time_us(),
+            is_quiet: !is_repairing && state.last_change_us + quiet_period_us <= self.clock.get_time_us(),
             key_count: state.usage.key_count,
             last_change_us: state.last_change_us,
             digest: None,

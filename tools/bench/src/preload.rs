@@ -21,7 +21,7 @@ use crate::progress::create_progress_bar;
 use crate::registry::Registry;
 use crate::workload::{Cell, Dataset, Family, KeyNamer, Lane};
 
-const BATCH_LENGTH: usize = 2_000;
+const MAX_BATCH_LENGTH: u64 = 2_000;
 const BATCHES_IN_FLIGHT: usize = 4;
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(200);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -57,6 +57,8 @@ struct Loader {
     replica_counts: Vec<usize>,
     history: Arc<History>,
     start: Instant,
+    /// At most what one lane may create in a second.
+    batch_length: usize,
     batch_interval: Duration,
     progress: ProgressBar,
 }
@@ -71,13 +73,15 @@ pub async fn preload_dataset(options: &PreloadOptions) -> anyhow::Result<Preload
 
     let lane_count = cluster.list_lanes().len() as u64;
     let cell_count: u64 = Family::ALL.iter().map(|&family| dataset.count_players(family)).sum();
+    let batch_length = (options.rate / lane_count).clamp(1, MAX_BATCH_LENGTH);
     let loader = Arc::new(Loader {
         dataset: dataset.clone(),
         namer: KeyNamer::new(dataset, 0),
         replica_counts: cluster.list_regions().into_iter().map(|region| region.1).collect(),
         history: deployment.history.clone(),
         start: Instant::now(),
-        batch_interval: Duration::from_secs_f64((BATCH_LENGTH as u64 * lane_count) as f64 / options.rate as f64),
+        batch_length: batch_length as usize,
+        batch_interval: Duration::from_secs_f64((batch_length * lane_count) as f64 / options.rate as f64),
         progress: create_progress_bar("preload", cell_count * deployment.targets.len() as u64 / lane_count),
     });
     let lanes = deployment.targets.iter().map(|target| tokio::spawn(loader.clone().load_lane(target.clone())));
@@ -115,17 +119,25 @@ impl Loader {
         counts.into_iter().flat_map(list_family)
     }
 
+    /// Returns when the batch `number` of `lane` is due. The lanes are spread evenly over `batch_interval`.
+    fn get_send_time(&self, lane: Lane, number: u32) -> Instant {
+        let lane_number = self.replica_counts[..lane.region].iter().sum::<usize>() + lane.index;
+        let phase = lane_number as f64 / self.replica_counts.iter().sum::<usize>() as f64;
+        self.start + self.batch_interval.mul_f64(f64::from(number) + phase)
+    }
+
     async fn load_lane(self: Arc<Loader>, target: Arc<Target>) -> anyhow::Result<()> {
-        let mut cells = self.list_cells(target.lane);
-        let batches = std::iter::repeat_with(move || Vec::from_iter(cells.by_ref().take(BATCH_LENGTH)));
+        let (mut cells, batch_length) = (self.list_cells(target.lane), self.batch_length);
+        let batches = std::iter::repeat_with(move || Vec::from_iter(cells.by_ref().take(batch_length)));
         let batches =
             stream::iter(batches.take_while(|batch: &Vec<Cell>| !batch.is_empty()).zip(0u32..)).map(Ok).boxed();
-        let load_batch = |(batch, number)| self.load_batch(&target.connection, batch, number);
+        let load_batch =
+            |(batch, number)| self.load_batch(&target.connection, batch, self.get_send_time(target.lane, number));
         batches.try_for_each_concurrent(BATCHES_IN_FLIGHT, load_batch).await
     }
 
-    async fn load_batch(&self, connection: &Connection, mut cells: Vec<Cell>, number: u32) -> anyhow::Result<()> {
-        sleep_until(self.start + self.batch_interval * number).await;
+    async fn load_batch(&self, connection: &Connection, mut cells: Vec<Cell>, due_at: Instant) -> anyhow::Result<()> {
+        sleep_until(due_at).await;
         let deadline = Instant::now() + REFUSAL_TIMEOUT;
         loop {
             let writes = Vec::from_iter(cells.iter().map(|cell| cell.get_preload_write()));
