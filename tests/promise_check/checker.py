@@ -408,7 +408,7 @@ class Checker:
         if "SEAL" not in verbs or self.has_old_release:
             return
         codes, index = list(map(get_error_code, exchange["replies"][: len(verbs)])), verbs.index("SEAL")
-        if RETRYABLE_CODES.intersection(codes[:index]):
+        if RETRYABLE_CODES.intersection(codes[:index]) or "EXPIRED" in codes[:index]:
             self.require(codes[index], "Q35-seal-after-transient-error", verbs, codes, exchange)
         for later_index in range(index + 1, len(codes)) if codes[index] in RETRYABLE_CODES else ():
             if exchange["interface"] != "resp" or self.was_sent_before_error(exchange, later_index, index):

@@ -241,14 +241,24 @@ class Outages:
         await self.repeat_request(self.workload.create_session(), replica, ["TALLY", f"{keyspace.name}:k", "e0"], "OK")
 
     async def probe_dark_replica(self, replica: Replica) -> None:
-        session, key = self.recorder.create_session(), f"rounds0:refused{next(self.serial_numbers)}"
-        (reply,) = await session.execute_pipeline(replica, [["FILL", key, 0, "a"]], REFUSAL_TIMEOUT_S)
-        if get_error_code(reply) not in ("REFUSED", "WRONGREGION"):
-            raise ProbeTimeoutError(f"FILL {key} at {replica.name} -> {reply}, expected a refusal")
-        if replica.is_spanning:  # It logs every update in two regions.
-            return
+        session, number = self.recorder.create_session(), next(self.serial_numbers)
+        for update in (["FILL", f"rounds0:refused{number}", 0, "a"], ["TALLY", f"race0:refused{number}", "e0"]):
+            (reply,) = await session.execute_pipeline(replica, [update], REFUSAL_TIMEOUT_S)
+            if get_error_code(reply) not in ("REFUSED", "WRONGREGION"):
+                raise ProbeTimeoutError(f"{update} at {replica.name} -> {reply}, expected a refusal")
+        origin = replica
+        if replica.is_spanning:  # It logs every update in two regions, so its clients must be able to fail over.
+            if (reply := await self.write_ordinary_key(session, replica)) != "OK" and reply["error"] != "REFUSED":
+                raise ProbeTimeoutError(f"an ordinary update at {replica.name} -> {reply}, expected a refusal")
+            origin = next(peer for peer in self.cluster.list_replicas(replica.region) if not peer.is_spanning)
         await self.repeat_until(
-            f"an ordinary update at {replica.name}",
-            lambda: self.write_ordinary_key(session, replica),
+            f"an ordinary update at {origin.name}",
+            lambda: self.write_ordinary_key(session, origin),
             lambda reply: reply == "OK",
+        )
+        query = ["ATLEAST", f"{BULK_KEYSPACE}:probe", number, "AFTER", session.token]
+        await self.repeat_until(
+            f"{query[:3]} at {replica.name}",
+            lambda: self.recorder.send_unrecorded(replica, [query], 3),
+            lambda replies: isinstance(replies[0], list) and replies[0][0] == 1,
         )

@@ -267,7 +267,8 @@ class Workload:
             commands.insert(generator.randint(0, len(commands)), ["SEAL", name])
         commands = [[verb, name, *arguments] for verb, _, *arguments in commands]
         commands.append(["FINAL", name, "WAIT", 500])
-        await client.session.execute_pipeline(self.select_replica(client.replica.region), commands, is_fragmented=True)
+        replica, is_fragmented = self.select_replica(client.replica.region), generator.random() < 0.5
+        await client.session.execute_pipeline(replica, commands, is_fragmented=is_fragmented)
 
     async def read_pages(self, client: Client, key: str) -> None:
         """Reads REACHED or FINAL in small pages, each at another replica, and records their concatenation."""
@@ -311,7 +312,7 @@ class Workload:
             "pages": 8,
             "compound": 3,
         }
-        actions |= {"closing_pipeline": 4, "invalid": 1}
+        actions |= {"closing_pipeline": 8, "invalid": 1}
         action = generator.choices(list(actions), list(actions.values()))[0]
         replies: list[Any] = []
         if action == "update" and (command := self.build_update(client, key)):
