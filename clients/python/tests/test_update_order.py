@@ -78,6 +78,15 @@ def test_seal_is_not_sent_while_an_earlier_update_of_its_key_is_unknown() -> Non
     assert transport.requests == [build_request(updates[0], updates[3]), build_request(updates[0])]
 
 
+def test_seal_is_not_sent_after_an_unknown_increment_has_expired() -> None:
+    errors: list[dict[int, latchdb.CommandError]] = [{0: UNKNOWN}, {0: latchdb.ExpiredError("scripted")}, {}]
+    transport = ScriptedTransport(errors.__getitem__)
+    increment = latchdb.Increment("shots:a", dot=latchdb.Dot(latchdb.Writer(1, "eu"), 1))
+    expected = {0: latchdb.UnknownOutcomeError, 1: latchdb.RefusedError}
+    assert list_failures(transport.create_client(), [increment, latchdb.Seal("shots:a")]) == expected
+    assert len(transport.requests) == 2
+
+
 def test_retry_of_an_update_after_a_seal_repeats_the_seal() -> None:
     transport = ScriptedTransport(lambda request_index: {1: UNKNOWN} if request_index == 1 else {})
     updates = [latchdb.Max("best:a", 1), latchdb.Seal("best:a"), latchdb.Max("best:a", 2)]

@@ -40,6 +40,11 @@ impl ItemStatus {
         matches!(self, ItemStatus::Failed(error) if error.is_awaiting_finality())
     }
 
+    /// `EXPIRED` is permanent for a dot, but the caller may still have to repeat its increment with another one.
+    fn blocks_seal(&self) -> bool {
+        self.is_retryable() || matches!(self, ItemStatus::Failed(error) if error.code == ErrorCode::Expired)
+    }
+
     fn is_retryable(&self) -> bool {
         match self {
             ItemStatus::Unsent => true,
@@ -219,7 +224,7 @@ impl Submission {
         self.late_fills.retain(
             |&index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
         );
-        self.held_indexes = self.order.list_held_indexes(|index| self.statuses[index].is_retryable());
+        self.held_indexes = self.order.list_held_indexes(|index| self.statuses[index].blocks_seal());
     }
 
     /// Gives a dot of a current writer of `route` to every retryable increment that has had no effect.

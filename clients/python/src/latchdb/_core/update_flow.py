@@ -105,7 +105,10 @@ class UpdateItem:
         return self.get_key().partition(b":")[0]
 
     def is_held(self) -> bool:
-        return not self.is_finished and not all(item.is_finished for item in self.predecessors)
+        # `EXPIRED` is permanent for a dot, but the caller may still have to repeat its increment with another one.
+        return not self.is_finished and any(
+            not item.is_finished or isinstance(item.error, ExpiredError) for item in self.predecessors
+        )
 
     def is_sendable(self, region: str) -> bool:
         return not self.is_finished and (self.dot is None or self.dot.writer.region in (region, ANY_REGION))
