@@ -305,6 +305,8 @@ A file in this directory records one design decision: the problem, each option w
 - [seal_overtakes_forwarded_tally](bugs/seal_overtakes_forwarded_tally.md)
 - [mixed_pipeline_timeouts_add_up](bugs/mixed_pipeline_timeouts_add_up.md)
 - [pipelined_seal_omits_expired_increment](bugs/pipelined_seal_omits_expired_increment.md)
+- [rotation_with_fast_clock_retires_current_period](bugs/rotation_with_fast_clock_retires_current_period.md)
+- [library_seal_omits_expired_increment](bugs/library_seal_omits_expired_increment.md)
 
 </details>
 

@@ -77,18 +77,27 @@ fn list_periods(schema: &Schema, templates: &[NameTemplate], period: PeriodLengt
         .collect()
 }
 
+fn fetch_cluster_time(connection: &Connection) -> anyhow::Result<DateTime<Utc>> {
+    let time_ms = connection.get_status()?.cluster_time_ms;
+    ensure!(time_ms > 0, "the replica's status has no cluster_time_ms: finish the upgrade first");
+    DateTime::from_timestamp_millis(time_ms.try_into()?)
+        .with_context(|| format!("cluster_time_ms {time_ms} is invalid"))
+}
+
 pub fn run_command(connection: &ConnectionArguments, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { file, period, grace_hours, time, allow_gap, dry_run } = arguments;
     let text = read_schema_file(&file)?;
     let templates = parse_name_templates(&text).with_context(|| format!("{file:?} is invalid"))?;
     let now = time.unwrap_or_else(Utc::now);
     ensure!(YEARS.contains(&now.year()), "the time is {now}: expected a year in {YEARS:?}");
-    let retirement_limit = now.min(Utc::now()) - TimeDelta::hours(grace_hours.into());
+    let connection = connection.open_connection()?;
+    // A retirement is irreversible, so the clocks of this machine and of the cluster must both allow it.
+    let retirement_limit =
+        now.min(Utc::now()).min(fetch_cluster_time(&connection)?) - TimeDelta::hours(grace_hours.into());
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
 
-    let connection = connection.open_connection()?;
     let keyspaces = list_periods(&connection.fetch_schema()?, &templates, period);
-    // The last run was before the newest period. A clock that has jumped ahead must not retire the periods in use.
+    // The last run was before the newest period. Either the timer has failed, or the clock has jumped ahead.
     if let Some(newest_date) = keyspaces.iter().map(|&(_, start_date)| start_date).max() {
         ensure!(
             allow_gap || now.date_naive() < period.compute_end_date(newest_date) || !is_past_grace(newest_date),
