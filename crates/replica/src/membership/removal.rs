@@ -7,6 +7,8 @@
 //!
 //! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
 //! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves.
+//!
+//! Only the process of the first check can confirm that nothing was lost, so its second check outlives the request.
 
 use std::collections::BTreeSet;
 
@@ -44,10 +46,16 @@ enum Phase {
 }
 
 struct PendingRemoval {
-    id: RequestId,
+    /// `None` once the request has timed out.
+    id: Option<RequestId>,
     replicas: Vec<ReplicaId>,
     phase: Phase,
     deadline: Micros,
+    /// Whether it has passed the first check, and no witness has lost its log before its second report. Otherwise `replicas` may
+    /// have had the last copy of an update, which no second check reveals, so they do not enter `ConfirmedRemovals`.
+    can_confirm: bool,
+    /// When the report of a witness was last missing. The check ends `REQUEST_TIMEOUT` later.
+    witness_awaited_at: Micros,
     collector: ReportCollector,
     /// The join of what this replica and the witnesses have logged, committed or not, and what those have applied.
     logged: Frontier,
@@ -61,16 +69,13 @@ struct PendingRemoval {
 
 pub(crate) struct Removals {
     pending: Vec<PendingRemoval>,
-    /// The replicas whose removal has passed its first check in this process. Any other one may have been declared destroyed
-    /// with the last copy of an update, which no second check reveals, so it does not enter `ConfirmedRemovals`.
-    checked_replicas: BTreeSet<ReplicaId>,
     pub loss_tracker: DiskLossTracker,
     random: ChaCha8Rng,
 }
 
 impl Removals {
     pub fn new(loss_tracker: DiskLossTracker, random: ChaCha8Rng) -> Removals {
-        Removals { pending: Vec::new(), checked_replicas: BTreeSet::new(), loss_tracker, random }
+        Removals { pending: Vec::new(), loss_tracker, random }
     }
 
     pub fn submit_request(
@@ -114,10 +119,12 @@ impl Removals {
         let logged = state.get_replicator().get_held_streams().get_lengths();
         let (losses, responders, undecided_since) = Default::default();
         self.pending.push(PendingRemoval {
-            id,
+            id: Some(id),
             replicas,
             phase,
             deadline,
+            can_confirm: false,
+            witness_awaited_at: state.get_time(),
             collector,
             logged,
             losses,
@@ -161,6 +168,9 @@ impl Removals {
                 continue;
             }
             if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
+                if removal.can_confirm && !self.loss_tracker.has_reported_losses(state, source) {
+                    continue;
+                }
                 let member_count = state.get_catalog().get_members().len();
                 removal.losses.extend(report.losses.iter().filter(|loss| usize::from(loss.lost.0) < member_count));
                 match &report.frontier {
@@ -179,11 +189,23 @@ impl Removals {
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.loss_tracker.run_timers(state, outbox);
+        let lost_peers = self.loss_tracker.take_lost_peers();
         self.pending.retain_mut(|removal| {
+            let is_unchecked =
+                |&peer: &ReplicaId| removal.is_witness(state, peer) && !removal.collector.has_report(peer);
+            if removal.can_confirm
+                && let Some(witness) = lost_peers.iter().copied().find(is_unchecked)
+            {
+                removal.can_confirm = false;
+                self.loss_tracker.record_lost_pair(removal.replicas[0], witness);
+            }
             removal.losses.extend(self.loss_tracker.list_losses());
             let (previous_phase, result) = (removal.phase, removal.advance_removal(state, &mut self.random));
             if (previous_phase, removal.phase) == (Phase::FirstCheck, Phase::SecondCheck) {
-                self.checked_replicas.extend(&removal.replicas);
+                removal.can_confirm = true;
+            }
+            if !removal.list_missing_witnesses(state).is_empty() {
+                removal.witness_awaited_at = state.get_time();
             }
             let response = match result {
                 Ok(()) => {
@@ -191,12 +213,12 @@ impl Removals {
                         self.loss_tracker.confirm_removal(state, &removal.replicas);
                         let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
                         peers.retain(|&peer| peer != state.get_id());
-                        for &removed in removal.replicas.iter().filter(|id| self.checked_replicas.contains(id)) {
+                        for &removed in removal.replicas.iter().filter(|_| removal.can_confirm) {
                             self.loss_tracker.confirmed_removals.announce_removal(state, outbox, &peers, removed);
                         }
                         outbox.multicast_message(state, peers, &PeerMessage::ConfirmRemoval(removal.replicas.clone()));
-                        removal.phase = Phase::VoterChange;
-                        return true;
+                        (removal.phase, removal.can_confirm) = (Phase::VoterChange, false);
+                        return removal.id.is_some();
                     }
                     let describe = |&replica| format!("removed replica {}", state.get_member_name(replica));
                     let mut lines = Vec::from_iter(removal.replicas.iter().map(describe));
@@ -216,13 +238,15 @@ impl Removals {
                     Err(CommandError::new(ErrorCode::Unknown, message))
                 }
             };
-            outbox.send_admin_response(removal.id, response);
-            false
+            if let Some(id) = removal.id.take() {
+                outbox.send_admin_response(id, response);
+            }
+            removal.deadline = removal.witness_awaited_at + REQUEST_TIMEOUT;
+            removal.can_confirm && state.get_time() < removal.deadline
         });
-        let unconfirmed = self.pending.iter().filter(|removal| removal.phase == Phase::SecondCheck);
-        let replicas = unconfirmed.flat_map(|removal| removal.replicas.iter().copied());
+        let unconfirmed = self.pending.iter().filter(|removal| removal.can_confirm);
         self.loss_tracker.confirmed_removals.pending =
-            replicas.filter(|replica| self.checked_replicas.contains(replica)).collect();
+            unconfirmed.flat_map(|removal| removal.replicas.iter().copied()).collect();
     }
 }
 
@@ -322,9 +346,12 @@ impl PendingRemoval {
         })
     }
 
+    fn list_missing_witnesses(&self, state: &ReplicatedState) -> Vec<ReplicaId> {
+        self.collector.list_missing_peers(state).into_iter().filter(|&peer| self.is_witness(state, peer)).collect()
+    }
+
     fn check_copies(&self, state: &mut ReplicatedState) -> Result<(), String> {
-        let mut missing_witnesses = self.collector.list_missing_peers(state);
-        missing_witnesses.retain(|&peer| self.is_witness(state, peer));
+        let missing_witnesses = self.list_missing_witnesses(state);
         if !missing_witnesses.is_empty() {
             let names = Vec::from_iter(missing_witnesses.iter().map(|&peer| state.get_member_name(peer))).join(", ");
             return Err(format!(

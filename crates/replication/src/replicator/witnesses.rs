@@ -58,6 +58,12 @@ impl SurveyedStream {
         self.reports.clear();
         self.min_query_time = now;
     }
+
+    /// Whether `witness` is a process of the origin's replica that may have started after some of `reports`. Its predecessor may
+    /// have committed further batches with their senders, so its report counts only once `refresh_reports` has discarded those.
+    fn is_unknown_origin_process(&self, witness: Holder) -> bool {
+        witness.replica == self.descriptor.stream.get_origin() && self.origin_incarnation != Some(witness.incarnation)
+    }
 }
 
 #[derive(Default)]
@@ -459,11 +465,44 @@ impl Replicator {
                 || self.find_earlier_process(&descriptor).is_some())
                 && let surveyed = self.add_surveyed_stream(descriptor)
                 && sent_at >= surveyed.min_query_time
+                && !surveyed.is_unknown_origin_process(Holder { replica: witness, incarnation })
             {
                 surveyed.reports.insert(witness, (incarnation, report));
             }
         }
         self.record_witnessed_rollbacks();
         self.handle_deferred_requests();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replicator::testing::build_replicator;
+
+    /// The origin commits batches 3 and 4 with the first mirror after that has reported, and then loses its log.
+    #[test]
+    fn report_from_before_the_restart_of_the_origin_proves_no_rollback_of_the_second_mirror() {
+        let mut replicator = build_replicator(&[3, 3]);
+        let holders = [0, 2, 1].map(|index| Holder { replica: ReplicaId(index), incarnation: 1 });
+        let descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 7), generation: 1, holders };
+        replicator.run_witness_survey();
+        replicator.add_surveyed_stream(descriptor).origin_incarnation = Some(1);
+        let send_report = |replicator: &mut Replicator, witness, incarnation, batch_count| {
+            let prefix = WitnessedPrefix { batch_count, close_progress: CloseProgress::Open };
+            let reports = vec![(descriptor, WitnessReport { prefix, stored_length: Some(batch_count) })];
+            let query_id = (replicator.view.status.incarnation, replicator.view.now);
+            let reply = WitnessReply { query_id, incarnation, watermarks: [0; 2], reports };
+            replicator.handle_witness_reply(ReplicaId(witness), reply);
+        };
+        send_report(&mut replicator, 2, 1, 2);
+        send_report(&mut replicator, 3, 1, 4);
+        send_report(&mut replicator, 0, 2, 0);
+        assert!(!replicator.is_rolled_back(1));
+
+        // The same reports prove a rollback if they all follow the restart.
+        replicator.add_surveyed_stream(descriptor).origin_incarnation = Some(2);
+        send_report(&mut replicator, 0, 2, 0);
+        assert!(replicator.is_rolled_back(1));
     }
 }

@@ -7,7 +7,7 @@ use latchdb_replica::Settings;
 
 use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
-use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::list_links;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -120,23 +120,72 @@ fn removal_is_refused_if_a_wiped_witness_has_not_caught_up_with_the_replica_that
     });
 }
 
+/// Node 2 removes node 0, which then commits with node 4. The second check of that removal times out.
+fn write_between_the_checks_of_a_removal(script: &mut Script) {
+    script.cut(&[0], &[1, 2, 3, 4, 5]);
+    script.run_for(5 * SECOND);
+    // The first check waits for node 5, so node 4 is cut off after its first report.
+    script.cut(&[2], &[5]);
+    script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() });
+    script.run_for(SECOND / 5);
+    script.cut(&[4], &MAJORITY);
+    script.heal(&[2], &[5]);
+    script.run_for(5 * SECOND);
+    assert_eq!([2, 4].map(|node| script.get_status(node).members.len()), [5, 6]);
+    script.heal(&[0], &[4]);
+    script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+    write_scores(script, 0, 10);
+}
+
+/// The sequence of seed 60000038 at `d7b751b4`.
+#[test]
+fn removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        stop_nodes(script, &[0]);
+        script.run_for(5 * SECOND);
+        script.cut(&[2], &[5]);
+        script.cluster.submit_admin_request(2, removal.clone());
+        script.run_for(SECOND / 5);
+        stop_nodes(script, &[4]);
+        script.heal(&[2], &[5]);
+        script.run_for(10 * SECOND);
+        assert_eq!(script.get_status(2).members.len(), 5);
+
+        stop_nodes(script, &[5]);
+        wipe_disk(script, 5);
+        start_nodes(script, &[5]);
+        script.run_for(3 * SECOND);
+        start_nodes(script, &[4]);
+        script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());
+        script.run_for(10 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0);
+        script.time_seal(1);
+    });
+}
+
+#[test]
+fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        write_between_the_checks_of_a_removal(script);
+        script.cluster.suspend_region_checks(0, true);
+        script.destroy_node(0);
+        stop_nodes(script, &[4]);
+        wipe_disk(script, 4);
+        script.heal(&[4], &MAJORITY);
+        start_nodes(script, &[4]);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
+        assert_eq!(script.get_status(2).key_count, 0);
+        script.wait_until(|script| count_loss_alarms(script) == 5);
+    });
+}
+
 #[test]
 fn witness_that_was_cut_off_between_the_checks_of_a_removal_is_not_removed() {
     run_scripts(&[6], &Settings::default(), |script| {
         let [first, second] = ["n0", "n4"].map(|name| AdminRequest::RemoveReplica { name: name.to_owned() });
-        script.cut(&[0], &[1, 2, 3, 4, 5]);
-        script.run_for(5 * SECOND);
-        // The first check waits for node 5, so node 4 is cut off after its first report.
-        script.cut(&[2], &[5]);
-        script.cluster.submit_admin_request(2, first.clone());
-        script.run_for(SECOND / 5);
-        script.cut(&[4], &MAJORITY);
-        script.heal(&[2], &[5]);
-        script.run_for(5 * SECOND);
-        assert_eq!([2, 4].map(|node| script.get_status(node).members.len()), [5, 6]);
-        script.heal(&[0], &[4]);
-        script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
-        write_scores(script, 0, 10);
+        write_between_the_checks_of_a_removal(script);
 
         script.restart_node(2);
         script.wait_until(|script| script.get_status(2).is_ready);

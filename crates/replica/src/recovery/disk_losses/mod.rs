@@ -83,6 +83,8 @@ pub(crate) struct DiskLossTracker {
     pub processes: PeerProcesses,
     /// The peers that have reported a rollback since the last `observe_members`.
     rolled_back_peers: Vec<ReplicaId>,
+    /// The peers whose log was lost, rolled back or removed since the last `take_lost_peers`.
+    lost_peers: Vec<ReplicaId>,
 }
 
 /// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
@@ -129,6 +131,7 @@ impl DiskLossTracker {
             next_close_request_at: 0,
             processes: PeerProcesses::new(contents.incarnations),
             rolled_back_peers: Vec::new(),
+            lost_peers: Vec::new(),
             file_version,
             file,
         };
@@ -205,13 +208,19 @@ impl DiskLossTracker {
                 && !membership.is_same_failure_group(other, peer)
         };
         if let Some(mirror) = membership.list_removed().into_iter().rfind(is_mirror)
-            && let logs = [peer, mirror].map(|replica| (replica, LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)))
-            && !self.lost_pairs.contains(&logs)
+            && self.record_lost_pair(peer, mirror)
         {
             let name = state.get_member_name(peer);
             tracing::error!(name, "a removed replica has kept accepting updates, which the cluster does not take");
-            self.lost_pairs.push(logs);
         }
+    }
+
+    /// Notes that no member can have what `removed` has committed with `mirror` since its removal. Returns whether that is new.
+    pub fn record_lost_pair(&mut self, removed: ReplicaId, mirror: ReplicaId) -> bool {
+        let logs = [removed, mirror].map(|replica| (replica, LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)));
+        let is_new = !self.lost_pairs.contains(&logs);
+        self.lost_pairs.extend(is_new.then_some(logs));
+        is_new
     }
 
     fn record_copies(&self, state: &mut ReplicatedState) {
@@ -326,12 +335,24 @@ impl DiskLossTracker {
         self.losses.keys().copied().collect()
     }
 
+    pub fn take_lost_peers(&mut self) -> Vec<ReplicaId> {
+        std::mem::take(&mut self.lost_peers)
+    }
+
+    /// Whether `take_lost_peers` has returned every loss that precedes the running process of `peer`.
+    pub fn has_reported_losses(&self, state: &ReplicatedState, peer: ReplicaId) -> bool {
+        self.processes.has_answered(state, peer)
+            && !self.rolled_back_peers.contains(&peer)
+            && !self.lost_peers.contains(&peer)
+    }
+
     pub fn observe_members(&mut self, state: &ReplicatedState) {
         let (membership, replicator) = (state.get_membership(), state.get_replicator());
         let members = membership.get_region_members(state.get_region());
         let peers = members.iter().copied().filter(|&member| member != state.get_id());
         let mut record_loss = |lost, time| {
             self.file_version.record_loss();
+            self.lost_peers.push(lost);
             let survivors = peers.clone().filter(|&peer| !membership.is_same_failure_group(peer, lost));
             self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
         };
