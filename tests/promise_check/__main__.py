@@ -44,6 +44,10 @@ def split_names(text: str) -> tuple[str, ...]:
     return tuple(filter(None, text.split(",")))
 
 
+def split_numbers(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(",")))
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="promise_check", description=__doc__)
     parser.add_argument("action", choices=["run", "check", "plant"])
@@ -55,6 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--regions", type=split_names, default="eu,us", help="must include eu")
     parser.add_argument("--replicas-per-region", type=int, default=3)
     parser.add_argument("--spanning", choices=["mixed", "all"], help="the keyspaces that survive a region")
+    parser.add_argument("--shards", type=split_numbers, default="1", help="each further number follows a restore")
     parser.add_argument("--outage-shapes", type=split_names, default=SINGLE_SHAPES + DOUBLE_SHAPES)
     parser.add_argument("--faults", type=split_names, default="kill,terminate,pause,disk,partition,links")
     parser.add_argument("--fault-interval-s", type=float, default=2.5, help="the mean pause of each fault injector")
@@ -77,6 +82,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--outage-shapes has {sorted(unknown_shapes)}: expected {SINGLE_SHAPES + DOUBLE_SHAPES}")
     if "destroy" in arguments.faults and (arguments.spanning != "all" or len(arguments.regions) < 4):
         parser.error("the fault `destroy` needs `--spanning all` and at least 4 regions")
+    if max(arguments.shards) > 1 and not set(arguments.operations) <= {"schema", "export"}:
+        parser.error(f"--operations is {arguments.operations}: with --shards, expected only schema and export")
     return arguments
 
 
@@ -91,6 +98,7 @@ async def record_history(arguments: argparse.Namespace) -> list[Event]:
             arguments.old_binary,
             arguments.round_trip_ms,
             arguments.spanning,
+            arguments.shards,
         ),
         arguments.faults,
         arguments.operations,

@@ -33,6 +33,8 @@ from model import (
 )
 from race_order import RaceOrder
 from recorder import Event, get_error_code
+from routing_rules import RoutingRules
+from shards import ShardMap
 
 CONVERGENCE_LIMIT_S = 10
 REPLY_LIMIT_S = 5.5
@@ -89,15 +91,18 @@ class Step:
 
 class Checker:
     def __init__(self, events: list[Event]) -> None:
-        self.events = events
-        self.exchanges = {event["id"]: event for event in events if event["type"] == "exchange"}
+        self.counts: Counter[str] = Counter()
+        self.violations: defaultdict[str, list[str]] = defaultdict(list)
+        self.routing = RoutingRules(self.require)
+        self.events = list(map(self.routing.check_event, events))
+        self.exchanges = {event["id"]: event for event in self.list_events("exchange")}
+        self.shard_map = ShardMap()
         self.keyspaces = dict(KEYSPACES)
         for event in self.list_events("keyspace_added"):
             self.keyspaces[event["keyspace"]] = build_season_keyspace(event["template"], event["keyspace"])
         self.triggers = {t.name: (keyspace, t) for keyspace in self.keyspaces.values() for t in keyspace.triggers}
         for event in self.list_events("trigger_added"):
             self.triggers[event["trigger"]["name"]] = self.keyspaces[event["keyspace"]], Trigger(**event["trigger"])
-        self.counts: Counter[str] = Counter()
         self.race_order = RaceOrder()
         self.has_old_release = False
         self.first_attempts: dict[tuple[Any, ...], tuple[int, str]] = {}  # By dot, its first request and key.
@@ -113,7 +118,6 @@ class Checker:
         self.earliest_finish_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
         self.ordered_dots: dict[tuple[Any, ...], Step] = {}
         self.dot_attempt_counts: Counter[tuple[Any, ...]] = Counter()
-        self.violations: defaultdict[str, list[str]] = defaultdict(list)
         self.upper: defaultdict[str, State] = defaultdict(dict)
         self.sent_values: defaultdict[str, set[tuple[Cell, int]]] = defaultdict(set)
         self.known: defaultdict[str, Knowledge] = defaultdict(Knowledge)  # What any session has written or read.
@@ -228,6 +232,9 @@ class Checker:
     def handle_restore(self, event: Event) -> None:
         self.counts["restores"] += 1
         self.shards.clear()  # The new cluster has another hash seed.
+
+    def handle_shard_map(self, event: Event) -> None:
+        self.shard_map = ShardMap(event["first_slots"])
 
     def handle_seal_started(self, event: Event) -> None:
         self.sealing_names.add(event["keyspace"])
@@ -829,7 +836,8 @@ class Checker:
         if command[2] == "audit" and "CURSOR" not in command and len(page_keys) < 1000 and not trigger.first:
             for key, knowledge in session.items():
                 if key.partition(":")[0] == keyspace.name and self.has_fired(key, trigger, knowledge):
-                    self.require(key in page_keys, "F2-event-missing-for-session", key, step)
+                    is_foreign = step.exchange.get("feed_shard") not in (None, self.shard_map.find_key_owner(key))
+                    self.require(is_foreign or key in page_keys, "F2-event-missing-for-session", key, step)
         for name, event_id, *position in step.reply[1]:
             key, learned = normalize_key(name), Knowledge()
             self.counts["events"] += 1

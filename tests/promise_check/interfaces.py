@@ -50,7 +50,7 @@ class Interface(ABC):
         return
 
     def list_addresses(self, replica: Replica) -> tuple[str, ...]:
-        """Returns the address of `replica`, then those of its region, and then the others."""
+        """Returns the address of `replica`, then those of its region, and then the others, of all shards."""
         others = sorted(self.cluster.list_other_replicas([replica]), key=lambda other: other.region != replica.region)
         return tuple(member.address for member in [replica, *others])
 
@@ -165,7 +165,7 @@ class PythonInterface(Interface):
         if "conditions" in item:
             return value_type(*map(self.build_value, item["conditions"]))
         if writer_id := item.pop("writer_id", None):
-            writer = library.Writer(int(writer_id), self.cluster.writer_regions[writer_id])
+            writer = library.Writer(int(writer_id), self.cluster.writer_issuers[writer_id].region)
             item["dot"] = library.Dot(writer, item.pop("sequence"))
         if "threshold" in item:
             item["bound"] = item.pop("threshold")

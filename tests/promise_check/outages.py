@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import replace
 
 from cluster import Cluster, Replica
-from model import BULK_KEYSPACE, CONSUMED_GROUP, Command, Keyspace, Reply, build_season_keyspace
+from model import BULK_KEYSPACE, CONSUMED_GROUP, Command, Keyspace, Reply, build_season_keyspace, set_hash_tag
 from recorder import Recorder, Session, get_error_code
 from workload import Workload
 
@@ -42,7 +42,8 @@ class Outages:
 
     def define_keyspace(self, template_name: str, name: str) -> Keyspace:
         self.recorder.record_event("keyspace_added", template=template_name, keyspace=name)
-        return replace(build_season_keyspace(template_name, name), survives="region")
+        keyspace = set_hash_tag(build_season_keyspace(template_name, name), self.cluster.topology.has_tags)
+        return replace(keyspace, survives="region" if self.cluster.topology.spanning_mode else "")
 
     # Faults
 
@@ -59,6 +60,27 @@ class Outages:
             if shape == "cut":
                 await asyncio.sleep(DETECTION_S)
                 await asyncio.gather(*(self.run_probe("D5", shape, self.probe_dark_replica(peer)) for peer in dark))
+
+    async def hold_shard_outage(self, is_only_fault: bool) -> None:
+        """Stops every replica of a random shard. Sessions that have used it continue in the others."""
+        cluster, shape = self.cluster, self.generator.choice(["shard_frozen", "shard_killed"])
+        failed = cluster.list_shard_replicas(self.generator.randrange(cluster.shard_map.shard_count))
+        others = cluster.list_other_replicas(failed) if is_only_fault else []
+        sessions = [self.workload.create_session() for _ in others]
+        for session in sessions:
+            update = ["FILL", self.build_key("rounds0:visit", failed[0]), 0, "a"]
+            await self.run_probe("H3", "healed", self.repeat_request(session, failed[0], update, "OK"))
+        self.recorder.record_event("outage", shard=failed[0].shard, shape=shape)
+        reserved = self.reserve_replicas(failed)
+        (cluster.pause_replicas if shape == "shard_frozen" else cluster.kill_replicas)(reserved)
+        probes = [*map(self.decide_round, others, sessions), *map(self.increment_counter, others)]
+        await asyncio.gather(
+            asyncio.sleep(self.generator.uniform(0.5, 7)), *(self.run_probe("H3", shape, probe) for probe in probes)
+        )
+        cluster.resume_replicas(reserved)
+        cluster.start_replicas(reserved)
+        for replica in reserved:
+            replica.is_reserved = False
 
     @contextlib.asynccontextmanager
     async def impair_region(self, dark: list[Replica], shape: str) -> AsyncIterator[None]:
@@ -138,6 +160,13 @@ class Outages:
 
     # Probes
 
+    def build_key(self, prefix: str, replica: Replica) -> str:
+        """Returns a new key in the shard of `replica`."""
+        return self.cluster.shard_map.build_key(f"{prefix}{next(self.serial_numbers)}", replica.shard)
+
+    def get_ordinary_key(self, replica: Replica) -> str:
+        return self.cluster.shard_map.build_key(f"{BULK_KEYSPACE}:probe", replica.shard)
+
     async def write_in_region(self, region: Sequence[Replica]) -> tuple[Session, str]:
         """Returns a visit: a session of `region`, and a key whose first slot it has filled there."""
         session, key = self.workload.create_session(), f"rounds0:visit{next(self.serial_numbers)}"
@@ -182,7 +211,7 @@ class Outages:
 
     async def write_ordinary_key(self, session: Session, replica: Replica) -> Reply:
         """Makes the token of `session` cover a batch of the region of `replica`. The history omits the update."""
-        command = ["MAX", f"{BULK_KEYSPACE}:probe", next(self.serial_numbers), "AFTER", session.token]
+        command = ["MAX", self.get_ordinary_key(replica), next(self.serial_numbers), "AFTER", session.token]
         (reply,) = await self.recorder.send_unrecorded(replica, [command], REFUSAL_TIMEOUT_S)
         if isinstance(reply, list):
             reply, session.token = reply
@@ -197,8 +226,8 @@ class Outages:
         await self.repeat_request(session, replicas[0], ["FILL", key, 0, "b"], "OK")
         await self.win_race(replicas[-1], session)
 
-    async def decide_round(self, replica: Replica) -> None:
-        session, key = self.workload.create_session(), f"rounds0:disputed{next(self.serial_numbers)}"
+    async def decide_round(self, replica: Replica, session: Session | None = None) -> None:
+        session, key = session or self.workload.create_session(), self.build_key("rounds0:disputed", replica)
         for index, value in (0, "a"), (0, "b"), (1, "a"), (2, "a"):
             await self.repeat_request(session, replica, ["FILL", key, index, value], "OK")
         await self.repeat_request(session, replica, ["CONFLICTS", key, "WAIT", 1000], [[0, ["a", "b"]]])
@@ -207,7 +236,7 @@ class Outages:
         await self.consume_event(session, replica, "rounds0_decided", key)
 
     async def win_race(self, replica: Replica, session: Session | None = None) -> None:
-        session, key = session or self.workload.create_session(), f"race0:k{next(self.serial_numbers)}"
+        session, key = session or self.workload.create_session(), f"race0:k{next(self.serial_numbers)}{{race0}}"
         for event_id in ("e0", "e1", "e2"):
             await self.repeat_request(session, replica, ["TALLY", key, event_id], "OK")
         await self.consume_event(session, replica, "race0_first99999", key)
@@ -216,17 +245,17 @@ class Outages:
         def has_event(page: Reply) -> bool:
             return isinstance(page, list) and any(event[0] == key for event in page[1])
 
+        replica = self.cluster.find_counterpart(replica, self.workload.find_shard(key))
         await self.repeat_request(session, replica, ["FEED", trigger, CONSUMED_GROUP, "COUNT", 1000], has_event)
         await self.repeat_request(session, replica, ["FEEDACK", trigger, CONSUMED_GROUP, key], "OK")
 
     async def increment_counter(self, replica: Replica) -> None:
-        session, key = self.workload.create_session(), f"tcounter0:k{next(self.serial_numbers)}"
-        (writer_id,) = await self.repeat_until(
+        session, key = self.workload.create_session(), self.build_key("tcounter0:k", replica)
+        writer_id = await self.repeat_until(
             f"WRITER at {replica.name}",
-            lambda: self.recorder.send_unrecorded(replica, [["WRITER"]], 3),
-            lambda replies: isinstance(replies[0], str),
+            lambda: self.workload.request_writer(replica, replica.shard),
+            lambda reply: isinstance(reply, str),
         )
-        self.cluster.writer_regions[writer_id] = replica.region
         await self.repeat_request(session, replica, ["INCRBY", key, 4, "DOT", writer_id, 1], "OK")
         await self.repeat_request(session, replica, ["PROGRESS", key], 4)
 
@@ -242,7 +271,10 @@ class Outages:
 
     async def probe_dark_replica(self, replica: Replica) -> None:
         session, number = self.recorder.create_session(), next(self.serial_numbers)
-        for update in (["FILL", f"rounds0:refused{number}", 0, "a"], ["TALLY", f"race0:refused{number}", "e0"]):
+        for update in (
+            ["FILL", self.build_key("rounds0:refused", replica), 0, "a"],
+            ["TALLY", f"race0:refused{number}{{race0}}", "e0"],
+        ):
             (reply,) = await session.execute_pipeline(replica, [update], REFUSAL_TIMEOUT_S)
             if get_error_code(reply) not in ("REFUSED", "WRONGREGION"):
                 raise ProbeTimeoutError(f"{update} at {replica.name} -> {reply}, expected a refusal")
@@ -250,13 +282,14 @@ class Outages:
         if replica.is_spanning:  # It logs every update in two regions, so its clients must be able to fail over.
             if (reply := await self.write_ordinary_key(session, replica)) != "OK" and reply["error"] != "REFUSED":
                 raise ProbeTimeoutError(f"an ordinary update at {replica.name} -> {reply}, expected a refusal")
-            origin = next(peer for peer in self.cluster.list_replicas(replica.region) if not peer.is_spanning)
+            peers = self.cluster.list_replicas(replica.region)
+            origin = next(peer for peer in peers if peer.shard == replica.shard and not peer.is_spanning)
         await self.repeat_until(
             f"an ordinary update at {origin.name}",
             lambda: self.write_ordinary_key(session, origin),
             lambda reply: reply == "OK",
         )
-        query = ["ATLEAST", f"{BULK_KEYSPACE}:probe", number, "AFTER", session.token]
+        query = ["ATLEAST", self.get_ordinary_key(replica), number, "AFTER", session.token]
         await self.repeat_until(
             f"{query[:3]} at {replica.name}",
             lambda: self.recorder.send_unrecorded(replica, [query], 3),

@@ -8,7 +8,7 @@ from typing import Any
 
 from checker import Checker
 from model import Command, Reply, normalize_key
-from recorder import Event
+from recorder import Event, get_error_code
 
 NEVER = {"error": "NEVER", "message": ""}
 Selector = Callable[[Event, Command, Any], Any]
@@ -37,6 +37,10 @@ def has_items(reply: Reply) -> bool:
 
 def has_events(reply: Reply) -> bool:
     return isinstance(reply, list) and len(reply[1]) > 1
+
+
+def is_moved(reply: Reply) -> bool:
+    return get_error_code(reply) == "MOVED"
 
 
 def build_error(code: str) -> Callable[[Any], Any]:
@@ -158,6 +162,29 @@ REPLY_MUTATIONS: list[Mutation] = [
     ),
     ("a live keyspace is retired", "Q33", select_step("PROGRESS", "counter:", is_positive), build_error("RETIRED")),
 ]
+SHARD_MUTATIONS: list[Mutation] = [
+    ("another shard accepts an update", "H1-foreign-key", select_step("TALLY", "", is_moved), lambda _: "OK"),
+    ("another shard answers a query", "H1-foreign-key", select_step("FINAL", "", is_moved), lambda _: None),
+    (
+        "one shard answers for two",
+        "H1-foreign-key",
+        select_step("ALLOF", "", lambda reply: "CROSSSLOT" in str(reply)),
+        lambda _: None,
+    ),
+    ("a shard redirects its own key", "H1-own-key", select_step("TALLY", "", "OK".__eq__), build_error("MOVED")),
+    (
+        "MOVED names another slot",
+        "H1-wrong-redirection",
+        select_step("TALLY", "", is_moved),
+        lambda error: error | {"message": "1" + error["message"]},
+    ),
+    (
+        "a feed has another shard's event",
+        "H2",
+        select_step("FEED", "wins_t", has_events),
+        replace_event_field(0, "wins:k0{k0}"),
+    ),
+]
 MUTATED_STEP_COUNT = 40
 
 
@@ -245,6 +272,8 @@ def count_undetected_violations(events: list[Event]) -> int:
             "is_whole_region": True,
         }
         plants.append(("a cut-off region acknowledges an increment", "D1", [*events, isolation]))
+    if any(event["type"] == "shard_map" for event in events):
+        plants += [(name, rule, mutate_replies(events, *mutation)) for name, rule, *mutation in SHARD_MUTATIONS]
     baseline, undetected_count = list_violations(events), 0
     for name, expected_rule, history in plants:
         rules = [rule for rule, count in list_violations(history).items() if count > baseline.get(rule, 0)]

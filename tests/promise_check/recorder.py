@@ -12,13 +12,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from cluster import LOOPBACK_HOST, Replica
+from cluster import LOOPBACK_HOST, Cluster, Replica
 from interfaces import Interface, is_update
-from model import NO_REPLY, Command, Reply
+from model import LIBRARY_NAMES, NO_REPLY, Command, Reply
 
 CONNECT_TIMEOUT_S = 1.0
 REPLY_TIMEOUT_S = 8.0
 REPLY_POLL_INTERVAL_S = 0.01
+MISROUTING_PROBABILITY = 0.1
 READ_ITERATION_COUNT = 3  # Of the event loop, from a readable socket until its reader has run.
 ERROR_CODES_WITH_TOKEN = frozenset({"NEVER", "CONFLICT", "SEALED", "RETIRED", "DUPLICATE"})
 
@@ -82,6 +83,8 @@ class Connection:
 
 
 class Recorder:
+    cluster: Cluster  # Assigned before the first request, since a `Cluster` needs `record_event`.
+
     def __init__(self) -> None:
         self.events: list[Event] = []
         self.start_time = time.monotonic()
@@ -190,6 +193,43 @@ class Session:
         self.recorder, self.name, self.token = recorder, name, "new"
         self.interface: Interface | None = None  # None is plain RESP.
 
+    def route_command(self, replica: Replica, command: Command) -> tuple[Replica, Command]:
+        """Selects the counterpart of `replica` in the shard of the first key. A FEED reads the shard of `replica`."""
+        cluster = self.recorder.cluster
+        if cluster.shard_map.shard_count == 1 or (self.interface and self.interface.name in LIBRARY_NAMES):
+            return replica, command
+        if command[0] == "FEED":
+            command = cluster.shard_map.restrict_feed(command, replica.shard)
+        return cluster.find_counterpart(replica, cluster.shard_map.list_owners(command)[0]), command
+
+    async def execute_command(self, replica: Replica, command: Command, donor: "Session | None" = None) -> Reply:
+        """Sometimes asks another shard first, like a client with a stale map."""
+        replica, command = self.route_command(replica, command)
+        cluster = self.recorder.cluster
+        other = cluster.find_counterpart(replica, random.randrange(cluster.shard_map.shard_count))
+        if (
+            other is not replica
+            and other.process
+            and not other.pause_event
+            and random.random() < MISROUTING_PROBABILITY
+        ):
+            await self.send_command(other, command, donor)
+        return await self.send_command(replica, command, donor)
+
+    async def execute_pipeline(
+        self, replica: Replica, commands: list[Command], timeout_s: float = REPLY_TIMEOUT_S, is_fragmented: bool = False
+    ) -> list[Any]:
+        """Sends all of `commands` to the shard of the first, and then those that got MOVED to the next."""
+        replies = await self.send_pipeline(
+            self.route_command(replica, commands[0])[0], commands, timeout_s, is_fragmented
+        )
+        indexes = [index for index, reply in enumerate(replies) if index and get_error_code(reply) == "MOVED"]
+        if indexes:
+            moved = await self.execute_pipeline(replica, [commands[index] for index in indexes], timeout_s)
+            for index, reply in zip(indexes, moved, strict=True):
+                replies[index] = reply
+        return replies
+
     async def execute_requests(self, interface: Interface, replica: Replica, commands: list[Command]) -> list[Reply]:
         """Sends consecutive updates as one request, and each query as one. Each request is an exchange."""
         replies = []
@@ -205,7 +245,7 @@ class Session:
                 replies += results
         return replies
 
-    async def execute_command(self, replica: Replica, command: Command, donor: "Session | None" = None) -> Reply:
+    async def send_command(self, replica: Replica, command: Command, donor: "Session | None") -> Reply:
         """Passes the token with AFTER, and also that of `donor`."""
         if self.interface and not donor:
             return (await self.execute_requests(self.interface, replica, [command]))[0]
@@ -222,8 +262,8 @@ class Session:
         self.record_exchange(replica, start, request_id, [command], [reply], True, donor)
         return reply
 
-    async def execute_pipeline(
-        self, replica: Replica, commands: list[Command], timeout_s: float = REPLY_TIMEOUT_S, is_fragmented: bool = False
+    async def send_pipeline(
+        self, replica: Replica, commands: list[Command], timeout_s: float, is_fragmented: bool
     ) -> list[Any]:
         """Passes the token with SESSION."""
         if self.interface:

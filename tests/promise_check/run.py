@@ -19,14 +19,18 @@ from model import (
     BULK_KEYSPACE,
     HOME_REGION,
     KEYSPACES,
+    LIBRARY_NAMES,
     UNCONSUMED_GROUP,
     Keyspace,
     Trigger,
     build_season_keyspace,
+    set_hash_tag,
     set_survival,
 )
 from outages import Outages
 from recorder import Recorder, Session, get_error_code
+from schema_commands import run_schema_command
+from shards import ShardMap
 from workload import Workload, build_state_queries
 
 STALL_TIMEOUT_S = 60
@@ -68,6 +72,8 @@ class Run:
         self.directory, self.options, self.generator = directory, options, random.Random(options.seed)
         self.recorder = Recorder()
         self.cluster = Cluster(binary, directory / "cluster", base_port, options.topology, self.recorder.record_event)
+        self.recorder.cluster = self.cluster
+        self.shard_counts = list(options.topology.shard_counts)  # Of the next starts.
         self.workload = Workload(self.cluster, self.recorder, random.Random(-options.seed), options.think_time_s)
         self.workload.bulk_key_count = options.bulk_key_count
         self.workload.client_count = options.client_count
@@ -89,10 +95,26 @@ class Run:
         self.retired_names: set[str] = set()
 
     async def start_cluster(self, backup_path: Path | None = None) -> None:
-        await self.cluster.start_cluster(backup_path)
+        shard_count = self.shard_counts.pop(0) if len(self.shard_counts) > 1 else self.shard_counts[0]
+        await self.cluster.start_cluster(shard_count, backup_path)
         self.recorder.ssl_context, self.recorder.auth_token = self.cluster.ssl_context, self.cluster.auth_token
         if self.is_upgrading:
             self.recorder.record_event("upgrade_started")
+        if shard_count > 1:
+            await self.load_shard_map()
+
+    async def load_shard_map(self) -> None:
+        cluster, ranges = self.cluster, None
+        async with asyncio.timeout(STALL_TIMEOUT_S):
+            while not isinstance(ranges, list) or len(ranges) <= max(peer.shard for peer in cluster.replicas):
+                await asyncio.sleep(0.1)
+                (ranges,) = await self.recorder.send_unrecorded(cluster.replicas[0], [["CLUSTER", "SLOTS"]], 3)
+        cluster.shard_map = ShardMap(sorted(entry[0] for entry in ranges))
+        replicas = [
+            {name: getattr(peer, name) for name in ("name", "shard", "region", "is_spanning", "resp_port", "http_port")}
+            for peer in cluster.replicas
+        ]
+        self.recorder.record_event("shard_map", first_slots=cluster.shard_map.first_slots, replicas=replicas)
 
     async def close_clients(self) -> None:
         for interface in filter(None, self.workload.interfaces):
@@ -107,14 +129,14 @@ class Run:
         fault_tasks += [self.inject_sync_fault] * ("sync" in faults) + [self.jump_clock] * ("clock" in faults)
         fault_tasks += [self.cut_off_region] * ("region" in faults) + [self.hold_single_fault] * ("single" in faults)
         fault_tasks += [self.advance_monotonic_clocks] * ("drift" in faults)
-        fault_tasks += [self.inject_outage] * ("outage" in faults)
+        fault_tasks += [self.inject_outage] * ("outage" in faults) + [self.fail_shard] * ("shard" in faults)
         operator_tasks = {"schema": self.change_schema, "export": self.export_state, "members": self.change_members}
         operator_tasks |= {"regions": self.change_regions, "upgrade": self.continue_upgrade}
         operator_tasks["spanning"] = self.add_spanning_region
         await self.measure_convergence()
         for keyspace in self.workload.keyspaces.values():
             self.record_survival(keyspace, keyspace.name)
-        if self.has_spanning_region:
+        if self.has_spanning_region or "shard" in faults:
             await self.repeat_admin_request(
                 {"request": "apply_schema", "schema": self.outages.define_probe_keyspaces()}
             )
@@ -143,7 +165,9 @@ class Run:
             await self.heal_faults()
             await self.measure_convergence()
             await asyncio.gather(*(self.probe_session(client.session) for client in self.workload.clients))
-            if self.options.restores_backup and self.generator.random() < 0.6:
+            if self.shard_counts[0] > self.cluster.shard_map.shard_count or (
+                self.options.restores_backup and self.generator.random() < 0.6
+            ):
                 await self.restore_backup()
             if "destroy" in faults and len(self.cluster.list_regions()) > MIN_SPANNING_REGION_COUNT:
                 await self.destroy_region()
@@ -151,8 +175,9 @@ class Run:
     async def probe_session(self, session: Session) -> None:
         """Records whether a converged replica serves a session that has lived through the faults."""
         replica = self.generator.choice(self.cluster.replicas)
+        key = self.cluster.shard_map.build_key("counter:probe", replica.shard)
         for _ in range(3):
-            reply = await session.execute_command(replica, ["PROGRESS", "counter:k0"])
+            reply = await session.execute_command(replica, ["PROGRESS", key])
             if not get_error_code(reply):
                 break
         self.recorder.record_event("session_probe", session=session.name, replica=replica.name, reply=reply)
@@ -185,8 +210,10 @@ class Run:
         while True:
             statuses = await self.list_statuses()
             elapsed_s = round(self.recorder.get_time() - start, 3)
-            states = {status and (status["digest"], status["catalog_version"]) for status in statuses}
-            is_equal = len(states) == 1 and None not in states
+            states = {
+                status and (status["cluster_id"], status["digest"], status["catalog_version"]) for status in statuses
+            }
+            is_equal = len(states) == self.cluster.shard_map.shard_count and None not in states
             equal_since = (elapsed_s if equal_since is None else equal_since) if is_equal else None
             if is_equal and all(
                 status and status["is_ready"] and not status["closed_key_count"] for status in statuses
@@ -207,11 +234,17 @@ class Run:
 
     # Faults
 
+    def select_region_members(self, replica: Replica) -> list[Replica]:
+        """Returns the replicas in the region of `replica`: those of its shard, or those of all."""
+        has_all_shards = self.cluster.shard_map.shard_count == 1 or self.generator.random() < 0.5
+        peers = self.cluster.list_replicas(replica.region)
+        return [peer for peer in peers if has_all_shards or peer.shard == replica.shard]
+
     def select_targets(self) -> list[Replica]:
         """Returns one replica, two of a region, a failure group, a region or the whole cluster."""
         replicas = self.cluster.replicas
         first = self.generator.choice(replicas)
-        region = self.cluster.list_replicas(first.region)
+        region = self.select_region_members(first)
         group = [replica for replica in region if replica.failure_group == first.failure_group]
         scopes = [[first], self.generator.sample(region, 2), group, region, replicas]
         return [replica for replica in self.generator.choices(scopes, [14, 3, 3, 1, 0.5])[0] if not replica.is_reserved]
@@ -262,7 +295,7 @@ class Run:
     async def inject_partition(self) -> None:
         cluster, generator = self.cluster, self.generator
         first = generator.choice(cluster.replicas)
-        region = cluster.list_replicas(first.region)
+        region = self.select_region_members(first)
         shuffled = generator.sample(region, len(region))
         split_index = generator.randint(1, len(region) - 1)
         shape = generator.choice(["isolate", "region", "region", "split", "split", "bridge", "random", "random_bridge"])
@@ -302,6 +335,10 @@ class Run:
             await self.wait_for_spanning_members()
         await self.outages.hold_outage(self.outage_shapes.pop(), is_only_fault)
         await self.heal_faults()
+
+    async def fail_shard(self) -> None:
+        names = {*self.options.faults, *self.options.operations}
+        await self.outages.hold_shard_outage(names <= NON_BLOCKING_NAMES - {"outage"} | {"shard"})
 
     async def wait_for_spanning_members(self) -> None:
         """Waits until the previous outage is repaired, since the next one would otherwise be a second fault."""
@@ -424,7 +461,10 @@ class Run:
         """Repeats `request` at random replicas until it succeeds, or if `is_abandonable`, until it gets ERR."""
         while True:
             replica = self.workload.select_replica()
-            reply = await self.recorder.send_admin_request(replica, request)
+            if self.cluster.shard_map.shard_count > 1:
+                reply = await run_schema_command(self.cluster, replica, request)
+            else:
+                reply = await self.recorder.send_admin_request(replica, request)
             self.recorder.record_event("admin", replica=replica.name, request=request, reply=reply)
             if "error" not in reply or (is_abandonable and reply["error"] == "ERR"):
                 return "error" not in reply
@@ -470,7 +510,7 @@ class Run:
         else:
             template_name = generator.choice(list(KEYSPACES))
             keyspace = build_season_keyspace(template_name, f"{template_name}{self.change_count}")
-            keyspace = self.select_survival(keyspace, keyspace.name)
+            keyspace = self.select_survival(set_hash_tag(keyspace, self.options.topology.has_tags), keyspace.name)
             self.recorder.record_event("keyspace_added", template=template_name, keyspace=keyspace.name)
             workload.keyspaces[keyspace.name] = keyspace
             workload.active_names += [keyspace.name] * 2  # Clients use the keyspace while the change is undecided.
@@ -511,9 +551,9 @@ class Run:
                 [k for k in keyspaces if k.kind in ("weighted", "unit", "max") and not k.is_map]
             )
             threshold = {"weighted": 4**18, "unit": 2, "max": 700}[keyspace.kind]
-            trigger = Trigger(
-                f"late{self.change_count}", "at_least", threshold, self.generator.choice([0, 0, 30, 9999]), ()
-            )
+            can_race = bool(keyspace.hash_tag) or not self.options.topology.has_tags
+            winner_count = self.generator.choice([0, 0, 30, 9999]) * can_race
+            trigger = Trigger(f"late{self.change_count}", "at_least", threshold, winner_count, ())
             keyspace = replace(keyspace, triggers=(*keyspace.triggers, trigger))
             self.recorder.record_event("trigger_added", keyspace=keyspace.name, trigger=asdict(trigger))
         else:
@@ -741,14 +781,38 @@ class Run:
                 queries += build_state_queries(
                     keyspace, workload.address_key(key), keyspace.name in workload.sealed_names
                 )
+        queries.sort(key=lambda query: workload.find_shard(query[1]))
         for start in range(0, len(queries), TERMINAL_PIPELINE_LENGTH):
             await session.execute_pipeline(replica, queries[start : start + TERMINAL_PIPELINE_LENGTH], 30)
 
     async def drain_feed(self, replica: Replica, trigger: str, group: str, acknowledges: bool) -> None:
-        session, cursor, empty_count, keys = self.recorder.create_session(is_terminal=True), "0", 0, set()
+        session, keys = self.recorder.create_session(is_terminal=True), set()
         self.recorder.record_event("drain_started", session=session.name)
+        for shard in range(self.cluster.shard_map.shard_count):
+            counterpart = self.cluster.find_counterpart(replica, shard)
+            keys |= await self.read_all_events(session, counterpart, (trigger, group), acknowledges)
+        self.recorder.record_event(
+            "drain", session=session.name, replica=replica.name, trigger=trigger, group=group, keys=sorted(keys)
+        )
+
+    async def drain_feed_through_libraries(self, replica: Replica, trigger: str, group: str) -> None:
+        """A library reads all shards with one cursor."""
+        for interface in self.workload.interfaces:
+            if interface and interface.name in LIBRARY_NAMES:
+                session = self.recorder.create_session(is_terminal=True)
+                session.interface = interface
+                keys = sorted(await self.read_all_events(session, replica, (trigger, group), False))
+                self.recorder.record_event(
+                    "drain", session=session.name, replica=replica.name, trigger=trigger, group=group, keys=keys
+                )
+
+    async def read_all_events(
+        self, session: Session, replica: Replica, feed: tuple[str, str], acknowledges: bool
+    ) -> set[str]:
+        """Returns the keys of the events."""
+        cursor, empty_count, keys = "0", 0, set()
         for _ in range(300):
-            command = ["FEED", trigger, group, "CURSOR", cursor, "COUNT", 500, "WAIT", 150 * acknowledges]
+            command = ["FEED", *feed, "CURSOR", cursor, "COUNT", 500, "WAIT", 150 * acknowledges]
             page = await session.execute_command(replica, command)
             if get_error_code(page):
                 await asyncio.sleep(0.05)
@@ -757,15 +821,11 @@ class Run:
             empty_count = 0 if page_keys - keys else empty_count + 1
             keys |= page_keys
             if page_keys and acknowledges:
-                await session.execute_command(replica, ["FEEDACK", trigger, group, *page_keys])
+                await session.execute_command(replica, ["FEEDACK", *feed, *page_keys])
             if empty_count > acknowledges:
-                self.recorder.record_event(
-                    "drain", session=session.name, replica=replica.name, trigger=trigger, group=group, keys=sorted(keys)
-                )
-                return
-        self.recorder.record_event(
-            "stall", description=f"FEED {trigger} {group} at {replica.name} does not end: {page}"
-        )
+                return keys
+        self.recorder.record_event("stall", description=f"FEED {feed} at {replica.name} does not end: {page}")
+        return keys
 
     async def restore_backup(self) -> None:
         """Replaces the idle cluster with one that is restored from its backup, so that no update is lost."""
@@ -796,10 +856,10 @@ class Run:
             await self.read_keys(replica)
         names = sorted(set(workload.active_names))
         feeds = [(t.name, group) for name in names for t in workload.keyspaces[name].triggers for group in t.groups]
-        for replica in replicas:
-            await asyncio.gather(
-                *(self.drain_feed(replica, *feed, False) for feed in feeds if feed[1] == UNCONSUMED_GROUP)
-            )
+        unconsumed_feeds = [feed for feed in feeds if feed[1] == UNCONSUMED_GROUP]
+        for replica in self.cluster.list_shard_replicas(0):
+            await asyncio.gather(*(self.drain_feed(replica, *feed, False) for feed in unconsumed_feeds))
+        await asyncio.gather(*(self.drain_feed_through_libraries(sample[0], *feed) for feed in unconsumed_feeds))
         await asyncio.gather(*(self.drain_feed(self.generator.choice(replicas), *feed, True) for feed in feeds))
         await self.export_state(self.generator.choice(replicas))
         try:
