@@ -34,6 +34,8 @@ QUIET_PERIOD_S = 2
 CURRENT_LAG_MS = 500
 REGION_NAMES = ["us-east", "us-west", "eu", "ap", "sa"]
 PEAK_ROUND_TRIPS_MS = [[65, 85, 160, 115], [145, 105, 175], [225, 205], [260]]
+PEAK_TALLY_AND_SLOT_RATE = 120_000
+AGEING_RATE = 1_200_000
 
 JsonObject = dict[str, Any]
 
@@ -109,6 +111,14 @@ def start_cluster(options: argparse.Namespace, bench_arguments: list[str]) -> It
         cluster.run_cluster_command("stop")
         for replica in cluster.replicas:
             shutil.rmtree(replica["data_directory"])
+
+
+def age_cluster(cluster: Cluster, peak_s: float) -> None:
+    """Adds the tallies and rounds of `peak_s` seconds at peak load."""
+    duration_s = peak_s * PEAK_TALLY_AND_SLOT_RATE / AGEING_RATE
+    load = [f"--rate={AGEING_RATE}", f"--duration-s={duration_s:.0f}", "--warmup-s=0", "--query-rate=10000"]
+    options = ["--mix=counter=0,max=0,leaderboard=0", "--seed=2", f"--convergence-timeout-s={TIMEOUT_S}"]
+    run_command(*cluster.build_bench_command("run"), *load, *options)
 
 
 @contextlib.contextmanager
@@ -274,12 +284,15 @@ def main() -> None:
         "--recovery-s", type=float, help="how long the load outlasts the fault; default: 0 for heal, else 20"
     )
     parser.add_argument("--lead-s", type=float, default=0, help="how long the load precedes a kill")
+    parser.add_argument("--age-s", type=float, help="first adds the tallies and rounds of this long at peak load")
     parser.add_argument("--cut-all", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     options, bench_arguments = parser.parse_known_args()
     if options.recovery_s is None:
         options.recovery_s = 0 if options.scenario == "heal" else 20
     with start_cluster(options, bench_arguments) as cluster:
+        if options.age_s:
+            age_cluster(cluster, options.age_s)
         for fault_s in options.fault_s:
             scenarios[options.scenario](cluster, fault_s)
 

@@ -18,7 +18,15 @@ By calculation, one corrupt key among 100,000 final ones in memory is found afte
 | Walk the table with a cursor | A compaction invalidates the cursor, or would have to wait for the walk. |
 | Digest the whole state at an agreed timestamp | It covers every key. But each replica must hold back later batches until it has all earlier ones, which stalls its answers for a trip between regions, and must then scan the store. It was not built. |
 
-**Open.** Keys that are not final, cold keys and values of over 8 KiB are compared only in a pause: `disks/corrupt_open_key_answers_under_load`. The last option would fix that.
+**Fix, for the other keys (version 6).** Values only grow, so a replica that could serve a session of another must contain every value that the other had.
+Each second, a replica therefore also sends pieces of random keys of any keyspace, about 16 KiB in all, with its session frontier. A piece has 2 KiB at most, and starts
+at a random position of a large value. The peer waits until it has joined that frontier, and reports whether a join with the piece would change its value.
+If so, both put that piece to the same vote. A value that is too high stops the sampler, and one that is too low stops the peer. No stream is paused.
+
+The first version checked the queue of bulk sections only for the streams that the frontier names. A frontier also implies retired streams, and 18 of
+2,473 schedules reported a false mismatch.
+
+The part of a key that is in a cold file is sampled once a query or an update has loaded it. The total in the stub of a tally is compared only after such a load.
 
 ## What has no fix
 
@@ -31,4 +39,5 @@ This covers only a fault that yields another valid state. A checksum of each fin
 **Copies that outvote the correct state.** In run 1, the round is b, and replica C is corrupted to a. In run 2, the round is a, replica A is corrupted to b, and B loses its disk and
 copies A, as it also does in run 1. All three states are the same in both runs, and the correct value differs. So the loser of a vote keeps its data, and an operator decides.
 
-**Tests.** `disks/corrupt_memory_answers_under_load`.
+**Tests.** `disks/corrupt_memory_answers_under_load`, `disks/corrupt_open_key_answers_under_load`, `corrupt_store` in the simulator, and `samples_*` in the store.
+The mutations are `final_keys_are_not_sampled`, `open_keys_are_not_sampled` and `lacking_replica_starts_no_vote`.

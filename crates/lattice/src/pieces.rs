@@ -131,6 +131,11 @@ impl<T: Split> Splitter<T> {
         Splitter { value, cursor: Cursor::new(), is_finished: false, omissions }
     }
 
+    /// `value` is a set, a map or a tally. The pieces omit its elements whose hash is below `hash`.
+    pub fn start_at_hash(value: T, hash: u64) -> Splitter<T> {
+        Splitter { cursor: vec![Position { hash, index: 0 }], ..Splitter::new(value) }
+    }
+
     /// Appends the next piece to `output`, or returns `false` if none is left. There is at least one piece.
     ///
     /// A piece exceeds `size_limit` by at most one element, the members on its path and a few bytes for each level.

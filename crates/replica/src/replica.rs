@@ -39,9 +39,9 @@ use crate::recovery::cold_monitor::ColdMonitor;
 use crate::recovery::digest_check::DigestChecker;
 use crate::recovery::disk_losses::{DiskLossTracker, build_copy_report};
 use crate::recovery::divergence::DivergenceMonitor;
-use crate::recovery::final_key_check::FinalKeyChecker;
 use crate::recovery::loss_alarm::{LossReporter, check_lost_logs, check_restore_suspension, check_rollback};
 use crate::recovery::quarantine_cleaner::QuarantineCleaner;
+use crate::recovery::sample_check::SampleChecker;
 use crate::recovery::state_transfer_host::RepairHost;
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
@@ -83,7 +83,7 @@ pub struct Replica {
     reserved_tag: ReservedTagWriter,
     deltas: DeltaExchange,
     digest_checker: DigestChecker,
-    final_key_checker: FinalKeyChecker,
+    sample_checker: SampleChecker,
     arrivals: ArrivalTimes,
     postponed: PostponedMessages,
     next_timer_at: Micros,
@@ -129,7 +129,7 @@ impl Replica {
             genesis_confirmation: GenesisConfirmation::load(directory.clone())?,
             reserved_tag: ReservedTagWriter::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
-            final_key_checker: FinalKeyChecker::new(ChaCha8Rng::seed_from_u64(state.get_issuer())),
+            sample_checker: SampleChecker::new(ChaCha8Rng::seed_from_u64(state.get_issuer())),
             digest_checker: DigestChecker::new(
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
@@ -484,7 +484,7 @@ impl Replica {
 
     /// Returns how often a digest of the state or of a final key has differed from that of a peer.
     pub fn get_digest_mismatch_count(&self) -> u64 {
-        self.digest_checker.get_mismatch_count() + self.final_key_checker.get_mismatch_count()
+        self.digest_checker.get_mismatch_count() + self.sample_checker.get_mismatch_count()
     }
 
     fn dispatch_message(&mut self, source: ReplicaId, header: &MessageHeader<'_>, message: PeerMessage) {
@@ -565,9 +565,9 @@ impl Replica {
                     self.operations.handle_stream_report(state, reporter, id, &report, &pairs)
                 }
             }
-            PeerMessage::QueryFinalHashes(query) => query.send_reply(state, outbox, source),
-            PeerMessage::ReportFinalHashes { round_id, hashes } => {
-                self.final_key_checker.handle_report(source, round_id, hashes)
+            PeerMessage::VerifySamples(query) => self.sample_checker.handle_query(state.get_time(), source, query),
+            PeerMessage::ReportSampleVerdicts { round_id, verdicts } => {
+                self.sample_checker.handle_report(source, round_id, verdicts)
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
                 if !self.deltas.is_receiving() {
@@ -675,7 +675,7 @@ impl Replica {
         check_region_start(state, alarms);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
         self.digest_checker.run_timers(state, outbox, self.deltas.is_idle());
-        self.final_key_checker.run_timers(state, outbox, alarms, &mut self.digest_checker.divergence);
+        self.sample_checker.run_timers(state, outbox, alarms, &mut self.digest_checker.divergence);
         self.digest_checker.divergence.run_timers(state, alarms);
         // A replica that has caught up may be the second copy of batches that its disk had lost.
         if state.get_replicator().is_serving() && !std::mem::replace(&mut self.was_serving, true) {

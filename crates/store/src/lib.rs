@@ -44,6 +44,7 @@ pub use query::{FeedWait, KeyReport, KeyState, QueryBudget};
 pub use snapshot::column_merge::ColumnMerge;
 pub use snapshot::export::StoredKey;
 pub use snapshot::key_move::MoveCursor;
+pub use snapshot::key_samples::{KeySample, MAX_KEY_SAMPLE_COUNT};
 pub use snapshot::parallel_install::find_chunk_keyspace;
 pub use snapshot::scan::{ScanId, SnapshotSection, SnapshotShard, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};

@@ -1,7 +1,6 @@
 """A replica with a corrupt key that is not final stops answering while updates continue.
 
 Steps: those of `corrupt_memory_answers_under_load`, with a member of a set. With CONTROL=1, the record is not changed.
-Cause: such a key is comparable only at equal frontiers, after 2 s without updates.
 Promises: G9. Expected: eu-1 does not confirm a member that no client has added.
 
 Tags: wrong

@@ -28,7 +28,7 @@ const ALARM: &str = "state_diverged";
 /// The peers whose digests differ, and are not outvoted, with the logs that they had.
 type DisputingPeers = BTreeMap<ReplicaId, Option<LogId>>;
 
-/// The digests of the replicas that were idle at one position, or their hashes of one final key.
+/// The digests of the replicas that were idle at one position, or their verdicts on one `KeySample`.
 struct Comparison {
     position_hash: u128,
     own_digest: u128,
@@ -99,24 +99,26 @@ impl DivergenceMonitor {
         comparison.peer_digests.insert(peer, digest) != Some(digest)
     }
 
-    /// Compares the hashes of the final `key`. Returns whether that has to be repeated.
+    /// Counts the verdicts on the encoded `sample`. Returns whether that has to be repeated.
     ///
-    /// A key starts a vote only if this replica loses it, because a peer that has evicted the key abstains. It never ends a
-    /// vote on another key, or on the whole state.
-    pub fn record_key_votes(
+    /// A sample starts a vote only if this replica loses it, because a peer that has evicted the key abstains. It never ends a
+    /// vote on another sample, or on the whole state. An opposing verdict stays, since later updates can make any sample hold.
+    pub fn record_sample_votes(
         &mut self,
         state: &ReplicatedState,
-        key: &[u8],
-        own_hash: u64,
-        peer_hashes: impl Iterator<Item = (ReplicaId, u64)>,
+        sample: &[u8],
+        own_vote: bool,
+        peer_votes: impl Iterator<Item = (ReplicaId, bool)>,
     ) -> bool {
-        let position_hash = xxh3_128(key);
+        let position_hash = xxh3_128(sample);
         let previous =
             self.comparison.as_ref().filter(|previous| previous.position_hash == position_hash && self.is_vote_open());
+        let previous_votes = previous.into_iter().flat_map(|previous| previous.peer_digests.clone());
+        let opposing_votes = previous_votes.filter(|&(_, vote)| vote != u128::from(own_vote));
         let comparison = Comparison {
             position_hash,
-            own_digest: own_hash.into(),
-            peer_digests: peer_hashes.map(|(peer, hash)| (peer, hash.into())).collect(),
+            own_digest: own_vote.into(),
+            peer_digests: peer_votes.map(|(peer, vote)| (peer, vote.into())).chain(opposing_votes).collect(),
             vote_started_at: previous.map_or(state.get_time(), |previous| previous.vote_started_at),
             has_mismatch: true,
         };

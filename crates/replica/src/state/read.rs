@@ -32,6 +32,12 @@ impl ReplicatedState {
         self.get_table().covers_session_position(stream, sequence) || is_empty_drained_stream(self, stream)
     }
 
+    /// Whether the store has both sections of every batch that the `frontier` of a session token covers or implies.
+    pub fn has_joined_frontier(&self, frontier: &Frontier) -> bool {
+        frontier.get_positions().iter().all(|&position| self.covers_position(position))
+            && !self.bulk.has_section_within(frontier)
+    }
+
     /// Returns the results of a prefix of a client's queries. `watches` receives what the first undecided one waits for.
     pub fn evaluate_queries(
         &mut self,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
-use crate::recovery::final_key_check::FinalHashQuery;
+use crate::recovery::sample_check::SampleQuery;
 use crate::updates::open_requests::RequestKind;
 use crate::wire::encoding::encode_with_prefix;
 
@@ -196,11 +196,11 @@ pub(crate) enum PeerMessage {
         is_copied: bool,
     },
     /// Since wire version 6.
-    QueryFinalHashes(FinalHashQuery),
-    /// Has `Store::find_final_hash` of each key of the query.
-    ReportFinalHashes {
+    VerifySamples(SampleQuery),
+    /// Has `Store::verify_sample` of each sample of the query.
+    ReportSampleVerdicts {
         round_id: u64,
-        hashes: Vec<Option<u64>>,
+        verdicts: Vec<Option<bool>>,
     },
 }
 

@@ -2,9 +2,9 @@
 
 pub(crate) mod column_merge;
 pub(crate) mod export;
-mod final_hashes;
 mod install;
 pub(crate) mod key_move;
+pub(crate) mod key_samples;
 pub(crate) mod parallel_install;
 mod restore;
 pub(crate) mod scan;

@@ -1,6 +1,6 @@
 //! Corrupt payloads and chunks give an error or some valid state, and never a panic.
 
-use latchdb_command::{RegionId, RegionSet};
+use latchdb_command::{Operation, RegionId, RegionSet};
 use latchdb_encoding::put_varint;
 use latchdb_store::UpdateBatch;
 use proptest::prelude::*;
@@ -66,6 +66,17 @@ proptest! {
     }
 
     #[test]
+    fn samples_hold_after_further_updates(updates in [(); 2].map(|()| prop::collection::vec(generate_update(), 1..30))) {
+        let mut replica = Replica::new(0);
+        let (batch, _) = replica.prepare_batch(&updates[0], 2);
+        let (concurrent_batch, _) = Replica::new(0).prepare_batch(&updates[1], 1);
+        replica.apply_batches([&batch]);
+        let samples = replica.sample_keys(create_bit_source());
+        replica.apply_batches([&concurrent_batch]);
+        samples.iter().for_each(|sample| assert_eq!(replica.verify_sample(sample), Some(true), "{sample:?}"));
+    }
+
+    #[test]
     fn survives_corrupt_chunk(
         updates in prop::collection::vec(generate_update(), 1..30),
         mutations in generate_mutations(),
@@ -81,6 +92,39 @@ proptest! {
             }
         }
     }
+}
+
+fn create_bit_source() -> impl FnMut() -> u64 {
+    let mut counter = 0u64;
+    move || {
+        counter += 1;
+        xxhash_rust::xxh3::xxh3_64(&counter.to_le_bytes())
+    }
+}
+
+#[test]
+fn samples_of_a_final_key_do_not_hold_at_a_greater_value() {
+    let (mut sampler, mut peer) = (Replica::new(0), Replica::new(0));
+    peer.commit_update("prizes:a", create_tally("extra"), 1);
+    peer.apply_batches([&sampler.commit_update("prizes:a", Operation::Seal, 2)]);
+    [&mut sampler, &mut peer].into_iter().for_each(|replica| replica.finalize_keys(2));
+    let samples = sampler.sample_keys(create_bit_source());
+    assert!(samples.iter().any(|sample| peer.verify_sample(sample) == Some(false)), "{samples:?}");
+}
+
+#[test]
+fn samples_find_one_extra_member_of_a_large_set() {
+    let create_addition =
+        |index| create_update("friends:a", Operation::Add { member: format!("member-{index}").leak().as_bytes() });
+    let (mut sampler, mut peer, mut draw_bits) = (Replica::new(0), Replica::new(0), create_bit_source());
+    peer.apply_batches([&sampler.commit_updates(&Vec::from_iter((1..5000).map(create_addition)), 1)]);
+    let mut count_mismatches = |sampler: &Replica| {
+        let samples = (0..500).flat_map(|_| sampler.sample_keys(&mut draw_bits));
+        samples.filter(|sample| peer.verify_sample(sample) != Some(true)).count()
+    };
+    assert_eq!(count_mismatches(&sampler), 0);
+    sampler.commit_updates(&[create_addition(0)], 2);
+    assert!(count_mismatches(&sampler) > 0);
 }
 
 #[test]

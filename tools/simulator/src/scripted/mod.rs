@@ -8,6 +8,7 @@ mod checkpoints;
 mod closed_streams;
 mod closing;
 mod cold_data;
+mod corrupt_store;
 mod corruption;
 mod counters;
 mod delta_snapshot_shards;
