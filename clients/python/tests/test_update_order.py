@@ -78,8 +78,11 @@ def test_seal_is_not_sent_while_an_earlier_update_of_its_key_is_unknown() -> Non
     assert transport.requests == [build_request(updates[0], updates[3]), build_request(updates[0])]
 
 
-def test_seal_is_not_sent_after_an_unknown_increment_has_expired() -> None:
-    errors: list[dict[int, latchdb.CommandError]] = [{0: UNKNOWN}, {0: latchdb.ExpiredError("scripted")}, {}]
+@pytest.mark.parametrize("error_type", [latchdb.ExpiredError, latchdb.InvalidRequestError, latchdb.NoPermissionError])
+def test_seal_is_not_sent_after_an_unknown_update_has_failed_permanently(
+    error_type: type[latchdb.CommandError],
+) -> None:
+    errors: list[dict[int, latchdb.CommandError]] = [{0: UNKNOWN}, {0: error_type("scripted")}, {}]
     transport = ScriptedTransport(errors.__getitem__)
     increment = latchdb.Increment("shots:a", dot=latchdb.Dot(latchdb.Writer(1, "eu"), 1))
     expected = {0: latchdb.UnknownOutcomeError, 1: latchdb.RefusedError}

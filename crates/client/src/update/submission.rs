@@ -40,9 +40,10 @@ impl ItemStatus {
         matches!(self, ItemStatus::Failed(error) if error.is_awaiting_finality())
     }
 
-    /// `EXPIRED` is permanent for a dot, but the caller may still have to repeat its increment with another one.
-    fn blocks_seal(&self) -> bool {
-        self.is_retryable() || matches!(self, ItemStatus::Failed(error) if error.code == ErrorCode::Expired)
+    /// A permanent error can leave the outcome unknown. After `EXPIRED`, the caller may repeat the increment with another dot.
+    fn blocks_seal(&self, may_have_effect: bool) -> bool {
+        let is_unsettled = |code| code == ErrorCode::Expired || may_have_effect && code != ErrorCode::Sealed;
+        self.is_retryable() || matches!(self, ItemStatus::Failed(error) if is_unsettled(error.code))
     }
 
     fn is_retryable(&self) -> bool {
@@ -224,7 +225,9 @@ impl Submission {
         self.late_fills.retain(
             |&index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
         );
-        self.held_indexes = self.order.list_held_indexes(|index| self.statuses[index].blocks_seal());
+        self.held_indexes = self
+            .order
+            .list_held_indexes(|index| self.statuses[index].blocks_seal(self.histories[index].may_have_effect));
     }
 
     /// Gives a dot of a current writer of `route` to every retryable increment that has had no effect.

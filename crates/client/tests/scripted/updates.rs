@@ -256,16 +256,18 @@ fn list_operations(replica: &MockReplica) -> Vec<Vec<String>> {
 }
 
 #[tokio::test]
-async fn seal_is_not_sent_after_an_unknown_increment_has_expired() {
-    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
-    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
-    replicas[1].set_reaction(fail_with(ErrorCode::Expired));
-    let mut batch = build_increments(&["shots:a"]);
-    batch.push(&Update { key: b"shots:a", path: Path::ROOT, operation: Operation::Seal }).unwrap();
-    let outcome = connect_client(&replicas, |_| {}).await.submit_updates(batch).await;
-    let failures = outcome.get_failures().iter().map(|failure| (failure.is_unknown, failure.error.code));
-    assert_eq!(Vec::from_iter(failures), [(true, ErrorCode::Expired), (false, ErrorCode::Refused)]);
-    assert_eq!(Vec::from_iter(replicas.iter().map(list_operations)), [[["Increment"]]; 2]);
+async fn seal_is_not_sent_after_an_unknown_update_has_failed_permanently() {
+    for code in [ErrorCode::Expired, ErrorCode::Malformed, ErrorCode::WrongType] {
+        let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+        replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+        replicas[1].set_reaction(fail_with(code));
+        let mut batch = build_increments(&["shots:a"]);
+        batch.push(&Update { key: b"shots:a", path: Path::ROOT, operation: Operation::Seal }).unwrap();
+        let outcome = connect_client(&replicas, |_| {}).await.submit_updates(batch).await;
+        let failures = outcome.get_failures().iter().map(|failure| (failure.is_unknown, failure.error.code));
+        assert_eq!(Vec::from_iter(failures), [(true, code), (false, ErrorCode::Refused)]);
+        assert_eq!(Vec::from_iter(replicas.iter().map(list_operations)), [[["Increment"]]; 2]);
+    }
 }
 
 #[tokio::test]

@@ -105,10 +105,12 @@ class UpdateItem:
         return self.get_key().partition(b":")[0]
 
     def is_held(self) -> bool:
-        # `EXPIRED` is permanent for a dot, but the caller may still have to repeat its increment with another one.
-        return not self.is_finished and any(
-            not item.is_finished or isinstance(item.error, ExpiredError) for item in self.predecessors
-        )
+        return not self.is_finished and not all(item.is_settled() for item in self.predecessors)
+
+    def is_settled(self) -> bool:
+        """A permanent error can leave the outcome unknown. After `EXPIRED`, the caller may repeat it with another dot."""
+        is_unknown = self.may_have_effect and not isinstance(self.error, SealedError | None)
+        return self.is_finished and not is_unknown and not isinstance(self.error, ExpiredError)
 
     def is_sendable(self, region: str) -> bool:
         return not self.is_finished and (self.dot is None or self.dot.writer.region in (region, ANY_REGION))
