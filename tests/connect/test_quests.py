@@ -13,11 +13,13 @@ import latchdb
 
 
 @pytest.fixture
-def rotate_quests(run_schema_command, tmp_path):
-    def run_rotation(time, *arguments, text=QUESTS, year=2025):
+def rotate_quests(cluster, run_schema_command, tmp_path):
+    def run_rotation(time, *arguments, text=QUESTS, year=2025, witness_index=1):
         """Returns the labels of the keyspaces that exist afterwards."""
         (tmp_path / "quests.toml").write_text(text)
         options = ["--period=day", "--grace-hours=48", f"--time={year}-01-{time}:00Z", *arguments]
+        if witness_index is not None:
+            options.append(f"--witness-address={cluster.list_addresses()[witness_index]}")
         run_schema_command("rotate", str(tmp_path / "quests.toml"), *options)
         return re.findall(r"\[keyspaces\.quests_2025-01-(\d+)\]", run_schema_command("show"))
 
@@ -41,6 +43,14 @@ def test_period_is_retired_only_after_its_grace_period_and_payouts(client, webho
     wait_until_handled(client, "quest_2025-01-14")
     assert webhook.list_keys() == ["quests_2025-01-09:ada", "quests_2025-01-14:ada"]
     wait_until(lambda: connector.get_metric("active_triggers") == 3, "the readers of retired triggers have stopped")
+
+
+def test_retirement_needs_the_clocks_of_two_failure_groups(rotate_quests):
+    rotate_quests("09T12:00")
+    for witness_index, message in [(None, "pass --witness-address"), (0, "expected another one")]:
+        with pytest.raises(RuntimeError, match=message):
+            rotate_quests("12T12:00", "--allow-gap", witness_index=witness_index)
+    assert rotate_quests("12T12:00", "--dry-run") == ["09", "10", "12", "13"]
 
 
 def test_future_time_retires_no_period_early(rotate_quests, run_schema_command):

@@ -215,9 +215,9 @@ pub struct Status {
     pub closed_key_count: u64,
     /// How long ago the oldest key closed that is not yet final.
     pub seal_wait_ms: u64,
-    /// The cluster's clock, since the Unix epoch. It starts at the median of the wall clocks, and ignores their jumps.
+    /// The time of this replica's machine since the Unix epoch: its wall clock at the start, plus its monotonic clock.
     #[serde(default)]
-    pub cluster_time_ms: u64,
+    pub wall_time_ms: u64,
     pub waiting_request_count: u64,
     pub writer_count: u64,
     pub frontier_stream_count: u64,

@@ -1,5 +1,6 @@
 //! `latchdb schema rotate`: creates the keyspaces of this period and the next, and retires those of past periods.
 
+mod clocks;
 mod period;
 
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, TimeDelta, Utc};
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_schema::Schema;
 
+use self::clocks::fetch_earliest_time;
 use self::period::{PeriodLength, YEARS};
 use crate::connection::{Connection, ConnectionArguments, build_response_error};
 use crate::schema::read_schema_file;
@@ -26,6 +28,9 @@ pub struct Arguments {
     /// Irreversibly retire a keyspace this long after its period, once its events are acknowledged.
     #[arg(long, value_name = "HOURS")]
     grace_hours: u16,
+    /// A replica of another failure group than that of --address. A retirement needs the clocks of both.
+    #[arg(long, value_name = "HOST:PORT")]
+    witness_address: Option<String>,
     /// Use this time instead of the clock, as in 2027-01-31T12:00:00Z. A future time retires nothing early.
     #[arg(long)]
     time: Option<DateTime<Utc>>,
@@ -77,23 +82,17 @@ fn list_periods(schema: &Schema, templates: &[NameTemplate], period: PeriodLengt
         .collect()
 }
 
-fn fetch_cluster_time(connection: &Connection) -> anyhow::Result<DateTime<Utc>> {
-    let time_ms = connection.get_status()?.cluster_time_ms;
-    ensure!(time_ms > 0, "the replica's status has no cluster_time_ms: finish the upgrade first");
-    DateTime::from_timestamp_millis(time_ms.try_into()?)
-        .with_context(|| format!("cluster_time_ms {time_ms} is invalid"))
-}
-
-pub fn run_command(connection: &ConnectionArguments, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { file, period, grace_hours, time, allow_gap, dry_run } = arguments;
+pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { file, period, grace_hours, witness_address, time, allow_gap, dry_run } = arguments;
     let text = read_schema_file(&file)?;
     let templates = parse_name_templates(&text).with_context(|| format!("{file:?} is invalid"))?;
     let now = time.unwrap_or_else(Utc::now);
     ensure!(YEARS.contains(&now.year()), "the time is {now}: expected a year in {YEARS:?}");
-    let connection = connection.open_connection()?;
-    // A retirement is irreversible, so the clocks of this machine and of the cluster must both allow it.
-    let retirement_limit =
-        now.min(Utc::now()).min(fetch_cluster_time(&connection)?) - TimeDelta::hours(grace_hours.into());
+    let connection = connection_arguments.open_connection()?;
+    let witness =
+        witness_address.map(|address| connection_arguments.open_connection_to_address(&address)).transpose()?;
+    let replica_time = fetch_earliest_time(&connection, witness.as_ref())?;
+    let retirement_limit = now.min(Utc::now()).min(replica_time) - TimeDelta::hours(grace_hours.into());
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
 
     let keyspaces = list_periods(&connection.fetch_schema()?, &templates, period);
@@ -124,6 +123,10 @@ pub fn run_command(connection: &ConnectionArguments, arguments: Arguments) -> an
 
     let mut failure_count = 0;
     for (name, _) in keyspaces.iter().filter(|&&(_, start_date)| is_past_grace(period.compute_end_date(start_date))) {
+        ensure!(
+            witness.is_some(),
+            "the new periods exist, but keyspace {name:?} is not retired: pass --witness-address to confirm the time"
+        );
         change_count += 1;
         let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
         if dry_run {

@@ -10,7 +10,11 @@ impl ReplicatedState {
     pub fn set_time(&mut self, now: Micros) {
         self.now = self.now.max(now);
         self.replicator.set_time(now);
-        self.store.set_wall_clock(self.now.wrapping_add(self.wall_clock_offset));
+        self.store.set_wall_clock(self.read_wall_clock());
+    }
+
+    pub fn read_wall_clock(&self) -> Micros {
+        self.now.wrapping_add(self.wall_clock_offset)
     }
 
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
