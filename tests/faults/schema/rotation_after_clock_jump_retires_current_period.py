@@ -26,6 +26,7 @@ def check_rotation(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu", schema='keyspaces.wins.type = "tally"')
     template_path = cluster.write_file("quests.toml", '[keyspaces."quests_{period}"]\ntype = "tally"')
     arguments = ["schema", "rotate", template_path, "--period=day", "--grace-hours=24"]
+    arguments.append(f"--witness-address={cluster.get_address('eu-2')}")
     cluster.run_latchdb(*arguments, at="eu-1")
     key = min(re.findall(r"quests_[\d-]+", cluster.run_latchdb("schema", "show", at="eu-1"))) + ":ada"
     cluster.write_updates("eu-1", ("TALLY", key, "match-1"))
@@ -34,8 +35,8 @@ def check_rotation(cluster: Cluster) -> Verdict:
         with fault_path.open("r+b") as file:
             file.write(struct.pack("4q", 0, 0, offset_seconds, 0 if IS_CONTROL else 1000 * offset_seconds))
         time.sleep(1)
-        command = [BINARY, *arguments, f"--address={cluster.get_address('eu-2')}"]
-        subprocess.run(command, env=cluster.environment | {"FAULT_FILE": str(fault_path)}, check=False)
+        command = [BINARY, *arguments, f"--address={cluster.get_address('eu-1')}"]
+        subprocess.run(command, env=cluster.environment | {"FAULT_FILE": str(fault_path)}, check=True)
     reply = cluster.execute_command("eu-2", "ATLEAST", key, 1)
     return Verdict(reply == 1, f"expected 1 for {key}, got {reply}")
 
