@@ -567,6 +567,7 @@ A file in this directory records one design decision: the problem, each option w
 - [activation_during_schema_change_counts_removed_voters](bugs/activation_during_schema_change_counts_removed_voters.md)
 - [backup_after_upgrade_needs_every_replica](bugs/backup_after_upgrade_needs_every_replica.md)
 - [downgrade_during_activation](bugs/downgrade_during_activation.md)
+- [first_member_crash_keeps_removed_voters](bugs/first_member_crash_keeps_removed_voters.md)
 - [migration_accepts_foreign_files](bugs/migration_accepts_foreign_files.md)
 - [migration_accepts_later_foreign_segment](bugs/migration_accepts_later_foreign_segment.md)
 - [previous_release_rejects_new_permit](bugs/previous_release_rejects_new_permit.md)
