@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::CommandError;
 use crate::explanation::Explanation;
+use crate::shards::{ShardAssignment, ShardListing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "snake_case")]
@@ -26,6 +27,8 @@ pub enum AdminRequest {
     CreateSpanningWriter,
     /// Returns `Origins`.
     ListOrigins,
+    /// Returns `Shards`. It fails in a deployment with one shard.
+    ListShards,
     /// Returns `Schema`.
     GetSchema,
     /// Adds the keyspaces, triggers and groups of the TOML text `schema` that do not exist yet. Returns `Done`.
@@ -103,6 +106,7 @@ pub enum AdminResponse {
     },
     /// The names of the replicas of this region that own streams, first the one that logs this replica's updates.
     Origins(Vec<String>),
+    Shards(ShardListing),
     /// The current schema as TOML.
     Schema(String),
     /// One line for each change that took effect.
@@ -159,6 +163,9 @@ pub struct MemberDefinition {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub cluster_id: String,
+    /// `None` in a deployment with one shard. Every other field concerns this shard only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard: Option<ShardAssignment>,
     pub name: String,
     pub region: String,
     pub failure_group: String,

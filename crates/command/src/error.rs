@@ -36,6 +36,10 @@ pub enum ErrorCode {
     Expired,
     /// The dot of an increment has counted, but it is no longer known for which key, path and amount.
     Duplicate,
+    /// The key belongs to another shard. The message is its slot and the `host:port` of a replica, as in Redis Cluster.
+    Moved,
+    /// The keys of one command belong to several shards.
+    CrossSlot,
 }
 
 impl ErrorCode {

@@ -45,6 +45,7 @@ pub enum ReasonCode {
     ConnectionLimit,
     EarlierUpdate,
     AwaitingFinality,
+    ShardUnavailable,
 }
 
 impl ReasonCode {

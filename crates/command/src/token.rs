@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_TOKEN_STREAMS, MAX_TOKEN_TEXT_BYTES};
 use crate::{ClusterId, CommandError, Frontier, StreamId, quote_bytes};
 
-const TEXT_VERSION: u8 = 1;
+pub(crate) const TEXT_VERSION: u8 = 1;
 
 /// A lower bound on the state that may answer a session's next query.
 ///
@@ -81,27 +81,40 @@ impl SessionToken {
     pub fn format_text(&self) -> String {
         let mut bytes = vec![TEXT_VERSION];
         self.encode(&mut bytes);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        URL_SAFE_NO_PAD.encode(bytes)
+        encode_text(bytes)
     }
 
     /// Parses the output of `format_text`.
     pub fn parse_text(text: impl AsRef<[u8]>) -> Result<SessionToken, CommandError> {
-        let text = text.as_ref();
-        let build_error =
-            |reason: &str| CommandError::new_malformed(format!("session token {} {reason}", quote_bytes(text)));
-        if text.len() > MAX_TOKEN_TEXT_BYTES {
-            return Err(build_error(&format!("exceeds the limit of {MAX_TOKEN_TEXT_BYTES} bytes")));
-        }
-        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| build_error("is not unpadded base64url"))?;
-        let (content, _) = bytes
-            .split_last_chunk::<4>()
-            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
-            .ok_or_else(|| build_error("is truncated or altered: checksum mismatch"))?;
-        let mut reader = Reader::new(content);
-        if reader.read_byte() != Some(TEXT_VERSION) {
-            return Err(build_error(&format!("has an unsupported version: expected {TEXT_VERSION}")));
-        }
-        SessionToken::decode(&mut reader).filter(|_| reader.is_empty()).ok_or_else(|| build_error("is malformed"))
+        decode_text(text.as_ref(), TEXT_VERSION, |_, reader| SessionToken::decode(reader))
     }
+}
+
+/// `bytes` starts with the version.
+pub(crate) fn encode_text(mut bytes: Vec<u8>) -> String {
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    URL_SAFE_NO_PAD.encode(bytes)
+}
+
+/// The inverse of `encode_text`. `decode_content` gets the version, and must read all that follows it.
+pub(crate) fn decode_text<T>(
+    text: &[u8],
+    max_version: u8,
+    decode_content: impl FnOnce(u8, &mut Reader<'_>) -> Option<T>,
+) -> Result<T, CommandError> {
+    let build_error =
+        |reason: &str| CommandError::new_malformed(format!("session token {} {reason}", quote_bytes(text)));
+    if text.len() > MAX_TOKEN_TEXT_BYTES {
+        return Err(build_error(&format!("exceeds the limit of {MAX_TOKEN_TEXT_BYTES} bytes")));
+    }
+    let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| build_error("is not unpadded base64url"))?;
+    let (content, _) = bytes
+        .split_last_chunk::<4>()
+        .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
+        .ok_or_else(|| build_error("is truncated or altered: checksum mismatch"))?;
+    let mut reader = Reader::new(content);
+    let Some(version) = reader.read_byte().filter(|version| (TEXT_VERSION..=max_version).contains(version)) else {
+        return Err(build_error(&format!("has an unsupported version: expected at most {max_version}")));
+    };
+    decode_content(version, &mut reader).filter(|_| reader.is_empty()).ok_or_else(|| build_error("is malformed"))
 }

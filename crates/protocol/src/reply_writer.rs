@@ -180,10 +180,11 @@ impl<'a> ReplyWriter<'a> {
     /// Writes the reply to `HELLO`: the fields that Redis sends, then the replica's identity.
     pub fn write_hello(&mut self, connection_id: u64, identity: &ReplicaIdentity) {
         let cluster_id = identity.cluster_id.to_string();
-        let text_fields = [
+        let shard = identity.shard.map(|(index, count)| (index.to_string(), count.to_string()));
+        let mut text_fields = vec![
             ("server", "latchdb"),
             ("version", env!("CARGO_PKG_VERSION")),
-            ("mode", "standalone"),
+            ("mode", if shard.is_some() { "cluster" } else { "standalone" }),
             ("role", "master"),
             ("cluster_id", &cluster_id),
             ("replica", &identity.name),
@@ -191,6 +192,9 @@ impl<'a> ReplyWriter<'a> {
             ("failure_group", &identity.failure_group),
             ("update_tokens", if identity.accepts_update_tokens { "yes" } else { "no" }),
         ];
+        if let Some((index, count)) = &shard {
+            text_fields.extend([("shard", index.as_str()), ("shard_count", count)]);
+        }
         let version_number = if self.version == RespVersion::Resp2 { 2 } else { 3 };
         let integer_fields = [("proto", version_number), ("id", connection_id as i64)];
         self.write_map_header(text_fields.len() + integer_fields.len() + 1);

@@ -149,6 +149,7 @@ fn hello_carries_the_identity_in_both_versions() {
         name,
         region,
         failure_group,
+        shard: None,
         accepts_update_tokens: true,
     };
     for version in [RespVersion::Resp2, RespVersion::Resp3] {

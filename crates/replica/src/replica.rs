@@ -374,6 +374,8 @@ impl Replica {
             AdminRequest::CreateSpanningWriter => {
                 return self.updates.writer_issuer.submit_spanning_request(state, outbox, id);
             }
+            // The server answers it in a deployment with shards.
+            AdminRequest::ListShards => Err(CommandError::new_malformed("this cluster has no shards")),
             AdminRequest::ListOrigins => {
                 let origins = state.get_replicator().list_origins().into_iter();
                 Ok(AdminResponse::Origins(origins.map(|origin| state.get_member_name(origin).to_owned()).collect()))

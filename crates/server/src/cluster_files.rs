@@ -80,7 +80,8 @@ mod tests {
 
     #[test]
     fn accepts_only_join_catalog_of_its_genesis() {
-        let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 2, members: vec![], schema: String::new() };
+        let genesis =
+            Genesis { cluster_id: ClusterId(1), event_seed: 2, members: vec![], schema: String::new(), shard: None };
         let read_catalog = |storage_version, contents: &[u8]| {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, contents).unwrap();

@@ -160,6 +160,7 @@ impl Server {
             name: config.name.clone(),
             region,
             failure_group,
+            shard: None,
             accepts_update_tokens: true,
         };
         let gateway = Arc::new(Gateway::new(identity, engine, security, metrics));

@@ -49,7 +49,7 @@ fn describe_member(index: u16) -> MemberDefinition {
 
 fn build_genesis() -> Genesis {
     let members = (0..REPLICA_COUNT).map(describe_member).collect();
-    Genesis { cluster_id: CLUSTER_ID, event_seed: 22, members, schema: SCHEMA.to_owned() }
+    Genesis { cluster_id: CLUSTER_ID, event_seed: 22, members, schema: SCHEMA.to_owned(), shard: None }
 }
 
 pub(crate) fn create_disk(index: u16) -> Arc<MemoryFileSystem> {

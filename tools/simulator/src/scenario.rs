@@ -160,7 +160,7 @@ impl Scenario {
         let mut scenario = Scenario {
             run_seed,
             settings,
-            genesis: Genesis { cluster_id, event_seed: random.draw_u64(), members, schema },
+            genesis: Genesis { cluster_id, event_seed: random.draw_u64(), members, schema, shard: None },
             keyspaces,
             clients: ClientOptions {
                 client_count: random.draw_range(2..=4) as usize,

@@ -67,6 +67,7 @@ impl MockReplica {
         let address = listener.local_addr().unwrap().to_string();
         let parts: Vec<&str> = name.split('-').collect();
         let identity = ReplicaIdentity {
+            shard: None,
             accepts_update_tokens: true,
             cluster_id: ClusterId(1),
             name: name.into(),

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
+use latchdb_command::shards::ShardAssignment;
 use latchdb_command::{ClusterId, Frontier, RegionId, Timestamp};
 use latchdb_schema::SchemaChange;
 use latchdb_state_transfer::SnapshotPosition;
@@ -97,7 +98,13 @@ impl BackupHeader {
     }
 
     pub(super) fn encode(&self) -> Bytes {
-        encode_value(&(BACKUP_VERSION, self, self.has_complete_spanning_keyspaces))
+        let header = encode_value(&(BACKUP_VERSION, self, self.has_complete_spanning_keyspaces));
+        [&header[..], &self.genesis.encode_shard()].concat().into()
+    }
+
+    /// Returns the shard whose keys the backup has, or `None` if its deployment had one shard.
+    pub fn get_shard(&self) -> Option<&ShardAssignment> {
+        self.genesis.shard.as_ref()
     }
 
     pub fn decode(chunk: &[u8]) -> Result<BackupHeader, StartError> {
@@ -106,7 +113,13 @@ impl BackupHeader {
             (BACKUP_VERSION, remainder) => {
                 let (_, changes) = postcard::take_from_bytes::<Genesis>(remainder).map_err(describe_error)?;
                 check_encoded_changes(changes, WireVersions::SUPPORTED)?;
-                let (header, flags) = postcard::take_from_bytes(remainder).map_err(describe_error)?;
+                let (mut header, flags): (BackupHeader, _) =
+                    postcard::take_from_bytes(remainder).map_err(describe_error)?;
+                if let [_, shard @ ..] = flags
+                    && !shard.is_empty()
+                {
+                    header.genesis.shard = Some(postcard::from_bytes(shard).map_err(describe_error)?);
+                }
                 Ok(BackupHeader { has_complete_spanning_keyspaces: postcard::from_bytes(flags) == Ok(true), ..header })
             }
             (1, remainder) => {
@@ -151,7 +164,7 @@ impl BackupHeader {
                 }));
             }
         }
-        let genesis = Genesis { cluster_id, members, ..self.genesis.clone() };
+        let genesis = Genesis { cluster_id, members, shard: None, ..self.genesis.clone() };
         Catalog::load_genesis(&genesis)?;
         Ok(genesis)
     }

@@ -1,10 +1,12 @@
 //! What initialization fixes for a cluster.
 
 use latchdb_command::admin::MemberDefinition;
+use latchdb_command::shards::ShardAssignment;
 use latchdb_command::{ClusterId, SPANNING_REGION_NAME, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
+use crate::wire::encoding::encode_value;
 use crate::wire::version::WireVersions;
 
 /// The first line of `Genesis::schema` in a cluster whose initial keyspaces hash event IDs with SipHash. The catalog
@@ -21,6 +23,9 @@ pub struct Genesis {
     pub members: Vec<MemberDefinition>,
     /// The initial schema as TOML. Read it with `get_schema_text`.
     pub schema: String,
+    /// `None` in a deployment with one shard. It is stored separately, so that the encoding of the other fields stays that of 0.3.0.
+    #[serde(skip)]
+    pub shard: Option<ShardAssignment>,
 }
 
 /// Ends the schema of a cluster that was created with spanning members. A restore keeps the schema and replaces the members,
@@ -28,6 +33,11 @@ pub struct Genesis {
 const SPANNING_DEFAULT_LINE: &str = "\n# latchdb: created with spanning members\n";
 
 impl Genesis {
+    /// Returns the suffix that `shard` adds to the input of each hash of a genesis. It is empty without shards.
+    pub fn encode_shard(&self) -> Vec<u8> {
+        self.shard.as_ref().map_or_else(Vec::new, |shard| encode_value(shard).into())
+    }
+
     /// Call it once, for a new cluster.
     pub fn record_spanning_default(&mut self) {
         if self.members.iter().any(|member| member.region == SPANNING_REGION_NAME) {

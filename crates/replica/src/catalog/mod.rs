@@ -565,8 +565,13 @@ mod tests {
             peer_address: format!("eu-{index}.invalid:1"),
         };
         let members = Vec::from_iter((0..3).map(define_member));
-        let genesis =
-            Genesis { cluster_id: latchdb_command::ClusterId(1), event_seed: 1, members, schema: String::new() };
+        let genesis = Genesis {
+            cluster_id: latchdb_command::ClusterId(1),
+            event_seed: 1,
+            members,
+            schema: String::new(),
+            shard: None,
+        };
         let (mut catalog, _, mut store) = Catalog::load_genesis(&genesis).unwrap();
         let change = CatalogChange::BeginVoterChange { region: RegionId(0), voters: [2, 1, 0].map(ReplicaId).to_vec() };
         for change in [CatalogChange::ActivateWireVersion(VOTERS_WIRE_VERSION), change] {

@@ -30,7 +30,8 @@ pub fn derive_owner(genesis: &Genesis, name: &str) -> Owner {
     // Every data file stores this hash, so its input must never change. No data depends on the addresses.
     let members =
         Vec::from_iter(genesis.members.iter().map(|member| (&member.name, &member.region, &member.failure_group)));
-    let genesis_hash = xxh3_64(&encode_value(&(genesis.event_seed, members, &genesis.schema)));
+    let input = encode_value(&(genesis.event_seed, members, &genesis.schema));
+    let genesis_hash = xxh3_64(&[&input[..], &genesis.encode_shard()].concat());
     Owner { cluster_id: genesis.cluster_id.0, genesis_hash, replica_name: name.to_owned() }
 }
 
@@ -110,7 +111,7 @@ mod tests {
     fn genesis_hash_has_the_documented_input() {
         let [name, region, failure_group, peer_address] = ["n", "r", "g", "host:1"].map(str::to_owned);
         let members = vec![MemberDefinition { name, region, failure_group, peer_address }];
-        let genesis = Genesis { cluster_id: ClusterId(5), event_seed: 7, members, schema: "s".into() };
+        let genesis = Genesis { cluster_id: ClusterId(5), event_seed: 7, members, schema: "s".into(), shard: None };
         assert_eq!(derive_owner(&genesis, "n").genesis_hash, xxh3_64(b"\x07\x01\x01n\x01r\x01g\x01s"));
     }
 }

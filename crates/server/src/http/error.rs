@@ -75,7 +75,10 @@ pub(super) fn add_item_context(field: &str, index: usize, error: CommandError) -
 
 pub(super) fn get_status_code(code: ErrorCode) -> StatusCode {
     match code {
-        ErrorCode::Malformed | ErrorCode::NoSession | ErrorCode::WrongType => StatusCode::BAD_REQUEST,
+        ErrorCode::Malformed | ErrorCode::NoSession | ErrorCode::WrongType | ErrorCode::CrossSlot => {
+            StatusCode::BAD_REQUEST
+        }
+        ErrorCode::Moved => StatusCode::MISDIRECTED_REQUEST,
         ErrorCode::NoAuth => StatusCode::UNAUTHORIZED,
         ErrorCode::NoPerm => StatusCode::FORBIDDEN,
         ErrorCode::Never | ErrorCode::Sealed | ErrorCode::Conflict | ErrorCode::WrongRegion | ErrorCode::Duplicate => {

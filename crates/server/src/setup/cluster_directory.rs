@@ -90,6 +90,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
         cluster_id: ClusterId(rand::random_range(1..=u64::MAX)),
         event_seed: rand::random(),
         members: topology.replicas.iter().map(TopologyReplica::to_member).collect(),
+        shard: None,
         schema,
     };
     let initial_catalog = match &backup_file {

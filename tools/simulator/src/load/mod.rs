@@ -158,7 +158,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
     settings.replication.cache_bytes_per_region = usize::from(options.cache_mib) << 20;
     settings.replication.origins_per_failure_group = options.origins_per_failure_group;
     settings.log_segment_bytes = 256 << 10;
-    let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema };
+    let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema, shard: None };
     let mut cluster = Cluster::new(random, genesis, settings, false);
     cluster.max_turn_delay = 200;
     cluster.processor_model = Some(ProcessorModel {

@@ -44,7 +44,7 @@ impl Script {
     pub fn new(seed: u64, members: Vec<MemberDefinition>, schema: String, settings: &Settings) -> Script {
         let settings =
             Settings { log_segment_bytes: MAX_SEGMENT_BYTES.min(settings.log_segment_bytes), ..settings.clone() };
-        let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema };
+        let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema, shard: None };
         let cluster = Cluster::new(Random::new(seed), genesis, settings, false);
         Script { cluster, replies: BTreeMap::new(), key_count: 0 }
     }
