@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
+use latchdb_store::{DecodeError, Epoch, ParallelInstall, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
 use latchdb_stream::{Membership, StreamTable};
 
 use crate::message::DeltaMessage;
@@ -40,13 +40,7 @@ pub trait Host {
     /// Joins `chunk`, with the counter columns and dots of the regions `adopted`, which is empty unless `is_installing`.
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
     /// See `Store::install_in_parallel`.
-    fn install_in_parallel(
-        &mut self,
-        chunks: &[&[u8]],
-        keyspace_index: u32,
-        keyspace_chunks: &[&[u8]],
-        adopted: RegionSet,
-    ) -> Result<(), DecodeError>;
+    fn install_in_parallel(&mut self, work: &ParallelInstall<'_>, adopted: RegionSet) -> Result<(), DecodeError>;
     /// Adopts the stream positions of the regions `adopted`.
     fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet);
     /// `destinations` may be empty.

@@ -1,21 +1,30 @@
-//! Orders the downloaded chunks of a snapshot, and installs them on up to two threads.
+//! Orders the downloaded chunks of a snapshot, and installs them on two threads.
 
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use latchdb_command::{Frontier, RegionSet};
 use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Counters};
+use latchdb_store::{ParallelInstall, unpack_chunk};
 
 use crate::host::Host;
 use crate::message::ChunkGroup;
 use crate::overflow::{EXTENT_BYTES, Overflow};
-use crate::snapshot_shard::{CHUNKS_PER_TURN, GROUP_BYTES, get_buffer_length};
+use crate::snapshot_shard::{GROUP_BYTES, get_buffer_length};
 
 /// A section, and the keyspace of a chunk's first record.
 pub(crate) type QueueKey = (SnapshotSection, Option<u32>);
 
 /// Spooled chunks are read this far ahead of their installation.
 const READ_AHEAD_BYTES: usize = 4 * EXTENT_BYTES;
+/// The nanoseconds of joins that each thread does in one turn, and the same while received batches wait.
+const TURN_COST: usize = 2_500_000;
+const BUSY_TURN_COST: usize = 800_000;
+/// Bounds the memory that one turn adds to the store.
+const MAX_CHUNKS_PER_TURN: usize = 16;
 
 /// The chunks that are not installed yet. No key enters it before the acknowledgements of its snapshot shard.
 #[derive(Default)]
@@ -96,6 +105,11 @@ impl InstallQueue {
             && self.count_bytes_through(section) + overflow.get_reading_bytes() < READ_AHEAD_BYTES
             && overflow.begin_read(host.get_store(), section)
         {}
+        // The worker thread installs the last section beside the first.
+        while last_section == Some(Counters)
+            && self.section_bytes[Counters as usize] + overflow.get_reading_bytes() < READ_AHEAD_BYTES / 2
+            && overflow.begin_read(host.get_store(), Counters)
+        {}
         self.overflow = Some(overflow);
     }
 
@@ -128,16 +142,32 @@ impl InstallQueue {
         taken
     }
 
-    /// Returns the queue for the second thread. The longest one would otherwise remain at the end, with no work for the
-    /// other thread.
-    fn select_parallel_queue(&self, host: &impl Host) -> Option<(SnapshotSection, u32)> {
-        let keys = self.queues.iter().filter_map(|(&(section, index), chunks)| Some((chunks.len(), section, index?)));
-        let parallel = keys.filter(|&(.., index)| host.get_store().can_install_in_parallel(index));
-        let (_, section, keyspace_index) = parallel.max()?;
-        (self.queues.len() > 1 && self.count_chunks(Acknowledgements) == 0).then_some((section, keyspace_index))
+    /// Returns the queues of the engine thread and of the worker thread. Each takes the longest that it may, which would
+    /// otherwise remain at the end, with no work for the other. The engine thread installs the lowest section first.
+    fn select_queues(&self, host: &impl Host, last_section: SnapshotSection) -> [Option<QueueKey>; 2] {
+        let queues = || self.queues.iter().map(|(&key, chunks)| (chunks.len(), key));
+        let first = queues().max_by_key(|&(length, key)| (Reverse(key.0), length)).map(|(_, key)| key);
+        let is_parallel = |&(_, key): &(usize, QueueKey)| {
+            first.is_some_and(|first| first != key && first.0 != Acknowledgements)
+                && key.0 <= last_section
+                && key.1.is_some_and(|index| host.get_store().can_install_in_parallel(index))
+        };
+        [first, queues().filter(is_parallel).max().map(|(_, key)| key)]
     }
 
-    /// Installs the chunks of one turn, lowest section first. `adopted` is `None` until the download is complete.
+    /// Returns how many leading chunks of the queue `key` have about the cost `budget`. That is at least one, if it has any.
+    fn count_turn_chunks(&self, host: &impl Host, key: QueueKey, budget: usize) -> usize {
+        let are_keys_new = host.get_table().get_region_bytes().iter().all(|&byte_count| byte_count == 0);
+        let mut total_cost = 0;
+        let is_within_budget = |chunk: &&Bytes| {
+            let cost = host.get_store().estimate_install_cost(key.1, chunk, are_keys_new);
+            total_cost += cost;
+            total_cost == cost || total_cost - cost / 2 < budget
+        };
+        self.queues.get(&key).into_iter().flatten().take(MAX_CHUNKS_PER_TURN).take_while(is_within_budget).count()
+    }
+
+    /// Installs the chunks of one turn. `adopted` is `None` until the download is complete.
     pub fn install_chunks(&mut self, host: &mut impl Host, adopted: Option<RegionSet>) {
         if self.is_waiting_for_disk() {
             return;
@@ -145,19 +175,51 @@ impl InstallQueue {
         if !self.uncovered.is_empty() {
             host.cover_positions(&std::mem::take(&mut self.uncovered));
         }
-        let second = adopted.and_then(|_| self.select_parallel_queue(host));
-        let second_key = second.map(|(section, keyspace_index)| (section, Some(keyspace_index)));
-        let Some(&first_key) = self.queues.keys().find(|&&key| Some(key) != second_key) else { return };
-        let count = if host.is_busy() || host.get_store().is_near_install_ceiling() { 1 } else { CHUNKS_PER_TURN };
-        let chunks =
-            [Some(first_key), second_key].map(|key| key.map_or(Vec::new(), |key| self.take_chunks(key, count)));
-        let slices = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Bytes::as_ref)));
-        let adopted = adopted.unwrap_or(RegionSet::EMPTY);
-        let outcome = match second {
-            Some((_, keyspace_index)) => host.install_in_parallel(&slices[0], keyspace_index, &slices[1], adopted),
-            None => slices[0].iter().try_for_each(|chunk| host.install_chunk(chunk, adopted)),
+        let budget = match host.get_store().is_near_install_ceiling() {
+            true => 0,
+            false if host.is_busy() => BUSY_TURN_COST,
+            false => TURN_COST,
         };
-        // Some columns may be raised already, so the only way back from a malformed chunk is the checkpoint.
-        outcome.expect("a state delta chunk is malformed");
+        let keys = self.select_queues(host, if adopted.is_some() { Counters } else { BulkLattices });
+        let [chunks, next_chunks] = [(); 2].map(|()| {
+            keys.map(|key| {
+                key.map_or(Vec::new(), |key| self.take_chunks(key, self.count_turn_chunks(host, key, budget)))
+            })
+        });
+        let worker_index = keys[1].and_then(|key| key.1);
+        let next_chunks =
+            install_and_unpack(host, chunks, worker_index, adopted.unwrap_or(RegionSet::EMPTY), next_chunks);
+        for (key, chunks) in keys.into_iter().flatten().zip(next_chunks) {
+            for chunk in chunks.into_iter().rev() {
+                self.section_bytes[key.0 as usize] += chunk.len();
+                self.queues.entry(key).or_default().push_front(chunk);
+            }
+        }
     }
+}
+
+/// Installs the `chunks` of the engine thread and of the worker thread. Returns `next_chunks`, which the threads unpack
+/// after their joins, so that both finish together.
+fn install_and_unpack(
+    host: &mut impl Host,
+    chunks: [Vec<Bytes>; 2],
+    worker_keyspace_index: Option<u32>,
+    adopted: RegionSet,
+    mut next_chunks: [Vec<Bytes>; 2],
+) -> [Vec<Bytes>; 2] {
+    let [own_chunks, worker_chunks] = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Bytes::as_ref)));
+    let remaining = Mutex::new(next_chunks.iter_mut().flatten());
+    let run_shared_work = &|| {
+        for chunk in std::iter::from_fn(|| remaining.lock().unwrap().next()) {
+            if let Ok(Cow::Owned(unpacked)) = unpack_chunk(chunk) {
+                *chunk = unpacked.into();
+            }
+        }
+    };
+    let worker_share = worker_keyspace_index.map(|index| (index, &worker_chunks[..]));
+    let outcome =
+        host.install_in_parallel(&ParallelInstall { chunks: &own_chunks, worker_share, run_shared_work }, adopted);
+    // Some columns may be raised already, so the only way back from a malformed chunk is the checkpoint.
+    outcome.expect("a state delta chunk is malformed");
+    next_chunks
 }

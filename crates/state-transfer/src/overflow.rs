@@ -73,12 +73,12 @@ impl Overflow {
         self.writes.push(Write { key, chunks, task });
     }
 
-    /// Starts to read the first extent, and returns whether there is one of `section` or a lower one.
+    /// Starts to read the first extent of `section`, and returns whether there is one.
     pub fn begin_read(&mut self, store: &Store, section: SnapshotSection) -> bool {
-        let Some(mut entry) = self.extents.first_entry().filter(|entry| entry.key().0 <= section) else { return false };
-        let (key, extent) = (*entry.key(), entry.get_mut().pop_front().expect("no queue is empty"));
-        if entry.get().is_empty() {
-            entry.remove();
+        let Some((&key, extents)) = self.extents.iter_mut().find(|(key, _)| key.0 == section) else { return false };
+        let extent = extents.pop_front().expect("no queue is empty");
+        if extents.is_empty() {
+            self.extents.remove(&key);
         }
         let task = Some(store.read_spool(extent.range.clone()));
         self.reads.push(Read { key, extent, task, retry_at: 0, first_failed_at: None });

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_store::{
-    ChunkPacker, Epoch, ScanId, Shard, SnapshotSection, SnapshotShard, SnapshotStep, find_chunk_keyspace,
+    Epoch, ScanId, Shard, SnapshotSection, SnapshotShard, SnapshotStep, find_chunk_keyspace, pack_chunks,
 };
 
 use crate::history::EpochHistory;
@@ -18,8 +18,9 @@ use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Each message costs every member a wakeup and a partly filled packet.
 pub(crate) const GROUP_BYTES: usize = 256 << 10;
-/// A millisecond or two of scanning or installing, by which a turn delays requests.
-pub(crate) const CHUNKS_PER_TURN: usize = 4;
+/// About two milliseconds of scanning, by which a turn delays requests.
+const STEPS_PER_TURN: usize = 12;
+const MAX_PACED_STEPS_PER_TURN: usize = 4;
 
 /// While updates arrive, a scan for one replica takes one step in this interval. That leaves two thirds of the engine
 /// thread to clients, and about matches the rate at which the receiver installs.
@@ -38,7 +39,6 @@ pub(crate) fn get_buffer_length(host: &impl Host) -> usize {
 struct RunningScan {
     bounds: Arc<SnapshotShardBounds>,
     sections: VecDeque<(SnapshotSection, ScanId)>,
-    packer: ChunkPacker,
     open_chunks: Vec<(Option<u32>, Bytes)>,
     acknowledgement_count: u32,
     byte_count: usize,
@@ -100,7 +100,6 @@ impl SnapshotShardScan {
                 scan_id: (host.get_replicator().get_incarnation(), sections[0].1.0),
             }),
             sections: sections.into(),
-            packer: ChunkPacker::default(),
             open_chunks: Vec::new(),
             acknowledgement_count: 0,
             byte_count: 0,
@@ -109,15 +108,37 @@ impl SnapshotShardScan {
         }));
     }
 
-    fn advance_scan(&mut self, host: &mut impl Host) {
+    fn advance_scan(&mut self, host: &mut impl Host, step_count: usize) {
+        let Phase::Scanning(scan) = &self.phase else { return };
+        let (mut scan_ids, mut steps) = (scan.sections.iter().map(|&(_, scan_id)| scan_id).peekable(), Vec::new());
+        let poll_chunk = |_| match host.poll_snapshot(*scan_ids.peek()?) {
+            SnapshotStep::Chunk(chunk) => {
+                steps.push((SnapshotStep::Chunk(Vec::new()), find_chunk_keyspace(&chunk)));
+                Some(chunk)
+            }
+            step => {
+                scan_ids.next_if(|_| matches!(step, SnapshotStep::Finished));
+                steps.push((step, None));
+                None
+            }
+        };
+        let chunks = (0..step_count).filter_map(poll_chunk);
+        // Packing costs more than sending once, so it pays only for a whole region.
+        let mut chunks = if self.is_remote { pack_chunks(chunks) } else { chunks.collect() }.into_iter();
+        for (mut step, keyspace_index) in steps {
+            if let SnapshotStep::Chunk(chunk) = &mut step {
+                *chunk = chunks.next().expect("each such step has yielded a chunk");
+            }
+            self.record_step(host, step, keyspace_index);
+        }
+    }
+
+    fn record_step(&mut self, host: &impl Host, step: SnapshotStep, keyspace_index: Option<u32>) {
         let Phase::Scanning(scan) = &mut self.phase else { return };
-        let (section, scan_id) = scan.sections[0];
-        let is_group_complete = match host.poll_snapshot(scan_id) {
+        let (section, _) = scan.sections[0];
+        let is_group_complete = match step {
             SnapshotStep::InProgress => false,
             SnapshotStep::Chunk(chunk) => {
-                let keyspace_index = find_chunk_keyspace(&chunk);
-                // Packing costs more than sending once, so it pays only for a whole region.
-                let chunk = if self.is_remote { scan.packer.pack_chunk(chunk) } else { chunk };
                 scan.open_chunks.push((keyspace_index, chunk.into()));
                 // Chunks that compress well must not delay their group for long.
                 scan.open_chunks.iter().map(|(_, chunk)| chunk.len().max(GROUP_BYTES / 16)).sum::<usize>()
@@ -297,12 +318,12 @@ impl SnapshotShardServer {
         }
         // Under load, a turn can take longer than the interval.
         let due_count = 1 + now.saturating_sub(self.next_step_at) / PACED_STEP_INTERVAL;
-        let step_count = if is_paced { CHUNKS_PER_TURN.min(due_count as usize) } else { CHUNKS_PER_TURN };
+        let step_count = if is_paced { MAX_PACED_STEPS_PER_TURN.min(due_count as usize) } else { STEPS_PER_TURN };
         self.next_step_at = if is_paced { self.next_step_at + due_count * PACED_STEP_INTERVAL } else { now };
         for (&id, snapshot_shard) in
             self.snapshot_shards.iter_mut().filter(|(_, snapshot_shard)| snapshot_shard.has_work(self.buffer_length))
         {
-            (0..step_count).for_each(|_| snapshot_shard.advance_scan(host));
+            snapshot_shard.advance_scan(host, step_count);
             snapshot_shard.send_available_groups(host, id);
         }
     }

@@ -3,7 +3,7 @@
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
 use latchdb_state_transfer::{DeltaMessage, Host, SnapshotPosition};
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
+use latchdb_store::{DecodeError, Epoch, ParallelInstall, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -94,14 +94,8 @@ impl Host for RepairHost<'_> {
         Ok(())
     }
 
-    fn install_in_parallel(
-        &mut self,
-        chunks: &[&[u8]],
-        keyspace_index: u32,
-        keyspace_chunks: &[&[u8]],
-        adopted: RegionSet,
-    ) -> Result<(), DecodeError> {
-        self.state.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)?;
+    fn install_in_parallel(&mut self, work: &ParallelInstall<'_>, adopted: RegionSet) -> Result<(), DecodeError> {
+        self.state.install_in_parallel(work, adopted)?;
         self.state.measure_memory();
         Ok(())
     }

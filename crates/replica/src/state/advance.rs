@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, RegionSet, Timestamp};
 use latchdb_state_transfer::SnapshotPosition;
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShard};
+use latchdb_store::{DecodeError, Epoch, ParallelInstall, ScanId, SnapshotSection, SnapshotShard};
 use latchdb_stream::StreamTable;
 
 use super::ReplicatedState;
@@ -45,16 +45,11 @@ impl ReplicatedState {
     }
 
     /// See `Store::install_in_parallel`.
-    pub fn install_in_parallel(
-        &mut self,
-        chunks: &[&[u8]],
-        keyspace_index: u32,
-        keyspace_chunks: &[&[u8]],
-        adopted: RegionSet,
-    ) -> Result<(), DecodeError> {
-        assert!(self.is_installing, "chunks were installed before begin_install, so no token covers them");
-        chunks.iter().chain(keyspace_chunks).try_for_each(|chunk| self.read_merged_chunk(chunk))?;
-        self.store.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)
+    pub fn install_in_parallel(&mut self, work: &ParallelInstall<'_>, adopted: RegionSet) -> Result<(), DecodeError> {
+        assert!(self.is_installing || adopted.is_empty(), "counter columns were adopted before begin_install");
+        let worker_chunks = work.worker_share.into_iter().flat_map(|(_, chunks)| chunks);
+        work.chunks.iter().chain(worker_chunks).try_for_each(|chunk| self.read_merged_chunk(chunk))?;
+        self.store.install_in_parallel(work, adopted)
     }
 
     /// Adopts the positions of a snapshot whose last chunk is installed.

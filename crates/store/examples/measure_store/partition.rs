@@ -1,7 +1,7 @@
 //! The exchange of state deltas after a partition that separated the last region from the others.
 
 use latchdb_command::Timestamp;
-use latchdb_store::{ChunkPacker, PayloadBuilder, Store, UpdateBatch, find_chunk_keyspace};
+use latchdb_store::{PayloadBuilder, Store, UpdateBatch, find_chunk_keyspace, pack_chunks};
 use rand::RngExt;
 
 use crate::timer::Timer;
@@ -63,11 +63,11 @@ fn print_memory(side: &str, store: &Store) {
 
 /// Times are per byte.
 fn measure_packing(chunks: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
-    let (mut packer, mut packed) = (ChunkPacker::default(), Vec::new());
+    let mut packed = Vec::new();
     let count_bytes = |chunks: &[Vec<u8>]| chunks.iter().map(Vec::len).sum::<usize>();
     for run in chunks.chunk_by(|left, right| find_chunk_keyspace(left) == find_chunk_keyspace(right)) {
         let (mut timer, start) = (Timer::default(), packed.len());
-        packed.extend(run.iter().map(|chunk| timer.time_call(|| packer.pack_chunk(chunk.clone()))));
+        packed.extend(timer.time_call(|| pack_chunks(run.iter().cloned())));
         let [size, packed_size] = [run, &packed[start..]].map(|chunks| count_bytes(chunks) as f64 / 1e6);
         if let Some(index) = find_chunk_keyspace(&run[0]) {
             timer.print_report(&format!("pack {index}: {size:.1} to {packed_size:.1} MB"), count_bytes(run));

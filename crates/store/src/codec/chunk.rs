@@ -119,6 +119,18 @@ pub struct ChunkRecord<'a> {
     pub stamp: Option<Stamp>,
 }
 
+/// Yields the table and the end offset of each of the first few records of `chunk`.
+pub fn sample_records(chunk: &[u8]) -> impl Iterator<Item = (TableId, usize)> {
+    const SAMPLE_LENGTH: usize = 32;
+    let (mut reader, mut names) = (ChunkReader::new(chunk).ok(), Box::<NameDecoder>::default());
+    let read_record = move || {
+        let reader = reader.as_mut()?;
+        names.begin_group();
+        Some((reader.read_record(&mut names)?.table, chunk.len() - reader.reader.get_remainder().len()))
+    };
+    std::iter::from_fn(read_record).take(SAMPLE_LENGTH)
+}
+
 pub struct ChunkReader<'a> {
     reader: Reader<'a>,
     table: Option<TableId>,
@@ -143,11 +155,6 @@ impl<'a> ChunkReader<'a> {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.reader.is_empty()
-    }
-
-    pub fn read_first_table(mut self) -> Option<TableId> {
-        self.reader.read_u32()?;
-        self.reader.read_u32().map(TableId::from_ordinal)
     }
 
     /// Returns `None` if the record is corrupt.

@@ -5,6 +5,8 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use latchdb_encoding::{Reader, put_bytes};
 use zstd::bulk::{Compressor, Decompressor};
@@ -13,10 +15,13 @@ use zstd::zstd_safe::{CParameter, get_frame_content_size};
 use super::DecodeError;
 use super::chunk::CHUNK_VERSION;
 use super::name::measure_name_suffix;
+use crate::worker_thread::run_with_worker;
 
 const PACKED_CHUNK_VERSION: u8 = 3;
 /// Larger chunks are not packed, which bounds what a corrupt one can allocate.
 const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// Packing a smaller chunk takes less time than waking the worker thread.
+const MIN_WORKER_CHUNK_BYTES: usize = 16 << 10;
 /// The tags and the length with which a cell starts, or most of a number.
 const PAYLOAD_HEAD_BYTES: usize = 4;
 
@@ -84,7 +89,7 @@ impl<'a, const INPUTS: usize, const OUTPUTS: usize> Transposition<'a, INPUTS, OU
     }
 }
 
-pub struct ChunkPacker {
+struct ChunkPacker {
     compressor: Compressor<'static>,
     columns: [Vec<u8>; COLUMN_COUNT],
 }
@@ -100,7 +105,7 @@ impl Default for ChunkPacker {
 
 impl ChunkPacker {
     /// Returns a chunk with the same records that is no larger than `chunk`.
-    pub fn pack_chunk(&mut self, chunk: Vec<u8>) -> Vec<u8> {
+    fn pack_chunk(&mut self, chunk: Vec<u8>) -> Vec<u8> {
         let Some((&CHUNK_VERSION, records)) = chunk.split_first().filter(|_| chunk.len() <= MAX_CHUNK_BYTES) else {
             return chunk;
         };
@@ -120,10 +125,45 @@ impl ChunkPacker {
     }
 }
 
+/// Packs `chunks` on the worker thread while this one produces them, and then on both. The order stays the same.
+pub fn pack_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
+    thread_local!(static PACKER: RefCell<ChunkPacker> = RefCell::default());
+    let (pending, packed) = (Mutex::new(Vec::new()), Mutex::new(BTreeMap::new()));
+    let pack_pending_chunks = || {
+        for (index, chunk) in std::iter::from_fn(|| pending.lock().unwrap().pop()) {
+            let chunk = PACKER.with_borrow_mut(|packer| packer.pack_chunk(chunk));
+            packed.lock().unwrap().insert(index, chunk);
+        }
+    };
+    run_with_worker(|scope| {
+        for (index, chunk) in chunks.enumerate() {
+            let is_large = chunk.len() >= MIN_WORKER_CHUNK_BYTES;
+            pending.lock().unwrap().push((index, chunk));
+            if is_large {
+                scope.spawn(|_| pack_pending_chunks());
+            }
+        }
+        pack_pending_chunks();
+    });
+    packed.into_inner().unwrap().into_values().collect()
+}
+
+fn measure_column(frame: &[u8]) -> Option<usize> {
+    get_frame_content_size(frame).ok()?.filter(|&size| size <= MAX_CHUNK_BYTES as u64).map(|size| size as usize)
+}
+
+/// Returns the number of records of a packed `chunk`, and their size.
+pub fn measure_packed_chunk(chunk: &[u8]) -> Option<(usize, usize)> {
+    let (mut reader, mut sizes) = (Reader::new(chunk.strip_prefix(&[PACKED_CHUNK_VERSION])?), [0; COLUMN_COUNT]);
+    for size in &mut sizes {
+        *size = measure_column(reader.read_bytes()?)?;
+    }
+    Some((sizes[Column::NameLengths as usize], sizes.iter().sum()))
+}
+
 fn decompress_column(frame: &[u8]) -> Option<Vec<u8>> {
     thread_local!(static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default());
-    let size = get_frame_content_size(frame).ok()?.filter(|&size| size <= MAX_CHUNK_BYTES as u64)?;
-    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, size as usize).ok())
+    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, measure_column(frame)?).ok())
 }
 
 fn unpack_columns(mut reader: Reader<'_>) -> Option<Vec<u8>> {

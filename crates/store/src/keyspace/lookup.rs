@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use latchdb_command::Path;
 use latchdb_lattice::AccessPlan;
 
-use super::{Keyspaces, Layout, get_cell_index};
+use super::{Keyspace, Keyspaces, Layout, get_cell_index};
 use crate::GROUP_LENGTH;
 use crate::keyspace::cell::Cell;
 use crate::table::{PrefetchQueue, Target, find_candidates, find_ordered_candidates};
@@ -52,34 +52,44 @@ impl Keyspaces {
     /// index of a target.
     #[inline(always)]
     pub fn prefetch_cells<'a>(&self, targets: &[Target<'_>], get_access: impl Fn(usize) -> Access<'a>) {
-        let mut queue = PrefetchQueue::default();
-        let mut cells = ArrayVec::<(&Cell, usize), GROUP_LENGTH>::new();
-        for (index, target) in targets.iter().enumerate() {
-            let keyspace = &self[target.keyspace_index as usize];
-            if let (Layout::Cell, Some(id)) = (keyspace.layout, target.candidate.get_id()) {
-                let cell = &keyspace.cells[get_cell_index(keyspace.table.get_entry(id))];
-                queue.push_address(std::ptr::from_ref(cell).cast());
-                cells.push((cell, index));
-            }
+        prefetch_cells(targets, |index| &self[index as usize], get_access);
+    }
+}
+
+/// See `Keyspaces::prefetch_cells`. `get_keyspace` takes a keyspace index.
+#[inline(always)]
+pub fn prefetch_cells<'a, 'k>(
+    targets: &[Target<'_>],
+    get_keyspace: impl Fn(u32) -> &'k Keyspace,
+    get_access: impl Fn(usize) -> Access<'a>,
+) {
+    let mut queue = PrefetchQueue::default();
+    let mut cells = ArrayVec::<(&Cell, usize), GROUP_LENGTH>::new();
+    for (index, target) in targets.iter().enumerate() {
+        let keyspace = get_keyspace(target.keyspace_index);
+        if let (Layout::Cell, Some(id)) = (keyspace.layout, target.candidate.get_id()) {
+            let cell = &keyspace.cells[get_cell_index(keyspace.table.get_entry(id))];
+            queue.push_address(std::ptr::from_ref(cell).cast());
+            cells.push((cell, index));
         }
+    }
+    queue.issue_prefetches();
+    let mut plans = ArrayVec::<AccessPlan<'_>, GROUP_LENGTH>::new();
+    for &(cell, index) in &cells {
+        let plan = match get_access(index) {
+            Access::Summary => continue,
+            Access::Content => cell.value.plan_access(None),
+            Access::Member(member) => cell.value.plan_access(Some(member)),
+        };
+        if let Some(mut plan) = plan
+            && plan.advance_level(|range| queue.push_range(range))
+        {
+            plans.push(plan);
+        }
+    }
+    queue.issue_prefetches();
+    while !plans.is_empty() {
+        plans.retain(|plan| plan.advance_level(|range| queue.push_range(range)));
         queue.issue_prefetches();
-        let mut plans = ArrayVec::<AccessPlan<'_>, GROUP_LENGTH>::new();
-        for &(cell, index) in &cells {
-            let plan = match get_access(index) {
-                Access::Summary => continue,
-                Access::Content => cell.value.plan_access(None),
-                Access::Member(member) => cell.value.plan_access(Some(member)),
-            };
-            if let Some(mut plan) = plan
-                && plan.advance_level(|range| queue.push_range(range))
-            {
-                plans.push(plan);
-            }
-        }
-        queue.issue_prefetches();
-        while !plans.is_empty() {
-            plans.retain(|plan| plan.advance_level(|range| queue.push_range(range)));
-            queue.issue_prefetches();
-        }
     }
 }

@@ -16,7 +16,7 @@ pub use join::Observers;
 use latchdb_command::{CommandError, ErrorCode, ReasonCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
 use latchdb_schema::{Keyspace as Definition, Trigger};
-pub use lookup::Access;
+pub use lookup::{Access, prefetch_cells};
 use residency::ColdKeys;
 pub use residency::{Requirement, Residency, Summary};
 

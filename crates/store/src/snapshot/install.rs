@@ -62,19 +62,19 @@ impl Store {
     ///
     /// A key can be partly installed, so the caller raises the finality watermarks only after the last chunk.
     pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
-        self.install_other_tables(chunk, adopted, None, &mut ChunkWriter::default())
+        self.install_other_tables(chunk, adopted, |_| false, &mut ChunkWriter::default())
     }
 
-    /// Installs `chunk`, except that it copies the records of `deferred_table` to `deferred`.
+    /// Installs `chunk`, except that it copies the records whose table `is_deferred` to `deferred`.
     pub(crate) fn install_other_tables(
         &mut self,
         chunk: &[u8],
         adopted: RegionSet,
-        deferred_table: Option<TableId>,
+        is_deferred: impl Fn(TableId) -> bool,
         deferred: &mut ChunkWriter,
     ) -> Result<(), DecodeError> {
         self.cold.installation.adopted = adopted;
-        let (is_deferred, mut buffer) = (|table| Some(table) == deferred_table, Vec::new());
+        let mut buffer = Vec::new();
         self.run_with_scratch(|store, scratch| {
             visit_record_groups(chunk, &mut scratch.names, is_deferred, deferred, |records, names| {
                 store.install_records(records, names, adopted, &mut buffer)

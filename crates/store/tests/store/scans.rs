@@ -1,7 +1,9 @@
 //! Snapshots and digests that span many steps while writes continue.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::{Condition, Operation, Path, Query, RegionId, RegionSet, Threshold};
-use latchdb_store::{Epoch, Shard, SnapshotSection, SnapshotShard, Store};
+use latchdb_store::{Epoch, ParallelInstall, Shard, SnapshotSection, SnapshotShard, Store};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -147,33 +149,45 @@ fn stamped_snapshot_preserves_what_changed_since_each_epoch() {
 
 #[test]
 fn parallel_installation_equals_serial_installation_for_any_assignment_of_chunks() {
+    ["best", "wins", "season_statistics"].into_iter().for_each(check_parallel_installation);
+}
+
+fn check_parallel_installation(worker_keyspace: &str) {
     let mut writer = Writer::new(5);
     let mut source = writer.create_loaded_replica();
     let mut replica = Replica::from_snapshot(1, &source.take_snapshot(0));
     let epoch = source.advance_epoch();
     source.commit_update("best:watched", Operation::Max(7), 1);
     (0..30).for_each(|_| writer.write_batch(&mut source, 5000));
+    for key in source.read_feed("prize", "payer").iter().step_by(2) {
+        source.commit_update(key, Operation::FeedAck { trigger: "prize", group: "payer" }, 1);
+    }
     let chunks = source.take_snapshot(epoch);
 
-    // `wins` and `shots` have triggers, and a running scan must see each change to `best`.
+    // `shots` has inline values and a trigger, and a running scan must see each change to `best`.
     let keyspaces = replica.get_schema().get_keyspaces();
     let find_index = |name| keyspaces.iter().position(|keyspace| keyspace.name == name).unwrap() as u32 + 1;
-    let [wins, shots, best] = ["wins", "shots", "best"].map(find_index);
+    let [wins, shots, best, worker_index] = ["wins", "shots", "best", worker_keyspace].map(find_index);
     let scan = replica.begin_digest();
     assert!(!replica.can_install_in_parallel(best));
     replica.cancel_scan(scan);
-    assert_eq!([wins, shots, best].map(|index| replica.can_install_in_parallel(index)), [false, false, true]);
+    assert_eq!([wins, shots, best].map(|index| replica.can_install_in_parallel(index)), [true, false, true]);
 
     let condition = Condition::Threshold { key: b"best:watched", path: Path::ROOT, threshold: Threshold::AtLeast(7) };
     let (_, watches) = replica.watch_query(&Query::Condition(condition));
     let mut follower = Replica::from_snapshot(2, &replica.take_snapshot(0));
     let installation_epoch = replica.advance_epoch();
     for step in Vec::from_iter(chunks.iter().map(Vec::as_slice)).chunks(2) {
-        replica.install_in_parallel(&step[..1], best, &step[1..], RegionSet::ALL).unwrap();
+        let worker_share = Some((worker_index, &step[1..]));
+        let work = ParallelInstall { chunks: &step[..1], worker_share, run_shared_work: &|| {} };
+        replica.install_in_parallel(&work, RegionSet::ALL).unwrap();
     }
     replica.finish_install(RegionSet::ALL);
     assert_eq!(replica.compute_digest(), source.compute_digest());
     assert_eq!(replica.take_triggered_watches(), watches);
+    let [events, expected_events] =
+        [&mut replica, &mut source].map(|replica| BTreeSet::from_iter(replica.read_feed("prize", "payer")));
+    assert!(events.len() > 100 && events == expected_events);
     follower.install_snapshot(&replica.take_snapshot(installation_epoch), RegionSet::ALL);
     assert_eq!(follower.compute_digest(), source.compute_digest(), "an installed key was not stamped");
 }
