@@ -65,7 +65,7 @@ pub use dynamic::value::Value;
 pub use latchdb_encoding::Reader;
 pub use lattice::{Lattice, MAX_TOTAL};
 pub use member::Member;
-pub use pieces::Splitter;
+pub use pieces::{Splitter, StampedSplitter};
 pub use types::counter::Counter;
 pub use types::dot_set::DotSet;
 pub use types::extremum::{Max, Min};

@@ -3,6 +3,7 @@
 use latchdb_encoding::varint::iter_varint_bytes;
 
 use crate::lattice::Stamp;
+use crate::trie::LeafFilter;
 
 /// Locates an item of a list: by its index, or by its hash and its index among the items with that hash.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,6 +36,8 @@ pub struct Omissions {
 pub struct PieceWriter<'a> {
     pub output: &'a mut Vec<u8>,
     pub omissions: Omissions,
+    /// The outermost collection takes it.
+    pub(crate) leaf_filter: Option<&'a LeafFilter>,
     cursor: &'a mut Cursor,
     end_offset: usize,
 }
@@ -55,7 +58,7 @@ pub fn append_piece(
     omissions: Omissions,
 ) -> bool {
     let end_offset = output.len().saturating_add(size_limit);
-    value.write_piece(&mut PieceWriter { output, omissions, cursor, end_offset })
+    value.write_piece(&mut PieceWriter { output, omissions, leaf_filter: None, cursor, end_offset })
 }
 
 #[inline]
@@ -154,5 +157,65 @@ impl<T: Split> Splitter<T> {
     /// Returns whether the last piece has been written.
     pub fn is_finished(&self) -> bool {
         self.is_finished
+    }
+}
+
+/// Splits a value into pieces that each have a stamp. If every piece is joined under its stamp, in order, no element gets
+/// an earlier stamp than it had, and few get a much later one.
+///
+/// It makes one pass over a set, a map or a tally for each range of stamps, oldest first.
+pub struct StampedSplitter {
+    value: crate::Value,
+    cursor: Cursor,
+    /// The first stamp of each remaining pass, in descending order.
+    first_stamps: Vec<Stamp>,
+    newest_stamp: Stamp,
+}
+
+impl StampedSplitter {
+    /// A pass starts at each of the strictly descending `boundaries`.
+    pub fn new(value: crate::Value, boundaries: impl Iterator<Item = Stamp>) -> StampedSplitter {
+        use crate::Value::{Map, Set, Tally};
+        let boundaries = boundaries.filter(|&stamp| stamp > 0 && matches!(value, Set(_) | Map(_) | Tally(_)));
+        StampedSplitter { first_stamps: boundaries.chain([0]).collect(), value, cursor: Cursor::new(), newest_stamp: 0 }
+    }
+
+    /// Whether the remaining pieces, of which there is at least one, have the stamp `Stamp::MAX`.
+    pub fn is_in_last_pass(&self) -> bool {
+        self.first_stamps.len() == 1
+    }
+
+    /// Does what [`Splitter::write_next_piece`] does, and returns the stamp of the piece.
+    ///
+    /// # Panics
+    /// If [`is_finished`](Self::is_finished).
+    pub fn write_next_piece(&mut self, output: &mut Vec<u8>, size_limit: usize) -> Stamp {
+        let (&first_stamp, later) = self.first_stamps.split_last().expect("the last piece has not been written");
+        let filter = LeafFilter::new(first_stamp..=later.last().map_or(Stamp::MAX, |stamp| stamp - 1));
+        let (cursor, end_offset) = (&mut self.cursor, output.len().saturating_add(size_limit));
+        let omissions = Omissions::default();
+        let is_complete = self.value.write_piece(&mut PieceWriter {
+            output,
+            omissions,
+            leaf_filter: Some(&filter),
+            cursor,
+            end_offset,
+        });
+        self.newest_stamp =
+            if later.is_empty() { Stamp::MAX } else { self.newest_stamp.max(filter.get_newest_stamp()) };
+        match filter.get_resumption_hash() {
+            _ if !is_complete => {}
+            Some(hash) => self.cursor.push(Position { hash, index: 0 }),
+            None => _ = self.first_stamps.pop(),
+        }
+        self.newest_stamp
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.first_stamps.is_empty()
+    }
+
+    pub fn into_value(self) -> crate::Value {
+        self.value
     }
 }

@@ -7,6 +7,7 @@
 
 mod collisions;
 mod leaf;
+mod leaf_filter;
 
 use std::fmt;
 use std::ops::Range;
@@ -14,6 +15,7 @@ use triomphe::Arc;
 
 use self::collisions::Collisions;
 use self::leaf::Leaf;
+pub use self::leaf_filter::LeafFilter;
 use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range, get_arc_size, preload_words};
 use crate::pieces::{PieceWriter, Position};
 
@@ -347,22 +349,24 @@ impl<E: Entry> Trie<E> {
     /// Like `iter_from_hash`, but skips the nodes whose stamp is before `since`.
     pub fn iter_changes_from_hash(&self, hash: u64, since: Stamp) -> Iter<'_, E> {
         let (mut node, mut depth_bits, mut siblings) = (&self.root, 0, Vec::new());
+        let mut stamp = UNKNOWN_STAMP;
         loop {
+            stamp = stamp.min(node.get_stamp());
             match node {
-                _ if node.get_stamp() < since => return Iter { entries: [].iter(), siblings, since },
+                _ if stamp < since => return Iter { entries: [].iter(), siblings, since, stamp },
                 Node::Branch(children, _) => {
                     let index = get_child_index(hash, depth_bits);
-                    siblings.push(children[index + 1..].iter());
+                    siblings.push((children[index + 1..].iter(), stamp));
                     node = &children[index];
                     depth_bits += BRANCH_BITS;
                 }
                 Node::Leaf(entries) => {
                     let start = entries.partition_point(|entry| entry.get_hash() < hash);
-                    return Iter { entries: entries[start..].iter(), siblings, since };
+                    return Iter { entries: entries[start..].iter(), siblings, since, stamp };
                 }
                 Node::Collisions(collisions) => {
-                    siblings.push(collisions.iter_leaves());
-                    return Iter { entries: [].iter(), siblings, since };
+                    siblings.push((collisions.iter_leaves(), stamp));
+                    return Iter { entries: [].iter(), siblings, since, stamp };
                 }
             }
         }
@@ -374,14 +378,7 @@ impl<E: Entry> Trie<E> {
     }
 
     fn iter_changes_from(&self, start: Position, since: Stamp) -> impl Iterator<Item = (Position, &E)> {
-        let mut next = Position { hash: start.hash, index: 0 };
-        let mut locate_entry = move |entry: &E| {
-            let hash = entry.get_hash();
-            let index = if hash == next.hash { next.index } else { 0 };
-            next = Position { hash, index: index + 1 };
-            Position { hash, index }
-        };
-        self.iter_changes_from_hash(start.hash, since).map(move |entry| (locate_entry(entry), entry)).skip(start.index)
+        add_positions(self.iter_changes_from_hash(start.hash, since), start)
     }
 
     /// Loads `entry_count` entries from `start` on into the cache. Unlike an iteration, it overlaps their cache misses.
@@ -401,15 +398,59 @@ impl<E: Entry> Trie<E> {
         write_entry: impl FnMut(&mut PieceWriter<'a>, &E) -> bool,
     ) -> bool {
         let since = writer.omissions.changed_before;
-        writer.write_list(|start| self.iter_changes_from(start, since), write_entry)
+        match writer.leaf_filter.take() {
+            Some(filter) => writer
+                .write_list(|start| add_positions(filter.iter_entries(self, start.hash, true), start), write_entry),
+            None => writer.write_list(|start| self.iter_changes_from(start, since), write_entry),
+        }
     }
+}
+
+/// `entries` start at the hash of `start`.
+fn add_positions<'a, E: Entry + 'a>(
+    entries: impl Iterator<Item = &'a E>,
+    start: Position,
+) -> impl Iterator<Item = (Position, &'a E)> {
+    let mut next = Position { hash: start.hash, index: 0 };
+    let mut locate_entry = move |entry: &E| {
+        let hash = entry.get_hash();
+        let index = if hash == next.hash { next.index } else { 0 };
+        next = Position { hash, index: index + 1 };
+        Position { hash, index }
+    };
+    entries.map(move |entry| (locate_entry(entry), entry)).skip(start.index)
 }
 
 pub struct Iter<'a, E> {
     entries: std::slice::Iter<'a, E>,
-    /// The unvisited children of each branch above the current leaf.
-    siblings: Vec<std::slice::Iter<'a, Node<E>>>,
+    /// The unvisited children of each branch above the current leaf, with the least stamp above them.
+    siblings: Vec<(std::slice::Iter<'a, Node<E>>, Stamp)>,
     since: Stamp,
+    /// The least stamp on the path to the current leaf.
+    stamp: Stamp,
+}
+
+impl<E> Iter<'_, E> {
+    #[inline]
+    fn advance_leaf(&mut self) -> Option<()> {
+        loop {
+            let (nodes, parent_stamp) = self.siblings.last_mut()?;
+            let Some(node) = nodes.next() else {
+                self.siblings.pop();
+                continue;
+            };
+            self.stamp = node.get_stamp().min(*parent_stamp);
+            match node {
+                _ if self.stamp < self.since => {}
+                Node::Leaf(entries) => {
+                    self.entries = entries.iter();
+                    return Some(());
+                }
+                Node::Branch(children, _) => self.siblings.push((children.iter(), self.stamp)),
+                Node::Collisions(collisions) => self.siblings.push((collisions.iter_leaves(), self.stamp)),
+            }
+        }
+    }
 }
 
 impl<'a, E> Iterator for Iter<'a, E> {
@@ -421,13 +462,7 @@ impl<'a, E> Iterator for Iter<'a, E> {
             if let Some(entry) = self.entries.next() {
                 return Some(entry);
             }
-            match self.siblings.last_mut()?.next() {
-                Some(node) if node.get_stamp() < self.since => {}
-                Some(Node::Leaf(entries)) => self.entries = entries.iter(),
-                Some(Node::Branch(children, _)) => self.siblings.push(children.iter()),
-                Some(Node::Collisions(collisions)) => self.siblings.push(collisions.iter_leaves()),
-                None => _ = self.siblings.pop(),
-            }
+            self.advance_leaf()?;
         }
     }
 }
@@ -502,6 +537,16 @@ mod tests {
                 }
             }
             let selected = Vec::from_iter(trie.iter_changes_from(Position::default(), since));
+            let [older, newer] = [0..=since, since + 1..=Stamp::MAX].map(|stamps| {
+                let (mut entries, mut next_hash) = (BTreeSet::new(), Some(0));
+                while let Some(hash) = next_hash {
+                    let filter = LeafFilter::new(stamps.clone());
+                    entries.extend(filter.iter_entries(&trie, hash, true).copied());
+                    next_hash = filter.get_resumption_hash();
+                }
+                entries
+            });
+            assert!(older.is_disjoint(&newer) && older.union(&newer).eq(trie.iter()));
             assert!(changed.is_subset(&selected.iter().map(|(_, entry)| **entry).collect()));
             for (index, &(position, _)) in selected.iter().enumerate() {
                 let resumed = trie.iter_changes_from(position, since).map(|(_, entry)| entry);

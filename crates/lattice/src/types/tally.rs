@@ -102,15 +102,19 @@ impl Events {
     /// Yields the events whose hash is `start` or greater, as `(hash, amount)` in hash order. Skips the leaves whose stamp
     /// is before `since`.
     fn iter_from_hash(&self, start: u64, since: Stamp) -> impl Iterator<Item = (u64, u64)> {
-        let mut unit = self.unit.iter_changes_from_hash(start, since).peekable();
-        let mut weighted = self.weighted.iter_changes_from_hash(start, since).peekable();
-        std::iter::from_fn(move || {
-            match unit.next_if(|event| weighted.peek().is_none_or(|other| event.0 < other.hash)) {
-                Some(event) => Some((event.0, 1)),
-                None => weighted.next().map(|event| (event.hash, event.amount)),
-            }
-        })
+        merge_events(self.unit.iter_changes_from_hash(start, since), self.weighted.iter_changes_from_hash(start, since))
     }
+}
+
+fn merge_events<'a>(
+    unit: impl Iterator<Item = &'a UnitEvent>,
+    weighted: impl Iterator<Item = &'a WeightedEvent>,
+) -> impl Iterator<Item = (u64, u64)> {
+    let (mut unit, mut weighted) = (unit.peekable(), weighted.peekable());
+    std::iter::from_fn(move || match unit.next_if(|event| weighted.peek().is_none_or(|other| event.0 < other.hash)) {
+        Some(event) => Some((event.0, 1)),
+        None => weighted.next().map(|event| (event.hash, event.amount)),
+    })
 }
 
 impl Tally {
@@ -278,8 +282,17 @@ impl Split for Tally {
                 })
             }
             State::Large(events) if !is_written_frozen => {
-                let since = writer.omissions.changed_before;
-                write_events(writer, !events.weighted.is_empty(), |start| events.iter_from_hash(start, since))
+                let (since, has_amounts) = (writer.omissions.changed_before, !events.weighted.is_empty());
+                let Some(filter) = writer.leaf_filter.take() else {
+                    return write_events(writer, has_amounts, |start| events.iter_from_hash(start, since));
+                };
+                // If one of the two tries ended early, the cursor could pass its remaining events.
+                write_events(writer, has_amounts, |start| {
+                    merge_events(
+                        filter.iter_entries(&events.unit, start, false),
+                        filter.iter_entries(&events.weighted, start, false),
+                    )
+                })
             }
             State::Capped(_) => {
                 writer.output.push(CAPPED_TAG);

@@ -228,11 +228,17 @@ impl Keyspace {
                     {
                         continue;
                     }
+                    let epoch = observers.epoch;
+                    // The pieces of a stamped snapshot differ in their stamps, and that of a key must not fall.
+                    if epoch < FIRST_EPOCH && target.candidate.get_id().is_some() {
+                        observers.epoch = self.find_entry(target).map_or(epoch, |(_, entry)| entry.epoch.max(epoch));
+                    }
                     self.modify_cell(target, observers, |cell, definition| {
                         let outcome = cell.join_payload(payload, definition, adopted.0);
                         is_valid &= outcome.is_some();
                         outcome != Some(false)
                     });
+                    observers.epoch = epoch;
                 }
             }
         }

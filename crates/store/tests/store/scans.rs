@@ -147,6 +147,52 @@ fn stamped_snapshot_preserves_what_changed_since_each_epoch() {
     assert_eq!(Vec::from_iter(restored_epochs.map(|epoch| compute_delta_digest(&mut copy, epoch))), expected);
 }
 
+fn take_state_delta(replica: &mut Replica, since: Epoch) -> Vec<Vec<u8>> {
+    let mut chunks = Vec::new();
+    for (_, scan) in replica.begin_snapshot_sections(since, SnapshotShard::Everything) {
+        replica.finish_snapshot(scan, &mut chunks);
+    }
+    chunks
+}
+
+#[test]
+fn stamped_snapshot_preserves_which_parts_of_large_values_changed() {
+    let keys = ["friends:a", "board:a", "prizes:a", "season_statistics:a"];
+    let create_updates = |index: usize| {
+        let member: &str = format!("member-{index}").leak();
+        [
+            create_update(keys[0], Operation::Add { member: member.as_bytes() }),
+            create_update(keys[1], Operation::Max(1)).with_path([member]),
+            create_update(keys[2], create_tally(member)),
+            create_update(keys[3], Operation::Add { member: member.as_bytes() })
+                .with_path([&(index % 9000).to_string(), "items"]),
+        ]
+    };
+    let (mut replica, mut epochs, mut states) = (Replica::new(0), Vec::new(), Vec::new());
+    replica.commit_updates(&Vec::from_iter((100..16_000).flat_map(create_updates)), 1);
+    for index in 0..12 {
+        states.push(replica.take_snapshot(0));
+        epochs.push(replica.advance_epoch());
+        let seal = [create_update(keys[1], Operation::Seal)];
+        replica.commit_updates(&if index < 11 { create_updates(index).to_vec() } else { seal.to_vec() }, 1);
+    }
+    let (scan, mut chunks) = (replica.begin_stamped_snapshot(epochs), Vec::new());
+    replica.finish_snapshot(scan, &mut chunks);
+    for is_in_order in [true, false] {
+        let mut restarted = Replica::new(0);
+        chunks.iter().for_each(|chunk| restarted.install_chunk(chunk, RegionSet::ALL).unwrap());
+        for (index, state) in states.iter().enumerate() {
+            let delta = take_state_delta(&mut restarted, Store::get_restored_epoch(index));
+            let [delta_bytes, total_bytes] = [&delta, &chunks].map(|chunks| chunks.concat().len());
+            assert!(!is_in_order || delta_bytes < total_bytes / 10, "{delta_bytes} of {total_bytes} bytes");
+            let mut receiver = Replica::from_snapshot(1, state);
+            receiver.install_snapshot(&delta, RegionSet::ALL);
+            assert_eq!(receiver.compute_digest(), replica.compute_digest(), "epoch index {index}");
+        }
+        chunks.reverse();
+    }
+}
+
 #[test]
 fn parallel_installation_equals_serial_installation_for_any_assignment_of_chunks() {
     ["best", "wins", "season_statistics"].into_iter().for_each(check_parallel_installation);

@@ -4,7 +4,7 @@ use std::task::Poll;
 
 use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_disk::ColdError;
-use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter};
+use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, StampedSplitter};
 
 use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;
@@ -22,6 +22,8 @@ use crate::table::table_id::TableId;
 const PIECE_BYTES: usize = 16 << 10;
 const RECORD_COST: usize = 5;
 const CELL_COST: usize = 8;
+/// A stamped snapshot separates the parts of a large value at the stamps that precede that of its key by these amounts.
+const STAMP_DISTANCES: [usize; 7] = [0, 2, 8, 16, 32, 64, 96];
 
 /// The result of one bounded step of a snapshot.
 #[derive(Debug)]
@@ -34,8 +36,23 @@ pub enum SnapshotStep {
 
 /// A copy-on-write clone that is being encoded.
 enum LargeValue {
-    LegacyDots { region: RegionId, pieces: Splitter<DotSet> },
-    Cell { table: TableId, name: Vec<u8>, close_timestamp: Option<Timestamp>, stamp: Option<Stamp>, pieces: Splitter },
+    LegacyDots {
+        region: RegionId,
+        pieces: Splitter<DotSet>,
+    },
+    Cell {
+        table: TableId,
+        name: Vec<u8>,
+        close_timestamp: Option<Timestamp>,
+        pieces: Splitter,
+    },
+    StampedCell {
+        table: TableId,
+        name: Vec<u8>,
+        close_timestamp: Option<Timestamp>,
+        stamp: Stamp,
+        pieces: StampedSplitter,
+    },
 }
 
 pub struct SnapshotSink {
@@ -51,6 +68,10 @@ pub struct SnapshotSink {
     releaser: Releaser,
     /// They follow the chunks of the tables.
     pub cold_chunks: ColdScan<Vec<u8>>,
+}
+
+fn convert_to_stamp(stamp_epochs: &[Epoch], epoch: Epoch) -> Stamp {
+    Stamp::MIN.saturating_add(stamp_epochs.partition_point(|&first| first <= epoch) as u8)
 }
 
 /// Writes the marks of the key `name`. Every record of the key directly follows them, in the same chunk.
@@ -194,7 +215,7 @@ impl Sink for SnapshotSink {
     #[inline(always)]
     fn set_epoch(&mut self, epoch: Epoch) {
         if let Some(epochs) = &self.stamp_epochs {
-            self.writer.stamp = Some(Stamp::MIN.saturating_add(epochs.partition_point(|&first| first <= epoch) as u8));
+            self.writer.stamp = Some(convert_to_stamp(epochs, epoch));
         }
     }
 
@@ -211,14 +232,18 @@ impl Sink for SnapshotSink {
     fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize {
         let (table, close_timestamp) = (keyspace.get_table_id(), cell.get_close_timestamp());
         if cell.value.get_heap_size() > PIECE_BYTES {
-            let since = self.selection.as_ref().map_or(0, |selection| selection.since);
-            let pieces = Splitter::select_changes(cell.value.clone(), since);
-            self.large_values.push(LargeValue::Cell {
-                table,
-                name: name.to_vec(),
-                close_timestamp,
-                stamp: self.writer.stamp,
-                pieces,
+            let (name, value) = (name.to_vec(), cell.value.clone());
+            self.large_values.push(match self.stamp_epochs.as_ref().zip(self.writer.stamp) {
+                Some((epochs, stamp)) => {
+                    let reached_epochs = &epochs[..usize::from(stamp.get() - Stamp::MIN.get())];
+                    let get_epoch = |distance| reached_epochs.iter().nth_back(distance).copied();
+                    let pieces = StampedSplitter::new(value, STAMP_DISTANCES.into_iter().filter_map(get_epoch));
+                    LargeValue::StampedCell { table, name, close_timestamp, stamp, pieces }
+                }
+                None => {
+                    let since = self.selection.as_ref().map_or(0, |selection| selection.since);
+                    LargeValue::Cell { table, name, close_timestamp, pieces: Splitter::select_changes(value, since) }
+                }
             });
             return CELL_COST + PIECE_BYTES;
         }
@@ -265,8 +290,17 @@ impl Sink for SnapshotSink {
                 self.writer.put_record(TableId::Dots, &DotRecordName::LegacyDots(*region).encode(), &self.payload);
                 pieces.is_finished()
             }
-            LargeValue::Cell { table, name, close_timestamp, stamp, pieces } => {
-                self.writer.stamp = *stamp;
+            LargeValue::StampedCell { table, name, close_timestamp, stamp, pieces } => {
+                // Closing the key may be its last change, which must get its stamp.
+                Cell::put_header(close_timestamp.filter(|_| pieces.is_in_last_pass()), &mut self.payload);
+                let epoch = pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
+                self.writer.stamp =
+                    self.stamp_epochs.as_ref().map(|epochs| convert_to_stamp(epochs, epoch).min(*stamp));
+                put_marks(&mut self.writer, &self.inactive_groups, *table, name);
+                self.writer.put_record(*table, name, &self.payload);
+                pieces.is_finished()
+            }
+            LargeValue::Cell { table, name, close_timestamp, pieces } => {
                 Cell::put_header(*close_timestamp, &mut self.payload);
                 pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
                 put_marks(&mut self.writer, &self.inactive_groups, *table, name);
@@ -274,8 +308,10 @@ impl Sink for SnapshotSink {
                 pieces.is_finished()
             }
         };
-        if let Some(LargeValue::Cell { pieces, .. }) = self.large_values.pop_if(|_| is_finished) {
-            self.releaser.push(pieces.into_value());
+        match self.large_values.pop_if(|_| is_finished) {
+            Some(LargeValue::Cell { pieces, .. }) => self.releaser.push(pieces.into_value()),
+            Some(LargeValue::StampedCell { pieces, .. }) => self.releaser.push(pieces.into_value()),
+            Some(LargeValue::LegacyDots { .. }) | None => {}
         }
         Some(CELL_COST + self.payload.len())
     }

@@ -1,0 +1,60 @@
+//! Selects the leaves of a trie by their stamps.
+
+use std::cell::Cell;
+use std::ops::RangeInclusive;
+
+use super::{Entry, Trie};
+use crate::lattice::Stamp;
+
+/// About 100 microseconds of traversal.
+const MAX_SKIPPED_LEAF_COUNT: usize = if cfg!(test) { 3 } else { 8192 };
+
+/// A leaf counts with the least stamp on its path, so disjoint ranges select disjoint leaves.
+pub struct LeafFilter {
+    stamps: RangeInclusive<Stamp>,
+    newest_stamp: Cell<Stamp>,
+    resumption_hash: Cell<Option<u64>>,
+}
+
+impl LeafFilter {
+    pub fn new(stamps: RangeInclusive<Stamp>) -> LeafFilter {
+        LeafFilter { stamps, newest_stamp: Cell::new(0), resumption_hash: Cell::new(None) }
+    }
+
+    /// Returns the greatest stamp of an entry that was yielded.
+    pub fn get_newest_stamp(&self) -> Stamp {
+        self.newest_stamp.get()
+    }
+
+    /// Returns where to continue an iteration that has ended early.
+    pub fn get_resumption_hash(&self) -> Option<u64> {
+        self.resumption_hash.get()
+    }
+
+    /// Yields the entries of the selected leaves from `hash` on. With `may_end_early`, it skips a bounded number of leaves.
+    pub fn iter_entries<'a, E: Entry>(
+        &self,
+        trie: &'a Trie<E>,
+        hash: u64,
+        may_end_early: bool,
+    ) -> impl Iterator<Item = &'a E> {
+        let (mut leaves, mut skipped_count) = (trie.iter_changes_from_hash(hash, *self.stamps.start()), 0);
+        std::iter::from_fn(move || {
+            loop {
+                if !self.stamps.contains(&leaves.stamp) {
+                    skipped_count += usize::from(may_end_early);
+                    if skipped_count > MAX_SKIPPED_LEAF_COUNT
+                        && let Some(next) = leaves.entries.as_slice().first().filter(|next| next.get_hash() > hash)
+                    {
+                        self.resumption_hash.set(Some(next.get_hash()));
+                        return None;
+                    }
+                } else if let Some(entry) = leaves.entries.next() {
+                    self.newest_stamp.set(self.newest_stamp.get().max(leaves.stamp));
+                    return Some(entry);
+                }
+                leaves.advance_leaf()?;
+            }
+        })
+    }
+}
