@@ -20,7 +20,7 @@ const MAX_FINAL_VALUE_BYTES: usize = 8 << 10;
 const PIECE_BYTES: usize = 2 << 10;
 /// No further piece is sampled once this many bytes have been encoded.
 const ENCODING_BUDGET_BYTES: usize = 16 << 10;
-/// Bounds the bytes that are encoded to reach one piece, and the heap size of a value that is hashed to verify one.
+/// Bounds the bytes that are encoded to reach one piece.
 const MAX_TRAVERSED_BYTES: usize = 1 << 20;
 
 /// A statement about one key that holds at every replica that has applied what its sampler had.
@@ -133,10 +133,9 @@ impl Store {
         let mut joined = Cell::clone(&cell);
         let is_contained =
             joined.join_payload(piece, &keyspace.definition, Counter::ALL_COLUMNS).is_some_and(|is_changed| {
-                // A hash ignores what may differ at one frontier: timestamps, and whether a final tally is frozen.
+                // A hash ignores what may differ at one frontier: timestamps, and whether a final value is frozen.
                 let hash_cell = |cell| KeyHasher::new(self.get_schema(), keyspace).hash_cell(&sample.name, cell);
-                !is_changed
-                    || cell.value.get_heap_size() <= MAX_TRAVERSED_BYTES && hash_cell(&cell) == hash_cell(&joined)
+                !is_changed || hash_cell(&cell) == hash_cell(&joined)
             });
         let is_complete =
             entry.map_or_else(|| !keyspace.cold.may_contain(key), |entry| keyspace.get_residency(entry).is_complete());
