@@ -27,6 +27,7 @@ The first version checked the queue of bulk sections only for the streams that t
 2,473 schedules reported a false mismatch.
 
 The part of a key that is in a cold file is sampled once a query or an update has loaded it. The total in the stub of a tally is compared only after such a load.
+The catalog and moving keyspaces are not sampled. A key that a replica lacks is found only when a peer samples it.
 
 ## What has no fix
 

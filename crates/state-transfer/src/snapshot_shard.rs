@@ -22,9 +22,11 @@ pub(crate) const GROUP_BYTES: usize = 256 << 10;
 const STEPS_PER_TURN: usize = 12;
 const MAX_PACED_STEPS_PER_TURN: usize = 4;
 
-/// While updates arrive, a scan for one replica takes one step in this interval. That leaves two thirds of the engine
+/// While updates arrive, a scan for one replica takes one step in this interval. That leaves over half of the engine
 /// thread to clients, and about matches the rate at which the receiver installs.
-const PACED_STEP_INTERVAL: Micros = MILLISECOND;
+const PACED_STEP_INTERVAL: Micros = 300;
+/// The interval while received batches wait, so that the scan causes no refusal and still finishes.
+const BUSY_STEP_INTERVAL: Micros = 2 * MILLISECOND;
 
 /// A scan that a receiver waits for ends a group after this long, even an empty one, so that it does not seem to have failed.
 const MAX_GROUP_DURATION: Micros = RESPONSE_TIMEOUT / 2;
@@ -316,10 +318,11 @@ impl SnapshotShardServer {
         if is_paced && now < self.next_step_at {
             return;
         }
+        let interval = if host.is_busy() { BUSY_STEP_INTERVAL } else { PACED_STEP_INTERVAL };
         // Under load, a turn can take longer than the interval.
-        let due_count = 1 + now.saturating_sub(self.next_step_at) / PACED_STEP_INTERVAL;
+        let due_count = 1 + now.saturating_sub(self.next_step_at) / interval;
         let step_count = if is_paced { MAX_PACED_STEPS_PER_TURN.min(due_count as usize) } else { STEPS_PER_TURN };
-        self.next_step_at = if is_paced { self.next_step_at + due_count * PACED_STEP_INTERVAL } else { now };
+        self.next_step_at = if is_paced { self.next_step_at + due_count * interval } else { now };
         for (&id, snapshot_shard) in
             self.snapshot_shards.iter_mut().filter(|(_, snapshot_shard)| snapshot_shard.has_work(self.buffer_length))
         {

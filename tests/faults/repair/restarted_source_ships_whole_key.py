@@ -1,4 +1,4 @@
-"""A state delta ships all of a large set for one new member, if its source has checkpointed that and restarted.
+"""A state delta ships a new member of a large set without the rest of the set, although its source has restarted.
 
 Steps: as in `one_member_ships_whole_key`, but the replicas of eu checkpoint, and restart one at a time before the
 heal. With CONTROL=1, no member is added.
