@@ -3,7 +3,7 @@
 use latchdb_encoding::varint::iter_varint_bytes;
 
 use crate::lattice::Stamp;
-use crate::trie::LeafFilter;
+use crate::trie::{LeafFilter, SkippedLeaves};
 
 /// Locates an item of a list: by its index, or by its hash and its index among the items with that hash.
 #[derive(Clone, Copy, Debug, Default)]
@@ -170,14 +170,22 @@ pub struct StampedSplitter {
     /// The first stamp of each remaining pass, in descending order.
     first_stamps: Vec<Stamp>,
     newest_stamp: Stamp,
+    /// Those of the current pass.
+    skipped_leaves: SkippedLeaves,
 }
 
 impl StampedSplitter {
-    /// A pass starts at each of the strictly descending `boundaries`.
+    /// Passes start only at the strictly descending `boundaries`, and the last pass at the first of them.
     pub fn new(value: crate::Value, boundaries: impl Iterator<Item = Stamp>) -> StampedSplitter {
         use crate::Value::{Map, Set, Tally};
         let boundaries = boundaries.filter(|&stamp| stamp > 0 && matches!(value, Set(_) | Map(_) | Tally(_)));
-        StampedSplitter { first_stamps: boundaries.chain([0]).collect(), value, cursor: Cursor::new(), newest_stamp: 0 }
+        StampedSplitter {
+            first_stamps: boundaries.chain([0]).collect(),
+            value,
+            cursor: Cursor::new(),
+            newest_stamp: 0,
+            skipped_leaves: SkippedLeaves::NONE,
+        }
     }
 
     /// Whether the remaining pieces, of which there is at least one, have the stamp `Stamp::MAX`.
@@ -191,7 +199,8 @@ impl StampedSplitter {
     /// If [`is_finished`](Self::is_finished).
     pub fn write_next_piece(&mut self, output: &mut Vec<u8>, size_limit: usize) -> Stamp {
         let (&first_stamp, later) = self.first_stamps.split_last().expect("the last piece has not been written");
-        let filter = LeafFilter::new(first_stamp..=later.last().map_or(Stamp::MAX, |stamp| stamp - 1));
+        let filter =
+            LeafFilter::new(first_stamp..=later.last().map_or(Stamp::MAX, |stamp| stamp - 1), self.skipped_leaves);
         let (cursor, end_offset) = (&mut self.cursor, output.len().saturating_add(size_limit));
         let omissions = Omissions::default();
         let is_complete = self.value.write_piece(&mut PieceWriter {
@@ -203,12 +212,26 @@ impl StampedSplitter {
         });
         self.newest_stamp =
             if later.is_empty() { Stamp::MAX } else { self.newest_stamp.max(filter.get_newest_stamp()) };
+        self.skipped_leaves = filter.get_skipped_leaves();
         match filter.get_resumption_hash() {
             _ if !is_complete => {}
             Some(hash) => self.cursor.push(Position { hash, index: 0 }),
-            None => _ = self.first_stamps.pop(),
+            None => self.finish_pass(),
         }
         self.newest_stamp
+    }
+
+    /// The next pass includes the ranges that have no leaf. Each pass traverses all newer leaves, so if those are many, it
+    /// also includes up to a third of the other ranges.
+    fn finish_pass(&mut self) {
+        const LEAF_BYTES: usize = 256;
+        let skipped = std::mem::replace(&mut self.skipped_leaves, SkippedLeaves::NONE);
+        self.first_stamps.pop();
+        let [_, optional @ .., _] = &self.first_stamps[..] else { return };
+        let (used_count, heap_bytes) =
+            (optional.partition_point(|&stamp| stamp > skipped.oldest_stamp), self.value.get_heap_size().max(1));
+        let merged_count = used_count.div_ceil(3) * heap_bytes.min(skipped.count * LEAF_BYTES) / heap_bytes;
+        self.first_stamps.drain(1 + used_count - merged_count..=optional.len());
     }
 
     pub fn is_finished(&self) -> bool {

@@ -15,7 +15,7 @@ use triomphe::Arc;
 
 use self::collisions::Collisions;
 use self::leaf::Leaf;
-pub use self::leaf_filter::LeafFilter;
+pub use self::leaf_filter::{LeafFilter, SkippedLeaves};
 use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range, get_arc_size, preload_words};
 use crate::pieces::{PieceWriter, Position};
 
@@ -540,7 +540,7 @@ mod tests {
             let [older, newer] = [0..=since, since + 1..=Stamp::MAX].map(|stamps| {
                 let (mut entries, mut next_hash) = (BTreeSet::new(), Some(0));
                 while let Some(hash) = next_hash {
-                    let filter = LeafFilter::new(stamps.clone());
+                    let filter = LeafFilter::new(stamps.clone(), SkippedLeaves::NONE);
                     entries.extend(filter.iter_entries(&trie, hash, true).copied());
                     next_hash = filter.get_resumption_hash();
                 }

@@ -22,8 +22,6 @@ use crate::table::table_id::TableId;
 const PIECE_BYTES: usize = 16 << 10;
 const RECORD_COST: usize = 5;
 const CELL_COST: usize = 8;
-/// A stamped snapshot separates the parts of a large value at the stamps that precede that of its key by these amounts.
-const STAMP_DISTANCES: [usize; 7] = [0, 2, 8, 16, 32, 64, 96];
 
 /// The result of one bounded step of a snapshot.
 #[derive(Debug)]
@@ -236,8 +234,7 @@ impl Sink for SnapshotSink {
             self.large_values.push(match self.stamp_epochs.as_ref().zip(self.writer.stamp) {
                 Some((epochs, stamp)) => {
                     let reached_epochs = &epochs[..usize::from(stamp.get() - Stamp::MIN.get())];
-                    let get_epoch = |distance| reached_epochs.iter().nth_back(distance).copied();
-                    let pieces = StampedSplitter::new(value, STAMP_DISTANCES.into_iter().filter_map(get_epoch));
+                    let pieces = StampedSplitter::new(value, reached_epochs.iter().rev().copied());
                     LargeValue::StampedCell { table, name, close_timestamp, stamp, pieces }
                 }
                 None => {
