@@ -180,6 +180,11 @@ impl CheckpointReader {
         self.salt
     }
 
+    /// Returns the offset of the chunk that `read_chunk` returns next.
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
     pub(crate) fn get_size(&self) -> u64 {
         self.size
     }
@@ -190,7 +195,7 @@ impl CheckpointReader {
     }
 
     /// Reads the chunk at `*cursor`, and advances `cursor` past it.
-    pub(crate) fn read_chunk_at(&self, cursor: &mut u64) -> Result<Option<Vec<u8>>, CheckpointError> {
+    pub fn read_chunk_at(&self, cursor: &mut u64) -> Result<Option<Vec<u8>>, CheckpointError> {
         let offset = *cursor;
         let header = self.read_range(offset, CHUNK_HEADER_BYTES)?;
         let compressed = self.read_range(offset + CHUNK_HEADER_BYTES as u64, read_u32(&header, 4) as usize)?;

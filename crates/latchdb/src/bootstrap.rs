@@ -26,10 +26,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let directory = ClusterDirectory::open(&arguments.cluster_directory)?;
     let (ca_path, token_path) = (directory.get_ca_path(), directory.get_token_path("admin"));
     let mut regions = BTreeMap::<_, Vec<_>>::new();
-    for permit in directory.list_member_permits()? {
+    for (region, permit) in list_permits(&arguments.cluster_directory)? {
         let options = ClientOptions::new([&permit.resp_address])
             .load_credentials(ca_path.as_deref(), ca_path.is_some().then_some(&token_path))?;
-        regions.entry(permit.region.clone()).or_default().push((permit, options));
+        regions.entry(region).or_default().push((permit, options));
     }
     if regions.is_empty() {
         println!(
@@ -50,6 +50,23 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the permits of all shards, each with the description of its region.
+fn list_permits(cluster_directory: &Path) -> anyhow::Result<Vec<(String, Permit)>> {
+    let mut permits = Vec::new();
+    for directory in ClusterDirectory::open_shards(cluster_directory)? {
+        let suffix = directory
+            .get_genesis()
+            .shard
+            .as_ref()
+            .map(|shard| format!(" of shard {}", shard.index))
+            .unwrap_or_default();
+        permits.extend(
+            directory.list_member_permits()?.into_iter().map(|permit| (format!("{}{suffix}", permit.region), permit)),
+        );
+    }
+    Ok(permits)
 }
 
 /// Sends every permit to its replica, and succeeds if one of them reports that the region has started.
@@ -81,7 +98,7 @@ pub fn print_start_steps<'a>(cluster_directory: &Path, names: impl Iterator<Item
     let directory = ClusterDirectory::open(cluster_directory)?;
     println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
     names.for_each(|name| println!("  {}", directory.get_replica_directory(name).display()));
-    if !directory.list_member_permits()?.is_empty() {
+    if !list_permits(cluster_directory)?.is_empty() {
         println!("Then run this once, here:\n  latchdb bootstrap --cluster-directory {}", cluster_directory.display());
     }
     Ok(())

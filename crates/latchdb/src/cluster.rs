@@ -1,5 +1,6 @@
 //! `latchdb cluster`: runs a local cluster and injects faults.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -116,6 +117,9 @@ struct StartArguments {
     /// At least 3. They are spread over three failure groups.
     #[arg(long, default_value_t = 3)]
     replicas_per_region: usize,
+    /// Divide the keys among this many shards, each with --replicas-per-region [default: 1, or as in the backup].
+    #[arg(long, value_name = "N")]
+    shards: Option<NonZeroUsize>,
     /// Add a spanning member to each region, for keyspaces with survives = "region". Needs at least 3 regions.
     #[arg(long)]
     spanning: bool,
@@ -212,12 +216,14 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
-    let backup = arguments.restore.as_deref().map(InputFile::open_backup).transpose()?;
+    // A download from S3 runs a runtime of its own.
+    let backup = tokio::task::block_in_place(|| arguments.restore.as_deref().map(InputFile::open_backup).transpose())?;
     let options = ClusterOptions {
         schema: arguments.schema.as_deref().map(read_schema_file).transpose()?.unwrap_or_default(),
         backup_file: backup.as_ref().map(|backup| backup.path.clone()),
         regions: arguments.regions,
         replicas_per_region: arguments.replicas_per_region,
+        shard_count: arguments.shards.map_or(0, NonZeroUsize::get),
         has_spanning_members: arguments.spanning,
         base_port: arguments.base_port,
         conditions: arguments.network.into(),

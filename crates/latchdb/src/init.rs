@@ -1,5 +1,6 @@
 //! `latchdb init`: sets up a production cluster.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -30,6 +31,9 @@ pub struct DeploymentArguments {
     /// Generate no certificates and no access tokens
     #[arg(long)]
     insecure: bool,
+    /// Divide the keys among this many shards [default: 1, or as in the backup]
+    #[arg(long, value_name = "N")]
+    shards: Option<NonZeroUsize>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -42,13 +46,19 @@ pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) 
     let options = InitOptions {
         topology: Topology::load(&InputFile::open(&arguments.topology)?.path)?,
         is_secure: !arguments.insecure,
+        shard_count: arguments.shards.map_or(0, NonZeroUsize::get),
         ..content
     };
     let directory = initialize_cluster(&arguments.output_directory, options)?;
 
-    let genesis = directory.get_genesis();
-    println!("Created cluster {} with {} replicas.\n", genesis.cluster_id, genesis.members.len());
-    print_start_steps(&arguments.output_directory, genesis.members.iter().map(|member| &member.name))?;
+    let (genesis, replicas) = (directory.get_genesis(), directory.load_members()?.replicas);
+    match &genesis.shard {
+        None => println!("Created cluster {} with {} replicas.\n", genesis.cluster_id, replicas.len()),
+        Some(shard) => {
+            println!("Created a cluster with {} shards and {} replicas.\n", shard.map.get_shard_count(), replicas.len())
+        }
+    }
+    print_start_steps(&arguments.output_directory, replicas.iter().map(|replica| &replica.name))?;
     if let Some(ca_path) = directory.get_ca_path() {
         println!("\nClients need the certificate {} and an access token:", ca_path.display());
         for (name, rights) in [

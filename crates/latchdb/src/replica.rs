@@ -321,7 +321,6 @@ fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::R
         let options = JoinOptions {
             join_catalog: catalog.clone(),
             is_region_initial_member: initial_members.contains(&replica.name),
-            backup_file: None,
             limits: topology.limits.clone(),
             settings: topology.settings.clone(),
         };

@@ -127,8 +127,13 @@ async fn isolates_flaps_and_destroys_a_region() {
 #[tokio::test]
 async fn gives_a_joining_replica_a_proxy_listener() {
     let cluster = start_cluster(&["eu"]).await;
-    let placement =
-        Placement { name: "eu-4".into(), region: "eu".into(), failure_group: "eu-a".into(), is_spanning: false };
+    let placement = Placement {
+        name: "eu-4".into(),
+        region: "eu".into(),
+        failure_group: "eu-a".into(),
+        is_spanning: false,
+        shard: 0,
+    };
     let replica = cluster.allocate_replica(placement.clone()).await.unwrap();
     assert!(is_listening(replica.peer_address) && !is_listening(replica.resp_address));
     assert_eq!(cluster.list_names().unwrap(), ["eu-1", "eu-2", "eu-3", "eu-4"]);

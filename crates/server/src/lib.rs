@@ -31,6 +31,9 @@ pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig
 pub use error::ServerError;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
 pub use server::{ServeOptions, run_server};
-pub use setup::{ClusterDirectory, InitOptions, JoinOptions, Permit, Topology, TopologyReplica, initialize_cluster};
+pub use setup::{
+    Backup, BackupSnapshot, BackupWriter, ClusterDirectory, InitOptions, JoinOptions, Permit, Topology,
+    TopologyReplica, initialize_cluster,
+};
 pub use signals::Signals;
 pub use system::raise_open_file_limit;

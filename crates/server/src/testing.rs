@@ -28,6 +28,7 @@ impl TestDeployment {
             resp_address: format!("localhost:2{index}"),
             http_address: format!("localhost:3{index}"),
             is_spanning: false,
+            shard: None,
             listen: None,
         };
         let topology = Topology { replicas: (0..3).map(build_replica).collect(), ..Topology::default() };

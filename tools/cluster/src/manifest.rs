@@ -16,7 +16,7 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub version: FormatVersion,
-    /// The index of a replica is its `ReplicaId`.
+    /// The index of a replica among those of its shard is its `ReplicaId`.
     pub replicas: Vec<LocalReplica>,
     pub control_address: SocketAddr,
     /// Set in a cluster with TLS.
@@ -55,6 +55,8 @@ pub struct LocalReplica {
     /// Whether it is a spanning member. For delays and faults, it belongs to `region` like any other.
     #[serde(default, rename = "spanning")]
     pub is_spanning: bool,
+    #[serde(default)]
+    pub shard: usize,
     pub resp_address: SocketAddr,
     pub http_address: SocketAddr,
     /// What other replicas connect to: the proxy, or `peer_listen_address` in a cluster without one.
@@ -77,6 +79,7 @@ impl LocalReplica {
             region: self.region.clone(),
             failure_group: self.failure_group.clone(),
             is_spanning: self.is_spanning,
+            shard: Some(self.shard),
             peer_address: self.peer_address.to_string(),
             resp_address: self.resp_address.to_string(),
             http_address: self.http_address.to_string(),
@@ -117,9 +120,18 @@ impl Manifest {
         Ok(result)
     }
 
-    /// Returns the replicas that `names` select, in index order. A name is that of a replica or of a region.
+    /// Returns the index in `replicas` of the replica of `shard` that has `replica_id`.
+    pub(crate) fn find_replica_index(&self, shard: usize, replica_id: u16) -> Option<usize> {
+        (0..self.replicas.len()).filter(|&index| self.replicas[index].shard == shard).nth(replica_id.into())
+    }
+
+    /// Returns the replicas that `names` select, in index order. A name is that of a replica or a region, or `shard-INDEX`.
     pub fn select_replicas(&self, names: &[impl AsRef<str>]) -> Result<Vec<LocalReplica>> {
-        let is_match = |replica: &LocalReplica, name: &str| replica.name == name || replica.region == name;
+        let is_match = |replica: &LocalReplica, name: &str| {
+            replica.name == name
+                || replica.region == name
+                || name.strip_prefix("shard-").is_some_and(|index| index.parse() == Ok(replica.shard))
+        };
         let names = names.iter().map(AsRef::as_ref);
         if let Some(name) = names.clone().find(|name| !self.replicas.iter().any(|replica| is_match(replica, name))) {
             let known_names: Vec<_> = self.replicas.iter().take(20).map(|replica| replica.name.as_str()).collect();

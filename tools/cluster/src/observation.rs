@@ -1,5 +1,6 @@
 //! Reads the status of a local cluster's replicas, and waits for it to change.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -71,23 +72,23 @@ impl Cluster {
         .await
     }
 
-    /// Waits until every running replica serves and has the same digest, and returns the status of one of them.
+    /// Waits until every running replica serves and has the digest of its shard, and returns the status of one of them.
     pub async fn wait_until_converged(&self, timeout: Duration) -> Result<Status> {
         poll_until("the digests are equal", timeout, async || {
-            let mut first: Option<Status> = None;
+            let mut first_by_cluster = BTreeMap::new();
             for name in self.list_names()?.iter().filter(|name| self.is_running(name)) {
                 let status = match self.get_status(name, true).await {
                     Ok(status) if status.is_serving && status.digest.is_some() => status,
                     Ok(_) => return Ok(Err(format!("{name} is not serving"))),
                     Err(error) => return Ok(Err(error.to_string())),
                 };
-                let first = first.get_or_insert_with(|| status.clone());
+                let first = first_by_cluster.entry(status.cluster_id.clone()).or_insert_with(|| status.clone());
                 if first.digest != status.digest {
                     let describe = |x: &Status| format!("{} has {:?} with {} keys", x.name, x.digest, x.key_count);
                     return Ok(Err(format!("{}, and {}", describe(first), describe(&status))));
                 }
             }
-            Ok(first.ok_or_else(|| "no replica is running".to_owned()))
+            Ok(first_by_cluster.into_values().next().ok_or_else(|| "no replica is running".to_owned()))
         })
         .await
     }

@@ -97,7 +97,9 @@ async fn forward_connection(
 ) -> io::Result<()> {
     let mut first_bytes = vec![0; PREAMBLE_PREFIX_BYTES];
     timeout(PREAMBLE_TIMEOUT, dialer.read_exact(&mut first_bytes)).await??;
-    let source_index = u16::from_le_bytes([first_bytes[6], first_bytes[7]]).into();
+    let source_id = u16::from_le_bytes([first_bytes[6], first_bytes[7]]);
+    let source_shard = manifest.borrow().replicas[destination_index].shard;
+    let source_index = manifest.borrow().find_replica_index(source_shard, source_id).unwrap_or(usize::MAX);
     let mut watcher = RouteWatcher::new(manifest, source_index, destination_index);
 
     wait_for_route(&mut watcher, &mut dialer, &mut first_bytes).await?;

@@ -7,7 +7,8 @@
 
 use std::path::{Path, PathBuf};
 
-use latchdb_server::{ClusterDirectory, Config, InitOptions, Topology, initialize_cluster};
+use latchdb_command::shards::validate_shard_count;
+use latchdb_server::{Backup, ClusterDirectory, Config, InitOptions, Topology, initialize_cluster};
 
 use crate::error::{ClusterError, Context, Result};
 use crate::manifest::FormatVersion;
@@ -22,6 +23,8 @@ pub struct ClusterOptions {
     pub regions: Vec<String>,
     /// Replica `N` of a region is named `REGION-N`, from 1. The failure groups `REGION-a` to `REGION-c` alternate.
     pub replicas_per_region: usize,
+    /// Each shard has all those replicas, named as in `REGION-s0-N`. 0 stands for the count of the backup, or else for 1.
+    pub shard_count: usize,
     /// Whether each region also has a spanning member, named `REGION-spanning`. These follow all other replicas.
     pub has_spanning_members: bool,
     /// The schema as TOML.
@@ -45,6 +48,7 @@ impl ClusterOptions {
         ClusterOptions {
             regions: regions.iter().map(|region| region.as_ref().to_owned()).collect(),
             replicas_per_region: FAILURE_GROUPS.len(),
+            shard_count: 0,
             has_spanning_members: false,
             schema: schema.to_owned(),
             base_port: None,
@@ -62,26 +66,41 @@ impl ClusterOptions {
         toml::from_str(&overrides).with_operation("apply the configuration overrides")
     }
 
+    fn resolve_shard_count(&self) -> Result<usize> {
+        let shard_count = match (self.shard_count, &self.backup_file) {
+            (0, Some(path)) => Backup::open(path)?.map.map_or(1, |map| map.get_shard_count()),
+            (shard_count, _) => shard_count.max(1),
+        };
+        validate_shard_count(shard_count).map_err(|error| ClusterError::InvalidArgument(error.to_string()))?;
+        Ok(shard_count)
+    }
+
     fn list_placements(&self) -> Result<Vec<Placement>> {
         let ClusterOptions { regions, replicas_per_region, .. } = self;
-        let allowed_counts = FAILURE_GROUPS.len()..=MAX_REPLICA_COUNT / regions.len().max(1);
+        let shard_count = self.resolve_shard_count()?;
+        let allowed_counts = FAILURE_GROUPS.len()..=MAX_REPLICA_COUNT / regions.len().max(1) / shard_count;
         if !allowed_counts.contains(replicas_per_region) {
             let message = format!("replicas_per_region is {replicas_per_region}, expected {allowed_counts:?}");
             return Err(ClusterError::InvalidArgument(message));
         }
-        let mut placements = Vec::new();
+        let (mut placements, mut spanning_members) = (Vec::new(), Vec::new());
         for region in regions {
             if regions.iter().filter(|&other| other == region).count() > 1 {
                 return Err(ClusterError::InvalidArgument(format!("regions lists {region:?} twice")));
             }
-            placements.extend((1..=*replicas_per_region).zip(FAILURE_GROUPS.iter().cycle()).map(|(number, group)| {
-                let (name, failure_group) = (format!("{region}-{number}"), format!("{region}-{group}"));
-                Placement { name, region: region.clone(), failure_group, is_spanning: false }
-            }));
+            for shard in 0..shard_count {
+                let prefix = if shard_count > 1 { format!("{region}-s{shard}") } else { region.clone() };
+                let create_placement = |suffix: &str, group: &str, is_spanning| {
+                    let (name, failure_group) = (format!("{prefix}-{suffix}"), format!("{region}-{group}"));
+                    Placement { name, region: region.clone(), failure_group, is_spanning, shard }
+                };
+                let numbers = (1..=*replicas_per_region).zip(FAILURE_GROUPS.iter().cycle());
+                placements.extend(numbers.map(|(number, group)| create_placement(&number.to_string(), group, false)));
+                spanning_members
+                    .extend(self.has_spanning_members.then(|| create_placement("spanning", "spanning", true)));
+            }
         }
-        if self.has_spanning_members {
-            placements.extend(regions.iter().map(|region| Placement::new_spanning(region)));
-        }
+        placements.extend(spanning_members);
         match placements.iter().find(|placement| regions.contains(&placement.name)) {
             Some(placement) => {
                 Err(ClusterError::InvalidArgument(format!("region {:?} has the name of a replica", placement.name)))
@@ -98,14 +117,7 @@ pub struct Placement {
     pub region: String,
     pub failure_group: String,
     pub is_spanning: bool,
-}
-
-impl Placement {
-    /// Returns the spanning member of `region`.
-    pub fn new_spanning(region: &str) -> Placement {
-        let name = format!("{region}-spanning");
-        Placement { region: region.to_owned(), failure_group: name.clone(), name, is_spanning: true }
-    }
+    pub shard: usize,
 }
 
 pub(crate) fn get_deployment_path(directory: &Path) -> PathBuf {
@@ -126,6 +138,7 @@ pub(crate) fn allocate_replicas(
         region: placement.region,
         failure_group: placement.failure_group,
         is_spanning: placement.is_spanning,
+        shard: placement.shard,
         resp_address: resp[index],
         http_address: http[index],
         peer_address: peer[index],
@@ -158,6 +171,8 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
         schema: options.schema.clone(),
         is_secure: options.is_secure,
         backup_file: options.backup_file.clone(),
+        fallback_backup_file: None,
+        shard_count: options.shard_count,
     };
     let deployment = initialize_cluster(&get_deployment_path(directory), init_options)?;
     assign_paths(&mut replicas, &deployment);
@@ -177,9 +192,9 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
 
 /// Prepares the stopped cluster in `directory` to start again. Fails unless `options` describe that same cluster.
 pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<()> {
-    let deployment = ClusterDirectory::open(&get_deployment_path(directory))?;
-    let genesis = deployment.get_genesis();
-    let placements = options.list_placements()?;
+    let shards = ClusterDirectory::open_shards(&get_deployment_path(directory))?;
+    let (genesis, mut placements) = (shards[0].get_genesis(), options.list_placements()?);
+    placements.retain(|placement| placement.shard == 0);
     let Topology { limits, settings, .. } = options.parse_overrides()?;
     let has_overrides = |replica: &LocalReplica| {
         Config::load(&replica.config_file).is_ok_and(|config| config.limits == limits && config.settings == settings)
@@ -187,6 +202,7 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
     Manifest::update(directory, |manifest| {
         let first_port = manifest.replicas.first().map(|replica| replica.resp_address.port());
         let comparisons = [
+            ("shards", shards.len() == options.resolve_shard_count()?),
             ("spanning", manifest.replicas.iter().any(|replica| replica.is_spanning) == options.has_spanning_members),
             (
                 "regions or replicas_per_region",

@@ -31,8 +31,13 @@ pub async fn prepare_addition(run: &Run, region: &str, replicas: &[(&str, &str)]
     let mut topology = Topology::default();
     topology.settings.checkpoint_interval_ms = 500;
     for &(name, group) in replicas {
-        let placement =
-            Placement { name: name.into(), region: region.into(), failure_group: group.into(), is_spanning: false };
+        let placement = Placement {
+            name: name.into(),
+            region: region.into(),
+            failure_group: group.into(),
+            is_spanning: false,
+            shard: 0,
+        };
         topology.replicas.push(run.cluster.allocate_replica(placement).await.unwrap().to_topology_replica());
     }
     std::fs::write(run.cluster.get_directory().join("added.toml"), toml::to_string(&topology).unwrap()).unwrap();

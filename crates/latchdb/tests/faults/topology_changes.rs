@@ -28,6 +28,7 @@ fn define_rejected_replica(region: &str) -> TopologyReplica {
         resp_address,
         http_address,
         is_spanning: false,
+        shard: None,
         listen: None,
     }
 }

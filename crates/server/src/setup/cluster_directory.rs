@@ -8,18 +8,16 @@
 //! replicas/NAME/{latchdb.toml, genesis.json, join-catalog.bin, ca.pem, tokens.toml, replica.pem, replica.key, data/}
 //! ```
 //!
-//! A replica needs only its own directory.
+//! A replica needs only its own directory. With several shards, the first two files are in `shards/INDEX` instead.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use latchdb_command::ClusterId;
-use latchdb_replica::{
-    Genesis, Settings, encode_initial_catalog, initialize_data_directory, merge_join_catalogs, validate_genesis,
-};
+use latchdb_replica::{Genesis, Settings, initialize_data_directory, merge_join_catalogs};
 
-use super::restore::{restore_checkpoint, verify_backup};
-use super::{Permit, Topology, TopologyReplica, authority};
+use super::restore::{open_complete_backup, restore_checkpoint};
+use super::shard_plan::{ShardPlan, plan_shards};
+use super::{BackupSnapshot, Permit, Topology, TopologyReplica, authority};
 use crate::cluster_files::{GenesisFile, create_genesis_file, encode_join_catalog, read_genesis};
 use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
@@ -38,6 +36,7 @@ const PRIVATE_KEY_FILE: &str = "replica.key";
 const DATA_DIRECTORY: &str = "data";
 const PERMITS_DIRECTORY: &str = "permits";
 const REPLICAS_DIRECTORY: &str = "replicas";
+const SHARDS_DIRECTORY: &str = "shards";
 const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
 /// The number of holders of a genesis stream.
@@ -61,6 +60,10 @@ pub struct InitOptions {
     pub is_secure: bool,
     /// The backup whose data every replica starts with.
     pub backup_file: Option<PathBuf>,
+    /// Supplies the shards that `backup_file` lacks.
+    pub fallback_backup_file: Option<PathBuf>,
+    /// 0 stands for the number of shards in the backup, or else for 1.
+    pub shard_count: usize,
 }
 
 /// What the directory of a replica that is added to a running cluster needs besides its addresses.
@@ -70,59 +73,51 @@ pub struct JoinOptions {
     pub join_catalog: Vec<u8>,
     /// Whether the replica's region is created together with it. It then gets a [`Permit`].
     pub is_region_initial_member: bool,
-    /// See `InitOptions::backup_file`. Only the initial members of a cluster have one.
-    pub backup_file: Option<PathBuf>,
     pub limits: Limits,
     pub settings: Settings,
 }
 
+/// Its genesis, permits and join catalog are those of one shard.
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory {
     path: PathBuf,
     genesis: Genesis,
 }
 
-/// Creates a cluster with a random identity in `output_directory`, which must be empty or absent.
+/// Creates a cluster with a random identity in `output_directory`, which must be empty or absent. Returns its first shard.
 pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Result<ClusterDirectory, ServerError> {
-    let InitOptions { topology, schema, is_secure, backup_file } = options;
+    let InitOptions { mut topology, schema, is_secure, backup_file, fallback_backup_file, shard_count } = options;
     topology.validate()?;
-    let mut genesis = Genesis {
-        cluster_id: ClusterId(rand::random_range(1..=u64::MAX)),
-        event_seed: rand::random(),
-        members: topology.replicas.iter().map(TopologyReplica::to_member).collect(),
-        shard: None,
-        schema,
-    };
-    let initial_catalog = match &backup_file {
-        Some(path) => {
-            let header = verify_backup(path)?;
-            genesis = header.derive_genesis(genesis.cluster_id, genesis.members)?;
-            header.encode_join_catalog(&genesis)?
-        }
-        None => {
-            genesis.enable_keyed_event_hash();
-            genesis.record_spanning_default();
-            validate_genesis(&genesis)?;
-            encode_initial_catalog(&genesis.members)
-        }
-    };
+    let backup = backup_file.map(|path| open_complete_backup(&path, fallback_backup_file.as_deref())).transpose()?;
+    let plans = plan_shards(&mut topology, shard_count, &schema, backup.as_ref())?;
+    let open_shard =
+        |plan: &ShardPlan<'_>| ClusterDirectory { path: output_directory.to_owned(), genesis: plan.genesis.clone() };
 
     files::create_empty_directory(output_directory)?;
-    create_genesis_file(&output_directory.join(GENESIS_FILE), &genesis)?;
-    let directory = ClusterDirectory { path: output_directory.to_owned(), genesis };
+    let first_shard = open_shard(&plans[0]);
     if is_secure {
-        directory.create_secrets()?;
+        first_shard.create_secrets()?;
     }
-    directory.record_members(&topology)?;
+    first_shard.record_members(&topology)?;
     let Topology { replicas, limits, settings, .. } = topology;
-    let join_options =
-        JoinOptions { join_catalog: Vec::new(), is_region_initial_member: true, backup_file, limits, settings };
-    for replica in &replicas {
-        directory.create_replica_directory(replica, &join_options)?;
+    let join_options = JoinOptions { join_catalog: Vec::new(), is_region_initial_member: true, limits, settings };
+    for plan in &plans {
+        let directory = open_shard(plan);
+        if plans.len() > 1 {
+            files::create_empty_directory(&directory.get_shard_path())?;
+        }
+        create_genesis_file(&directory.get_shard_path().join(GENESIS_FILE), &plan.genesis)?;
+        for replica in replicas.iter().filter(|replica| directory.is_in_shard(replica)) {
+            directory.write_replica_directory(replica, &join_options, plan.snapshot)?;
+        }
+        directory.update_join_catalogs(&plan.join_catalog)?;
     }
-    directory.update_join_catalogs(&initial_catalog)?;
     files::sync_directory(output_directory)?;
-    Ok(directory)
+    Ok(first_shard)
+}
+
+fn get_shard_path(path: &Path, index: usize) -> PathBuf {
+    path.join(SHARDS_DIRECTORY).join(index.to_string())
 }
 
 /// The path is relative to the cluster directory.
@@ -131,9 +126,31 @@ fn get_permit_path(replica_name: &str) -> PathBuf {
 }
 
 impl ClusterDirectory {
-    /// Opens a directory that `initialize_cluster` wrote.
+    /// Opens the first shard of a directory that `initialize_cluster` wrote.
     pub fn open(path: &Path) -> Result<ClusterDirectory, ServerError> {
-        Ok(ClusterDirectory { path: path.to_owned(), genesis: read_genesis(&path.join(GENESIS_FILE))? })
+        let shard_path = get_shard_path(path, 0);
+        ClusterDirectory::open_shard(path, if shard_path.exists() { &shard_path } else { path })
+    }
+
+    /// Returns every shard, which is one in a cluster without shards.
+    pub fn open_shards(path: &Path) -> Result<Vec<ClusterDirectory>, ServerError> {
+        let first_shard = ClusterDirectory::open(path)?;
+        let shard_count = first_shard.genesis.shard.as_ref().map_or(1, |shard| shard.map.get_shard_count());
+        let others = (1..shard_count).map(|index| ClusterDirectory::open_shard(path, &get_shard_path(path, index)));
+        [Ok(first_shard)].into_iter().chain(others).collect()
+    }
+
+    fn open_shard(path: &Path, shard_path: &Path) -> Result<ClusterDirectory, ServerError> {
+        Ok(ClusterDirectory { path: path.to_owned(), genesis: read_genesis(&shard_path.join(GENESIS_FILE))? })
+    }
+
+    /// Returns the directory with the genesis and the join catalog.
+    fn get_shard_path(&self) -> PathBuf {
+        self.genesis.shard.as_ref().map_or_else(|| self.path.clone(), |shard| get_shard_path(&self.path, shard.index))
+    }
+
+    fn is_in_shard(&self, replica: &TopologyReplica) -> bool {
+        self.genesis.shard.as_ref().is_none_or(|shard| replica.shard == Some(shard.index))
     }
 
     /// Waits for other commands that change this directory, and excludes them until the result is dropped.
@@ -169,7 +186,7 @@ impl ClusterDirectory {
     }
 
     /// Returns the recorded topology, which is empty in a directory of version 0.1.0.
-    fn load_members(&self) -> Result<Topology, ServerError> {
+    pub fn load_members(&self) -> Result<Topology, ServerError> {
         let path = self.path.join(MEMBERS_FILE);
         if path.exists() { Topology::load(&path) } else { Ok(Topology::default()) }
     }
@@ -178,8 +195,10 @@ impl ClusterDirectory {
     /// `initialize_cluster` would reject it, or if no certificate can be issued.
     pub fn plan_members(&self, member_names: &[&str], change: &Topology) -> Result<Topology, ServerError> {
         let mut members = self.load_members()?;
-        members.replicas.retain(|TopologyReplica { name, .. }| {
-            member_names.contains(&name.as_str()) && change.replicas.iter().all(|replica| replica.name != *name)
+        members.replicas.retain(|member| {
+            !self.is_in_shard(member)
+                || member_names.contains(&member.name.as_str())
+                    && change.replicas.iter().all(|replica| replica.name != member.name)
         });
         members.replicas.extend(change.replicas.iter().cloned());
         members.load_balancer_hosts.retain(|host| !change.load_balancer_hosts.contains(host));
@@ -219,6 +238,15 @@ impl ClusterDirectory {
         &self,
         replica: &TopologyReplica,
         options: &JoinOptions,
+    ) -> Result<PathBuf, ServerError> {
+        self.write_replica_directory(replica, options, None)
+    }
+
+    fn write_replica_directory(
+        &self,
+        replica: &TopologyReplica,
+        options: &JoinOptions,
+        snapshot: Option<&BackupSnapshot>,
     ) -> Result<PathBuf, ServerError> {
         replica.validate()?;
         let path = self.get_replica_directory(&replica.name);
@@ -263,8 +291,8 @@ impl ClusterDirectory {
         }
         let file_system = files::open_data_directory(&path.join(DATA_DIRECTORY))?;
         let data_directory = initialize_data_directory(file_system, &self.genesis, &replica.name)?;
-        if let Some(backup_file) = &options.backup_file {
-            restore_checkpoint(backup_file, &self.genesis, data_directory)?;
+        if let Some(snapshot) = snapshot {
+            restore_checkpoint(snapshot, &self.genesis, data_directory)?;
         }
         if options.is_region_initial_member {
             self.create_permit(replica)?;
@@ -279,9 +307,10 @@ impl ClusterDirectory {
     /// Adds to `join_catalog` the changes and the removals that earlier commands have recorded here. The replica that has
     /// sent it may be cut off, and lack them.
     pub fn extend_join_catalog(&self, join_catalog: &[u8]) -> Result<Vec<u8>, ServerError> {
-        let genesis_file = GenesisFile::load(&self.path.join(GENESIS_FILE))?;
+        let genesis_file = GenesisFile::load(&self.get_shard_path().join(GENESIS_FILE))?;
         // The caller replaces a missing or damaged file.
-        let recorded = genesis_file.read_join_catalog(&self.path.join(JOIN_CATALOG_FILE)).unwrap_or_default();
+        let recorded =
+            genesis_file.read_join_catalog(&self.get_shard_path().join(JOIN_CATALOG_FILE)).unwrap_or_default();
         Ok(merge_join_catalogs(&recorded, join_catalog)?)
     }
 
@@ -289,17 +318,26 @@ impl ClusterDirectory {
     /// the path of that copy. A replica that loses its data finds only the peers that its genesis or this file names.
     pub fn update_join_catalogs(&self, join_catalog: &[u8]) -> Result<PathBuf, ServerError> {
         let replica_paths = files::list_directory(&self.path.join(REPLICAS_DIRECTORY))?.into_iter();
-        for path in replica_paths.filter(|path| path.join(CONFIG_FILE_NAME).exists()).chain([self.path.clone()]) {
+        let is_of_shard = |path: &Path| {
+            self.genesis.shard.is_none()
+                || read_genesis(&path.join(GENESIS_FILE)).is_ok_and(|genesis| genesis.shard == self.genesis.shard)
+        };
+        let replica_paths = replica_paths.filter(|path| path.join(CONFIG_FILE_NAME).exists() && is_of_shard(path));
+        for path in replica_paths.chain([self.get_shard_path()]) {
             files::replace_file(&path, JOIN_CATALOG_FILE, &encode_join_catalog(&self.genesis, join_catalog))?;
         }
-        Ok(self.path.join(JOIN_CATALOG_FILE))
+        Ok(self.get_shard_path().join(JOIN_CATALOG_FILE))
     }
 
     /// Returns the permits that have not been consumed, ordered by replica name.
     pub fn list_permits(&self) -> Result<Vec<Permit>, ServerError> {
         let mut paths = files::list_directory(&self.path.join(PERMITS_DIRECTORY))?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
-        paths.iter().filter_map(|path| Permit::find(path).transpose()).collect()
+        let mut permits =
+            paths.iter().filter_map(|path| Permit::find(path).transpose()).collect::<Result<Vec<_>, _>>()?;
+        permits
+            .retain(|permit| self.genesis.shard.is_none() || permit.cluster_id == self.genesis.cluster_id.to_string());
+        Ok(permits)
     }
 
     /// Returns `list_permits` without those of replicas that were removed before a later `replica add`.

@@ -1,37 +1,59 @@
-//! Turns a backup into the first checkpoint of a replica.
+//! Turns the snapshot of a backup into the first checkpoint of a replica.
 
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 
-use latchdb_disk::{CheckpointWriter, FileSystem, open_backup_file};
-use latchdb_replica::{BackupHeader, Genesis};
+use latchdb_disk::{CheckpointWriter, FileSystem};
+use latchdb_replica::Genesis;
 
+use super::{Backup, BackupSnapshot};
 use crate::ServerError;
 
-/// Checks every checksum, so that a damaged backup is rejected before any directory is created.
-pub(super) fn verify_backup(path: &Path) -> Result<BackupHeader, ServerError> {
-    let verify = || {
-        let mut reader = open_backup_file(path)?;
-        let header = BackupHeader::decode(&reader.read_chunk()?.unwrap_or_default())?;
-        while reader.read_chunk()?.is_some() {}
-        Ok::<_, Box<dyn Error>>(header)
-    };
-    verify().map_err(|error| ServerError::from_file(path, error))
+/// Takes each shard that the backup at `path` lacks from the one at `fallback_path`, and fails if any is still missing.
+pub(super) fn open_complete_backup(path: &Path, fallback_path: Option<&Path>) -> Result<Backup, ServerError> {
+    let mut backup = Backup::open(path)?;
+    if let Some(fallback_path) = fallback_path {
+        backup.fill_missing_shards(Backup::open(fallback_path)?)?;
+    }
+    let Some(index) = backup.list_missing_shards().into_iter().next() else { return Ok(backup) };
+    let reason = format!("it lacks shard {index}: give `latchdb restore` an earlier backup as --fallback-backup");
+    Err(ServerError::from_file(path, reason))
 }
 
+/// Fails if dividing `snapshot` among several shards could change an answer.
+pub(super) fn validate_division(snapshot: &BackupSnapshot) -> Result<(), ServerError> {
+    let validate = || -> Result<(), Box<dyn Error + Send + Sync>> {
+        let mut store = snapshot.header.create_store()?;
+        for chunk in snapshot.iter_chunks() {
+            store.install_races(&chunk?)?;
+        }
+        snapshot.header.apply_finality(&mut store);
+        store
+            .find_division_obstacle()
+            .map_or(Ok(()), |obstacle| Err(format!("{obstacle}, and take a new backup").into()))
+    };
+    validate().map_err(|reason| ServerError::System { operation: "divide the backup", reason })
+}
+
+/// Writes the keys of `snapshot` that belong to the shard of `genesis`.
 pub(super) fn restore_checkpoint(
-    backup_path: &Path,
+    snapshot: &BackupSnapshot,
     genesis: &Genesis,
     data_directory: Arc<dyn FileSystem>,
 ) -> Result<(), ServerError> {
     let copy = || {
-        let (mut reader, mut writer) = (open_backup_file(backup_path)?, CheckpointWriter::create(data_directory)?);
-        let header = BackupHeader::decode(&reader.read_chunk()?.unwrap_or_default())?;
-        writer.write_chunk(&header.encode_checkpoint_header(genesis)?)?;
-        let (store, regions) = (header.create_store()?, genesis.list_regions()?);
-        while let Some(chunk) = reader.read_chunk()? {
-            store.convert_chunk(&chunk, &regions)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
+        let mut writer = CheckpointWriter::create(data_directory)?;
+        writer.write_chunk(&snapshot.header.encode_checkpoint_header(genesis)?)?;
+        let (store, regions) = (snapshot.header.create_store()?, genesis.list_regions()?);
+        for chunk in snapshot.iter_chunks() {
+            let parts = match &genesis.shard {
+                Some(shard) => store.divide_chunk(&chunk?, |key| shard.owns_key(key))?,
+                None => vec![chunk?],
+            };
+            for part in parts {
+                store.convert_chunk(&part, &regions)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
+            }
         }
         Ok(writer.finish_file()?)
     };

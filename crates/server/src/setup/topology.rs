@@ -41,6 +41,8 @@ pub struct TopologyReplica {
     /// Whether it is a member of the spanning region. `region` then says where it stands.
     #[serde(default, rename = "spanning", skip_serializing_if = "is_default")]
     pub is_spanning: bool,
+    /// The index of its shard. See `Topology::assign_shards` for the default.
+    pub shard: Option<usize>,
     pub peer_address: String,
     pub resp_address: String,
     pub http_address: String,
@@ -51,6 +53,27 @@ pub struct TopologyReplica {
 impl Topology {
     pub fn load(path: &Path) -> Result<Topology, ServerError> {
         files::read_toml(path)
+    }
+
+    /// Gives each replica without `shard` the shard that has it as a member, or else the one with the fewest members in its
+    /// failure group. `members_by_shard` has the present members of every shard.
+    pub fn assign_shards(&mut self, mut members_by_shard: Vec<Vec<MemberDefinition>>) -> Result<(), ServerError> {
+        let shard_count = members_by_shard.len();
+        for (replica, index) in self.replicas.iter().filter_map(|replica| Some((replica, replica.shard?))) {
+            let reject_index = || replica.build_error(format!("shard is {index}: expected less than {shard_count}"));
+            members_by_shard.get_mut(index).ok_or_else(reject_index)?.push(replica.to_member());
+        }
+        for replica in self.replicas.iter_mut().filter(|replica| replica.shard.is_none() && shard_count > 1) {
+            let added = replica.to_member();
+            let rank_shard = |members: &[MemberDefinition]| {
+                let in_region = members.iter().filter(|member| member.region == added.region);
+                let group_size = in_region.clone().filter(|member| member.failure_group == added.failure_group).count();
+                (members.iter().all(|member| member.name != added.name), group_size, in_region.count())
+            };
+            replica.shard = (0..shard_count).min_by_key(|&index| rank_shard(&members_by_shard[index]));
+            members_by_shard[replica.shard.unwrap_or(0)].push(added);
+        }
+        Ok(())
     }
 
     pub fn validate(&self) -> Result<(), ServerError> {

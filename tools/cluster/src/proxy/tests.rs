@@ -22,6 +22,7 @@ impl Fixture {
         let (proxy_address, address) = (listener.local_addr().unwrap(), destination.local_addr().unwrap());
         let replicas = ["eu", "us"].map(|region| LocalReplica {
             is_spanning: false,
+            shard: 0,
             name: format!("{region}-1"),
             region: region.into(),
             failure_group: "a".into(),

@@ -77,7 +77,7 @@ impl Decisions {
     }
 
     /// Whether `trigger` has `first`, and fewer keys than that have won.
-    fn is_race_undecided(&self, trigger: &Trigger) -> bool {
+    pub(crate) fn is_race_undecided(&self, trigger: &Trigger) -> bool {
         trigger.winner_count.is_some_and(|winner_count| {
             let selection = self.selections.get(&get_subject(trigger));
             selection.is_none_or(|selection| selection.proposals.get_decided_count() < winner_count)

@@ -1,0 +1,143 @@
+//! A backup file, with one snapshot for each shard.
+//!
+//! Without shards, the file has a [`BackupHeader`] and then the chunks of the snapshot. Otherwise its first chunk is
+//! `SHARDED_VERSION` and the shard map as JSON. The chunks of all shards follow, interleaved, each with the index of its
+//! shard as an extra last byte. A shard starts with its header, and is missing unless it ends with an empty chunk.
+
+use std::error::Error;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use latchdb_command::shards::ShardMap;
+use latchdb_disk::{CheckpointError, CheckpointReader, CheckpointWriter, create_backup_file, open_backup_file};
+use latchdb_replica::BackupHeader;
+
+use crate::ServerError;
+
+/// It shares its numbers with `BACKUP_VERSION`, so that an earlier release names the version that it cannot read.
+const SHARDED_VERSION: u8 = 3;
+
+/// One thread for each shard may write at a time. Dropping it removes the partial file.
+pub struct BackupWriter {
+    writer: Mutex<CheckpointWriter>,
+    is_sharded: bool,
+}
+
+impl BackupWriter {
+    pub fn create(path: &Path, map: Option<&ShardMap>) -> io::Result<BackupWriter> {
+        let mut writer = create_backup_file(path)?;
+        if let Some(map) = map {
+            writer.write_chunk(&[vec![SHARDED_VERSION], serde_json::to_vec(map)?].concat())?;
+        }
+        Ok(BackupWriter { writer: Mutex::new(writer), is_sharded: map.is_some() })
+    }
+
+    /// The first chunk of each shard must be its header.
+    pub fn write_chunk(&self, shard_index: usize, mut chunk: Vec<u8>) -> io::Result<()> {
+        chunk.extend(self.is_sharded.then_some(shard_index as u8));
+        self.writer.lock().unwrap_or_else(PoisonError::into_inner).write_chunk(&chunk)
+    }
+
+    pub fn finish_shard(&self, shard_index: usize) -> io::Result<()> {
+        if self.is_sharded { self.write_chunk(shard_index, Vec::new()) } else { Ok(()) }
+    }
+
+    pub fn finish_file(self) -> io::Result<()> {
+        self.writer.into_inner().unwrap_or_else(PoisonError::into_inner).finish_file()
+    }
+}
+
+/// The snapshot of one shard.
+pub struct BackupSnapshot {
+    pub header: BackupHeader,
+    reader: Arc<CheckpointReader>,
+    chunk_offsets: Vec<u64>,
+}
+
+impl BackupSnapshot {
+    /// Yields the chunks after the header.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = Result<Vec<u8>, CheckpointError>> {
+        self.chunk_offsets.iter().map(|&(mut offset)| {
+            let mut chunk = self.reader.read_chunk_at(&mut offset)?.unwrap_or_default();
+            chunk.pop_if(|_| self.header.get_shard().is_some());
+            Ok(chunk)
+        })
+    }
+}
+
+pub struct Backup {
+    /// `None` if the cluster had no shards.
+    pub map: Option<ShardMap>,
+    /// By shard.
+    snapshots: Vec<Option<BackupSnapshot>>,
+}
+
+#[derive(Default)]
+struct Section {
+    header: Option<BackupHeader>,
+    chunk_offsets: Vec<u64>,
+    is_complete: bool,
+}
+
+impl Backup {
+    /// Checks every checksum, so that a damaged backup is rejected before anything is written.
+    pub fn open(path: &Path) -> Result<Backup, ServerError> {
+        Backup::read_file(path).map_err(|error| ServerError::from_file(path, error))
+    }
+
+    fn read_file(path: &Path) -> Result<Backup, Box<dyn Error>> {
+        let mut reader = open_backup_file(path)?;
+        let first_chunk = reader.read_chunk()?.unwrap_or_default();
+        let map: Option<ShardMap> =
+            first_chunk.strip_prefix(&[SHARDED_VERSION]).map(serde_json::from_slice).transpose()?;
+        let mut sections = match &map {
+            Some(map) => map.get_shards().iter().map(|_| Section::default()).collect(),
+            None => vec![Section {
+                header: Some(BackupHeader::decode(&first_chunk)?),
+                chunk_offsets: Vec::new(),
+                is_complete: true,
+            }],
+        };
+        while let (offset, Some(mut chunk)) = (reader.get_offset(), reader.read_chunk()?) {
+            let index = usize::from(chunk.pop_if(|_| map.is_some()).unwrap_or(0));
+            let reject_chunk = || format!("the chunk at offset {offset} does not match the backup's shard map");
+            let section = sections.get_mut(index).ok_or_else(reject_chunk)?;
+            if section.header.is_none() {
+                let shard = section.header.insert(BackupHeader::decode(&chunk)?).get_shard();
+                shard
+                    .filter(|shard| shard.index == index && Some(&shard.map) == map.as_ref())
+                    .ok_or_else(reject_chunk)?;
+            } else if chunk.is_empty() {
+                section.is_complete = true;
+            } else {
+                section.chunk_offsets.push(offset);
+            }
+        }
+        let reader = Arc::new(reader);
+        let convert_section = |Section { header, chunk_offsets, is_complete }| {
+            Some(BackupSnapshot { header: header.filter(|_| is_complete)?, reader: reader.clone(), chunk_offsets })
+        };
+        Ok(Backup { map, snapshots: sections.into_iter().map(convert_section).collect() })
+    }
+
+    /// Yields the snapshots in order of their shards, without the missing ones.
+    pub fn iter_snapshots(&self) -> impl Iterator<Item = &BackupSnapshot> {
+        self.snapshots.iter().flatten()
+    }
+
+    pub fn list_missing_shards(&self) -> Vec<usize> {
+        (0..self.snapshots.len()).filter(|&index| self.snapshots[index].is_none()).collect()
+    }
+
+    /// Takes each missing shard from `fallback`, which must be a backup of the same cluster.
+    pub fn fill_missing_shards(&mut self, fallback: Backup) -> Result<(), ServerError> {
+        if fallback.map != self.map {
+            return Err(ServerError::InvalidConfiguration("the two backups belong to different clusters".to_owned()));
+        }
+        for (snapshot, fallback) in self.snapshots.iter_mut().zip(fallback.snapshots) {
+            *snapshot = snapshot.take().or(fallback);
+        }
+        Ok(())
+    }
+}
