@@ -203,7 +203,7 @@ def measure_rank(replica: Replica) -> None:
 def measure_waits(replica: Replica) -> None:
     count, writer = 400_000, replica.open_connection()
     writer.write_updates([b"MAX best:first 1"])
-    token = parse_token(writer.run_query(b"SESSION").split()[1].decode())
+    [token] = parse_token(writer.run_query(b"SESSION").split()[1].decode())
     assert token is not None
     future_token = replace(token, issuer=0, frontier={max(token.frontier) + 1: 1})
     for label, key_count, after in (("distinct keys", count, None), ("lagging", 1, future_token), ("one key", 1, None)):

@@ -15,7 +15,7 @@ from support import SINGLE_ATTEMPT_OPTIONS, ClientFactory
 import latchdb
 from latchdb._core.batch import BatchCodec, QueryRequest, UpdateRequest, pack_updates
 from latchdb._core.connection import ConnectionState
-from latchdb._core.session import Session, SessionToken, parse_token
+from latchdb._core.session import Session, SessionToken, ShardedSession, parse_token
 from latchdb._core.update_flow import UpdateItem
 from latchdb._core.writers import DotAllocator
 from latchdb._io.coalescer import _split_into_batches
@@ -150,7 +150,7 @@ def test_errors_survive_pickling() -> None:
 def test_altered_session_token_is_rejected() -> None:
     token = SessionToken(1, 2, 3, {4: 5, 2**63: 2**40})
     text = token.format_text()
-    assert parse_token(text) == token
+    assert parse_token(text) == [token]
     for altered in ["", text[:-2], text + "AA", "B" + text[1:], text + "\n", "é" * 8]:
         with pytest.raises(latchdb.InvalidRequestError, match="session token"):
             parse_token(altered)
@@ -194,7 +194,7 @@ def test_garbled_replies_raise_only_protocol_errors() -> None:
 
 def test_concurrent_calls_keep_the_updates_of_a_sealed_key_in_one_batch() -> None:
     updates: list[latchdb.Update] = [latchdb.Max(f"board:{index % 3}", index) for index in range(30_000)]
-    session = Session()
+    session = ShardedSession()
     items = [UpdateItem(update, session) for update in [*updates, latchdb.Seal("board:1")]]
     batches = list(_split_into_batches(items))
     assert sorted(id(item) for batch in batches for item in batch) == sorted(map(id, items))

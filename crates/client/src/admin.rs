@@ -14,24 +14,47 @@ use crate::transport::{LatencyClass, Pool, RetrySchedule, Route, build_unexpecte
 impl Client {
     /// Sends `request` to the preferred replica, and to others if that fails. To ask one replica, use a pinned client.
     ///
-    /// A request that changes the cluster is not repeated after the error `UNKNOWN`.
+    /// A request that changes the cluster is not repeated after the error `UNKNOWN`. With several shards, it acts only on
+    /// that of the address that answered first.
     pub async fn send_admin_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
-        use AdminRequest::{CreateSpanningWriter, CreateWriter, Explain, GetJoinCatalog, GetSchema, GetStatus};
-        let is_repeatable = matches!(
-            request,
-            GetStatus { .. } | Explain { .. } | GetSchema | GetJoinCatalog | CreateWriter | CreateSpanningWriter
-        );
-        let pool = &self.shared.pool;
-        let mut schedule = RetrySchedule::new(pool, Duration::ZERO);
-        loop {
-            let result = match pool.select_route(&mut schedule, |_| true).await {
-                Ok(route) => exchange_admin_request(pool, route, request.clone(), None, schedule.deadline).await,
-                Err(error) => Err(error),
-            };
-            let is_retryable = |code: ErrorCode| code.is_transient() && (is_repeatable || code != ErrorCode::Unknown);
-            if !result.as_ref().is_err_and(|error| is_retryable(error.code)) || !schedule.wait_for_retry().await {
-                return result;
-            }
+        self.send_shard_request(self.shards.get_default_shard(), request).await
+    }
+
+    /// Like `send_admin_request`, but for the shard at `shard_index`, such as that which `find_shard` has returned.
+    pub async fn send_shard_request(
+        &self,
+        shard_index: usize,
+        request: AdminRequest,
+    ) -> Result<AdminResponse, CommandError> {
+        let shard_count = self.get_shard_count();
+        if shard_index >= shard_count {
+            return Err(CommandError::new_malformed(format!("shard_index {shard_index} is not below {shard_count}")));
+        }
+        run_admin_request(&self.shards.get_shared(shard_index).pool, request).await
+    }
+}
+
+pub(crate) async fn run_admin_request(pool: &Pool, request: AdminRequest) -> Result<AdminResponse, CommandError> {
+    use AdminRequest::{CreateSpanningWriter, CreateWriter, Explain, GetJoinCatalog, GetSchema, GetStatus, ListShards};
+    let is_repeatable = matches!(
+        request,
+        GetStatus { .. }
+            | Explain { .. }
+            | GetSchema
+            | GetJoinCatalog
+            | CreateWriter
+            | CreateSpanningWriter
+            | ListShards
+    );
+    let mut schedule = RetrySchedule::new(pool, Duration::ZERO);
+    loop {
+        let result = match pool.select_route(&mut schedule, |_| true).await {
+            Ok(route) => exchange_admin_request(pool, route, request.clone(), None, schedule.deadline).await,
+            Err(error) => Err(error),
+        };
+        let is_retryable = |code: ErrorCode| code.is_transient() && (is_repeatable || code != ErrorCode::Unknown);
+        if !result.as_ref().is_err_and(|error| is_retryable(error.code)) || !schedule.wait_for_retry().await {
+            return result;
         }
     }
 }

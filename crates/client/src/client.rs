@@ -1,26 +1,22 @@
 //! The client handle and its sessions. `update`, `query`, `feed` and `admin` add the other methods.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use latchdb_command::CommandError;
-use latchdb_protocol::SessionStart;
+use latchdb_command::{CommandError, ShardedToken};
 
-use crate::backpressure::ByteLimit;
-use crate::batcher::Batcher;
 use crate::session::Session;
-use crate::transport::Pool;
-use crate::update::WriterRegistry;
-use crate::{BatchOutcome, ClientOptions, ConnectError, Statistics, UpdateBatch};
+use crate::shards::{ShardClient, ShardTable};
+use crate::transport::lock_mutex;
+use crate::{ClientOptions, ConnectError, Statistics};
 
-/// What all sessions of one `Client::connect` share.
-pub(crate) struct Shared {
-    pub(crate) pool: Pool,
-    pub(crate) writers: WriterRegistry,
-    pub(crate) update_batcher: Batcher<UpdateBatch, BatchOutcome>,
-    pub(crate) request_limit: ByteLimit,
-    /// Separate, so that waiting queries cannot block the updates that they wait for.
-    pub(crate) waiting_query_limit: ByteLimit,
+const NEW_SESSION_TEXT: &str = "new";
+
+struct SessionParts {
+    /// Indexed by shard.
+    sessions: Vec<Arc<Session>>,
+    /// The parts of other shards, which a client without `is_shard_routing_enabled` only carries.
+    carried_parts: Mutex<ShardedToken>,
 }
 
 /// A handle to a cluster, within one session. A clone shares the connections and the session.
@@ -29,13 +25,13 @@ pub(crate) struct Shared {
 /// the query was called, whichever replica serves it.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) session: Arc<Session>,
+    pub(crate) shards: Arc<ShardTable>,
+    parts: Arc<SessionParts>,
 }
 
 impl fmt::Debug for Client {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Client").field(self.shared.pool.get_options()).finish()
+        formatter.debug_tuple("Client").field(self.shards.get_options()).finish()
     }
 }
 
@@ -43,28 +39,42 @@ impl Client {
     /// Returns once one replica is connected. Tasks on the current runtime maintain the connections until the last
     /// handle is dropped.
     pub async fn connect(options: ClientOptions) -> Result<Client, ConnectError> {
-        let shared = Shared {
-            request_limit: ByteLimit::new(options.max_pending_bytes),
-            waiting_query_limit: ByteLimit::new(options.max_pending_bytes),
-            pool: Pool::connect(options).await?,
-            writers: WriterRegistry::default(),
-            update_batcher: Batcher::default(),
-        };
-        Ok(Client { shared: Arc::new(shared), session: Arc::default() })
+        Ok(Client::start_session(ShardTable::connect(options).await?))
+    }
+
+    fn start_session(shards: Arc<ShardTable>) -> Client {
+        let sessions = (0..shards.get_shard_count()).map(|_| Arc::default()).collect();
+        Client { shards, parts: Arc::new(SessionParts { sessions, carried_parts: Mutex::default() }) }
+    }
+
+    /// Returns the number of shards among which this client divides the keys.
+    pub fn get_shard_count(&self) -> usize {
+        self.shards.get_shard_count()
+    }
+
+    /// Returns the index of the shard to which this client sends `key`.
+    pub fn find_shard(&self, key: impl AsRef<[u8]>) -> usize {
+        self.shards.find_shard(key.as_ref())
+    }
+
+    pub(crate) fn get_shard_client(&self, shard_index: usize) -> ShardClient {
+        ShardClient { shared: self.shards.get_shared(shard_index), session: self.parts.sessions[shard_index].clone() }
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        self.shared.pool.get_statistics()
+        self.shards.get_statistics()
     }
 
     /// Returns a handle with the same connections and a new, empty session.
     pub fn create_session(&self) -> Client {
-        Client { shared: self.shared.clone(), session: Arc::default() }
+        Client::start_session(self.shards.clone())
     }
 
     /// Returns the session's token as URL-safe text, which `SESSION` and `AFTER` accept too. An empty session is `new`.
     pub fn export_session(&self) -> String {
-        self.session.get_token().map_or_else(|| "new".to_owned(), |token| token.format_text())
+        let mut token = lock_mutex(&self.parts.carried_parts).clone();
+        token.extend(self.parts.sessions.iter().filter_map(|session| session.get_token()));
+        if token.get_parts().is_empty() { NEW_SESSION_TEXT.to_owned() } else { token.format_text() }
     }
 
     /// Returns a handle with the same connections and a separate session that continues from `token_text`.
@@ -75,13 +85,17 @@ impl Client {
 
     /// Makes this session's later queries reflect everything that the session of `token_text` had seen.
     pub fn join_session(&self, token_text: &str) -> Result<(), CommandError> {
-        let Some(token) = SessionStart::parse_text(token_text.as_bytes())?.into_token() else { return Ok(()) };
-        let (cluster_id, expected_id) = (token.cluster_id, self.shared.pool.get_cluster_id());
-        if cluster_id != expected_id {
-            let message = format!("session token belongs to cluster {cluster_id}, expected {expected_id}");
-            return Err(CommandError::new_malformed(message));
+        if token_text.eq_ignore_ascii_case(NEW_SESSION_TEXT) {
+            return Ok(());
         }
-        self.session.join_token(&token);
+        let token = ShardedToken::parse_text(token_text)?;
+        let shard_indexes = token.get_parts().iter().map(|part| self.shards.find_token_shard(part.cluster_id));
+        for (part, shard_index) in token.get_parts().iter().zip(shard_indexes.collect::<Result<Vec<_>, _>>()?) {
+            match shard_index {
+                Some(shard_index) => _ = self.parts.sessions[shard_index].join_token(part),
+                None => lock_mutex(&self.parts.carried_parts).join_part(part.clone()),
+            }
+        }
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ mod options;
 mod query;
 mod rounds;
 mod session;
+mod shards;
 mod target;
 mod transport;
 mod update;

@@ -14,6 +14,7 @@ use crate::ConnectError;
 pub struct ClientOptions {
     /// The `host:port` RESP addresses of replicas, most preferred first. The client stays connected to all of them.
     /// List at least two failure groups of the nearest region, then any replicas of other regions.
+    /// With several shards, it connects to the replicas of every shard in the regions of these addresses.
     pub addresses: Vec<String>,
     pub tls: Option<TlsOptions>,
     pub auth_token: Option<String>,
@@ -30,7 +31,10 @@ pub struct ClientOptions {
     pub min_hedge_delay: Duration,
     /// Whether updates go to an origin among `addresses`, rather than through the preferred replica, which may forward them.
     pub is_origin_routing_enabled: bool,
-    /// Calls wait while unfinished requests hold about this much memory. Waiting queries have an equal, separate limit.
+    /// Whether each key goes to its shard. Otherwise only the shard that answers first is used, and other keys get `MOVED`.
+    pub is_shard_routing_enabled: bool,
+    /// Calls wait while the unfinished requests to a shard hold about this much memory.
+    /// Waiting queries have an equal, separate limit.
     pub max_pending_bytes: u32,
 }
 
@@ -47,6 +51,7 @@ impl ClientOptions {
             is_hedging_enabled: true,
             min_hedge_delay: Duration::from_millis(15),
             is_origin_routing_enabled: true,
+            is_shard_routing_enabled: true,
             max_pending_bytes: 64 << 20,
         }
     }
@@ -56,7 +61,13 @@ impl ClientOptions {
         let options = ClientOptions::new([address]);
         // With no other replica to fail over to, closing a silent connection early could only lose an answer.
         let silence_timeout = options.request_timeout;
-        ClientOptions { max_retry_count: 0, is_hedging_enabled: false, silence_timeout, ..options }
+        ClientOptions {
+            max_retry_count: 0,
+            is_hedging_enabled: false,
+            is_shard_routing_enabled: false,
+            silence_timeout,
+            ..options
+        }
     }
 
     /// Sets `tls` from the PEM file `ca_file`, and `auth_token` from `token_file`, for each file that is given.

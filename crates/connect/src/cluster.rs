@@ -65,25 +65,37 @@ impl Cluster {
         self.client.create_session()
     }
 
+    pub fn get_shard_count(&self) -> usize {
+        self.client.get_shard_count()
+    }
+
     pub fn get_schema(&self) -> Arc<Schema> {
         self.schema.borrow().clone()
     }
 }
 
+pub async fn fetch_schema_text(client: &Client, shard_index: usize) -> anyhow::Result<String> {
+    match client.send_shard_request(shard_index, AdminRequest::GetSchema).await? {
+        AdminResponse::Schema(text) => Ok(text),
+        _ => bail!("the replica sent an unexpected response"),
+    }
+}
+
+/// It follows one shard, and the next one after a failure.
 async fn poll_schema(client: Client, sender: watch::Sender<Arc<Schema>>, health: Arc<Health>) {
-    let mut previous_text = None;
+    let (mut previous_text, mut shard_index) = (None, 0);
     loop {
         let refresh = async {
-            let AdminResponse::Schema(text) = client.send_admin_request(AdminRequest::GetSchema).await? else {
-                bail!("the replica sent an unexpected response");
-            };
+            let text = fetch_schema_text(&client, shard_index).await?;
             if previous_text.as_ref() != Some(&text) {
                 sender.send_replace(Arc::new(Schema::parse_formatted(&text)?));
                 previous_text = Some(text);
             }
-            Ok(())
+            anyhow::Ok(())
         };
-        health.record_result(&refresh.await.context("cannot read the schema"));
+        let result = refresh.await.context("cannot read the schema");
+        health.record_result(&result);
+        shard_index = (shard_index + usize::from(result.is_err())) % client.get_shard_count();
         tokio::time::sleep(SCHEMA_POLL_INTERVAL).await;
     }
 }

@@ -26,7 +26,7 @@ class AsyncClient(Commands):
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions | None = None) -> None:
         options = options or ClientOptions()
         super().__init__(addresses, options, MultiplexedTransport(options))
-        self._coalescer = UpdateCoalescer(self._router, self._writers)
+        self._coalescer = UpdateCoalescer(self._table)
 
     async def __aenter__(self) -> Self:
         return self

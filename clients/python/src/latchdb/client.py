@@ -97,6 +97,7 @@ class Client(_Facade[Commands]):
     seal_key = _make_blocking(Commands.seal_key)
     submit_ruling = _make_blocking(Commands.submit_ruling)
     create_writer = _make_blocking(Commands.create_writer)
+    find_shard = _make_blocking(Commands.find_shard)
     submit_query = _make_blocking(Commands.submit_query)
     submit_queries = _make_blocking(Commands.submit_queries)
     check_at_least = _make_blocking(Commands.check_at_least)

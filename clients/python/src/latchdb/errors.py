@@ -145,6 +145,18 @@ class DuplicateError(CommandError):
     code = "DUPLICATE"
 
 
+class MovedError(CommandError):
+    """The key belongs to another shard. This client sends each key to its own."""
+
+    code = "MOVED"
+
+
+class CrossSlotError(CommandError):
+    """A request has keys of several shards. This client divides such a request."""
+
+    code = "CROSSSLOT"
+
+
 class BatchError(LatchdbError):
     """Some updates of a batch were not acknowledged. All others were."""
 
@@ -181,6 +193,8 @@ ERROR_TYPES: tuple[type[CommandError], ...] = (
     InvalidRequestError,
     ExpiredError,
     DuplicateError,
+    MovedError,
+    CrossSlotError,
 )
 """Indexed by the code's number in a `BATCH` reply."""
 

@@ -11,8 +11,8 @@ use latchdb_command::{
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
 
-use crate::Client;
 use crate::batcher::Batch;
+use crate::shards::ShardClient;
 use crate::transport::{
     LatencyClass, RetrySchedule, Route, build_unexpected_reply_error, extract_error, find_failure_token,
 };
@@ -36,21 +36,21 @@ impl Batch for QueryPacker {
     }
 }
 
-impl Client {
+impl ShardClient {
     /// Sends `queries` as one request, which returns once all are decided, or after `wait`.
-    pub async fn submit_queries(
+    pub(super) async fn submit_queries(
         &self,
         queries: PackedQueries,
         wait: Duration,
     ) -> Result<Vec<Result<Answer, CommandError>>, CommandError> {
-        validate_wait_ms(u64::try_from(wait.as_millis()).unwrap_or(u64::MAX))?;
+        validate_wait(wait)?;
         let limit = if wait.is_zero() { &self.shared.request_limit } else { &self.shared.waiting_query_limit };
         let _permit = limit.acquire_permit(queries.get_count(), queries.as_bytes().len()).await;
         self.run_queries(queries, wait, is_finished).await
     }
 
     /// Sends `query`, and returns its untyped answer. Without `wait`, it shares a request with concurrent calls.
-    pub async fn submit_query(&self, query: &Query<'_>, wait: Duration) -> Result<Answer, CommandError> {
+    pub(crate) async fn submit_query(&self, query: &Query<'_>, wait: Duration) -> Result<Answer, CommandError> {
         // A large answer would delay the other answers of a batch, and so would a wait.
         if !wait.is_zero() || matches!(query, Query::Final { .. } | Query::UnrankedFinal { .. } | Query::Feed { .. }) {
             return self.submit_single_query(query, wait).await;
@@ -188,6 +188,10 @@ impl Client {
             });
         }
     }
+}
+
+pub(crate) fn validate_wait(wait: Duration) -> Result<(), CommandError> {
+    validate_wait_ms(u64::try_from(wait.as_millis()).unwrap_or(u64::MAX)).map(drop)
 }
 
 fn has_undecided_answer(results: &[Result<Answer, CommandError>]) -> bool {

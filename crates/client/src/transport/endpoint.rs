@@ -30,15 +30,19 @@ pub(super) struct Endpoints {
     pub(super) options: ClientOptions,
     /// Indexed like `options.addresses`.
     pub(super) states: Mutex<Vec<EndpointState>>,
+    /// Indexed likewise.
+    pub(super) replica_names: Mutex<Vec<Option<String>>>,
     pub(super) state_changed: Notify,
-    /// The cluster of the first replica that answered. A replica of any other cluster is never used.
+    /// By default, the cluster of the first replica that answered. A replica of any other cluster is never used.
     pub(super) cluster_id: OnceLock<ClusterId>,
 }
 
 impl Endpoints {
-    pub(super) fn new(options: ClientOptions) -> Endpoints {
+    pub(super) fn new(options: ClientOptions, cluster_id: Option<ClusterId>) -> Endpoints {
         let states = Mutex::new(vec![EndpointState::Connecting; options.addresses.len()]);
-        Endpoints { options, states, state_changed: Notify::new(), cluster_id: OnceLock::new() }
+        let replica_names = Mutex::new(vec![None; options.addresses.len()]);
+        let cluster_id = cluster_id.map_or_else(OnceLock::new, OnceLock::from);
+        Endpoints { options, states, replica_names, state_changed: Notify::new(), cluster_id }
     }
 
     /// Returns the first `Some` that `check` gives for the current or a later state.
@@ -73,6 +77,7 @@ impl Endpoints {
             Ok(handshake) => handshake,
             Err(error) => return self.set_state(index, EndpointState::Failed(error)),
         };
+        lock_mutex(&self.replica_names)[index] = Some(identity.name.clone());
         let (cluster_id, expected_id) = (identity.cluster_id, *self.cluster_id.get_or_init(|| identity.cluster_id));
         if cluster_id != expected_id {
             let reason = format!("it belongs to cluster {cluster_id}, expected {expected_id}");

@@ -71,7 +71,7 @@ impl Pool {
         select_part: impl FnOnce() -> IndependentPart,
         mut handle_result: impl FnMut(AttemptResult, bool) -> ControlFlow<()>,
     ) {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.counters.request_count.fetch_add(1, Ordering::Relaxed);
         self.hedge_budget.record_request(count_items(request));
         let (started_at, mut part) = (Instant::now(), LazyLock::new(select_part));
         let hedge_class = class.filter(|_| self.get_options().is_hedging_enabled);
@@ -132,7 +132,7 @@ impl Pool {
             excluded.len() < MAX_ATTEMPTS_PER_EXCHANGE && (class == LatencyClass::Update || attempts.len() < 2);
         let route = is_allowed.then(|| self.select_hedge_route(excluded, class))??;
         self.hedge_budget.try_withdraw(item_count, is_stalled).then(|| {
-            self.hedge_count.fetch_add(1, Ordering::Relaxed);
+            self.counters.hedge_count.fetch_add(1, Ordering::Relaxed);
             route
         })
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use latchdb_command::{CommandError, quote_bytes};
-use latchdb_dialer::Dialer;
+use latchdb_dialer::{Dialer, create_system_resolver};
 use latchdb_protocol::{ReplicaIdentity, Reply, parse_reply, write_request};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -49,6 +49,11 @@ pub(super) async fn open_socket(
         Ok(Err(error)) => Err(build_error(error.to_string())),
         Err(_) => Err(build_error(format!("no handshake within connect_timeout {:?}", options.connect_timeout))),
     }
+}
+
+/// Returns the name of the replica at `address`, if it answers.
+pub(crate) async fn fetch_replica_name(address: &str, options: &ClientOptions) -> Option<String> {
+    Some(open_socket(&Dialer::new(address, create_system_resolver()), options).await.ok()?.1.name)
 }
 
 async fn connect_socket(

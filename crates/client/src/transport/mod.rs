@@ -11,15 +11,18 @@ mod origins;
 mod overload_budget;
 mod pool;
 mod retry;
+mod statistics;
 mod token_bucket;
 
 pub(crate) use attempt::{AttemptResult, build_unexpected_reply_error, extract_error, find_failure_token};
 pub(crate) use exchange::IndependentPart;
 pub use handshake::ConnectError;
+pub(crate) use handshake::fetch_replica_name;
 pub(crate) use health::LatencyClass;
-pub use pool::Statistics;
 pub(crate) use pool::{ConnectionId, Pool, Route};
 pub(crate) use retry::RetrySchedule;
+pub(crate) use statistics::RequestCounters;
+pub use statistics::Statistics;
 
 use std::sync::{Mutex, MutexGuard};
 

@@ -1,6 +1,5 @@
 //! The connections of a client, and the choice among them.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use super::endpoint::{EndpointState, Endpoints};
 use super::hedge_budget::HedgeBudget;
 use super::origins::{LEARNER_RANK, OriginList};
 use super::overload_budget::OverloadBudget;
-use super::{ConnectError, LatencyClass, RetrySchedule, lock_mutex};
+use super::{ConnectError, LatencyClass, RequestCounters, RetrySchedule, lock_mutex};
 use crate::ClientOptions;
 
 /// How long `connect` waits for more preferred replicas after the first one has answered.
@@ -23,16 +22,6 @@ const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A region of at most this size has no learners, and its addresses are tried in their order.
 const MAX_SMALL_REGION_SIZE: usize = 6;
-
-/// Totals since the client connected, and its current number of connections.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Statistics {
-    pub connection_count: usize,
-    /// `BATCH` requests, counting retries and not hedges.
-    pub request_count: u64,
-    pub retry_count: u64,
-    pub hedge_count: u64,
-}
 
 /// A connection, and the index of its address.
 #[derive(Clone)]
@@ -76,49 +65,56 @@ impl Route {
 
 pub(crate) struct Pool {
     endpoints: Arc<Endpoints>,
-    cluster_id: ClusterId,
     origins: Mutex<OriginList>,
     pub(super) hedge_budget: HedgeBudget,
     pub(crate) overload_budget: OverloadBudget,
-    pub(super) request_count: AtomicU64,
-    pub(super) retry_count: AtomicU64,
-    pub(super) hedge_count: AtomicU64,
+    pub(super) counters: Arc<RequestCounters>,
     /// Dropping the set aborts the tasks, which closes the sockets.
     _connection_tasks: JoinSet<()>,
 }
 
 impl Pool {
-    /// Returns once a replica is connected, or fails once the first attempt on every address has.
-    pub(crate) async fn connect(options: ClientOptions) -> Result<Pool, ConnectError> {
+    /// Starts to connect. Without a `cluster_id`, the first replica that answers determines it.
+    pub(crate) fn start(options: ClientOptions, cluster_id: Option<ClusterId>, counters: Arc<RequestCounters>) -> Pool {
+        let endpoints = Arc::new(Endpoints::new(options, cluster_id));
+        let connection_tasks: JoinSet<()> =
+            (0..endpoints.options.addresses.len()).map(|index| endpoints.clone().maintain_connection(index)).collect();
+        Pool {
+            endpoints,
+            origins: Mutex::default(),
+            hedge_budget: HedgeBudget::default(),
+            overload_budget: OverloadBudget::default(),
+            counters,
+            _connection_tasks: connection_tasks,
+        }
+    }
+
+    /// Returns the identity of a replica once it is connected, or fails once the first attempt on every address has.
+    pub(crate) async fn connect(
+        options: ClientOptions,
+        counters: Arc<RequestCounters>,
+    ) -> Result<(Pool, ReplicaIdentity), ConnectError> {
         if options.addresses.is_empty() {
             return Err(ConnectError::InvalidOptions("addresses is empty: expected at least one host:port".into()));
         }
-        let endpoints = Arc::new(Endpoints::new(options));
-        let connection_tasks: JoinSet<()> =
-            (0..endpoints.options.addresses.len()).map(|index| endpoints.clone().maintain_connection(index)).collect();
-        let cluster_id = endpoints
+        let pool = Pool::start(options, None, counters);
+        let identity = (pool.endpoints)
             .wait_until(|states| match list_routes(states).next() {
-                Some(route) => Some(Ok(route.get_identity().cluster_id)),
+                Some(route) => Some(Ok(route.get_identity().clone())),
                 None if states.iter().any(|state| matches!(state, EndpointState::Connecting)) => None,
                 None => find_connect_error(states).map(Err),
             })
             .await?;
-        let preferred_connection = endpoints.wait_until(|states| {
+        pool.wait_for_preferred_connection().await;
+        Ok((pool, identity))
+    }
+
+    pub(crate) async fn wait_for_preferred_connection(&self) {
+        let preferred_connection = self.endpoints.wait_until(|states| {
             let preferred_state = states.iter().find(|state| !matches!(state, EndpointState::Failed(_)));
             (!matches!(preferred_state, Some(EndpointState::Connecting))).then_some(())
         });
         let _ = timeout(PREFERENCE_TIMEOUT, preferred_connection).await;
-        Ok(Pool {
-            endpoints,
-            cluster_id,
-            origins: Mutex::default(),
-            hedge_budget: HedgeBudget::default(),
-            overload_budget: OverloadBudget::default(),
-            request_count: 0.into(),
-            retry_count: 0.into(),
-            hedge_count: 0.into(),
-            _connection_tasks: connection_tasks,
-        })
     }
 
     pub(crate) fn get_options(&self) -> &ClientOptions {
@@ -126,16 +122,20 @@ impl Pool {
     }
 
     pub(crate) fn get_cluster_id(&self) -> ClusterId {
-        self.cluster_id
+        *self.endpoints.cluster_id.get().expect("a pool without a cluster_id is used only after its first connection")
     }
 
-    pub(crate) fn get_statistics(&self) -> Statistics {
-        Statistics {
-            connection_count: list_routes(&lock_mutex(&self.endpoints.states)).count(),
-            request_count: self.request_count.load(Ordering::Relaxed),
-            retry_count: self.retry_count.load(Ordering::Relaxed),
-            hedge_count: self.hedge_count.load(Ordering::Relaxed),
-        }
+    /// Returns the replica that has last answered at each address, whatever its cluster.
+    pub(crate) fn list_replica_names(&self) -> Vec<Option<String>> {
+        lock_mutex(&self.endpoints.replica_names).clone()
+    }
+
+    pub(crate) fn count_connections(&self) -> usize {
+        list_routes(&lock_mutex(&self.endpoints.states)).count()
+    }
+
+    pub(crate) fn is_fully_connected(&self) -> bool {
+        self.count_connections() == self.get_options().addresses.len().max(1)
     }
 
     /// Selects the replica for the next attempt of `schedule`, among those that `is_eligible` accepts.

@@ -55,7 +55,7 @@ impl<'a> RetrySchedule<'a> {
             tokio::time::sleep(backoff).await;
         }
         self.retry_count += 1;
-        self.pool.retry_count.fetch_add(1, Ordering::Relaxed);
+        self.pool.counters.retry_count.fetch_add(1, Ordering::Relaxed);
         true
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_BYTES};
 use latchdb_command::{
-    CommandError, Dot, Operation, PackedUpdates, Path, SessionToken, Update, UpdatePacker, UpdateTokens, WriterId,
+    CommandError, Dot, Operation, PackedUpdates, Path, ShardedToken, Update, UpdatePacker, UpdateTokens, WriterId,
 };
 
 use super::writers::Writer;
@@ -47,7 +47,7 @@ pub struct UpdateBatch {
     /// Numbers the placeholder dots consecutively, which packs them as one run.
     pub(super) increment_count: u64,
     /// What a replica's state must cover before a late fill is sent to it.
-    pub(super) required_token: Option<Arc<SessionToken>>,
+    pub(super) required_token: ShardedToken,
     /// The token that the session of each update had at its submission.
     pub(super) session_tokens: UpdateTokens,
 }

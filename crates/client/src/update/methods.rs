@@ -1,19 +1,25 @@
 //! The update methods of `Client`.
 
+use futures::future::join_all;
 use latchdb_command::{CommandError, Operation, Update, UpdateTokens, get_keyspace};
 
+use super::sharding::{divide_batch, merge_outcomes};
 use super::submission::run_submission;
+use crate::shards::ShardClient;
 use crate::{BatchOutcome, Client, Target, UpdateBatch, UpdateOutcome};
 
 /// Dropping the future of an update leaves its outcome unknown.
 impl Client {
-    /// Sends `batch` as one request, with retries and hedging. It first waits while `max_pending_bytes` are in use.
-    pub async fn submit_updates(&self, mut batch: UpdateBatch) -> BatchOutcome {
-        let _permit = self.shared.request_limit.acquire_permit(batch.get_count(), batch.packer.get_byte_count()).await;
-        batch.session_tokens = UpdateTokens::from_token(self.session.get_token());
-        let outcome = run_submission(&self.shared, batch).await;
-        self.observe_outcome(&outcome);
-        outcome
+    /// Sends `batch` as one request for each shard, with retries and hedging. It first waits while `max_pending_bytes`
+    /// are in use.
+    pub async fn submit_updates(&self, batch: UpdateBatch) -> BatchOutcome {
+        if self.get_shard_count() == 1 {
+            return self.get_shard_client(0).submit_updates(batch).await;
+        }
+        let (parts, shard_indexes) = divide_batch(batch, &self.shards);
+        let submissions = (parts.into_iter().enumerate())
+            .map(|(shard_index, part)| async move { self.get_shard_client(shard_index).submit_updates(part).await });
+        merge_outcomes(join_all(submissions).await, &shard_indexes)
     }
 
     /// Sends `update` in one request with the concurrent calls for its keyspace. An increment keeps the caller's dot.
@@ -29,7 +35,9 @@ impl Client {
         // A ruling waits for every region, and the other updates of its keyspace do not.
         let partition =
             if matches!(update.operation, Operation::Rule(_)) { update.key } else { get_keyspace(update.key) };
-        self.submit_batched_update(partition, update.key.len() + operand_bytes, |batch| batch.push(update)).await
+        self.get_shard_client(self.find_shard(update.key))
+            .submit_batched_update(partition, update.key.len() + operand_bytes, |batch| batch.push(update))
+            .await
     }
 
     /// Counts `amount` once for `event_id`, however often and wherever it is submitted.
@@ -45,10 +53,11 @@ impl Client {
     /// Adds `amount` to a counter. Each call is a new increment: retry an unknown one through its `retry` batch.
     pub async fn increment_counter(&self, target: impl Into<Target<'_>>, amount: u64) -> UpdateOutcome {
         let target = target.into();
-        self.submit_batched_update(get_keyspace(target.key), target.key.len(), |batch| {
-            batch.push_increment(target.key, target.get_path(), amount)
-        })
-        .await
+        self.get_shard_client(self.find_shard(target.key))
+            .submit_batched_update(get_keyspace(target.key), target.key.len(), |batch| {
+                batch.push_increment(target.key, target.get_path(), amount)
+            })
+            .await
     }
 
     pub async fn raise_max(&self, target: impl Into<Target<'_>>, value: i64) -> UpdateOutcome {
@@ -86,6 +95,20 @@ impl Client {
     async fn submit_operation(&self, target: Target<'_>, operation: Operation<'_>) -> UpdateOutcome {
         self.submit_update(&Update { key: target.key, path: target.get_path(), operation }).await
     }
+}
+
+impl ShardClient {
+    async fn submit_updates(&self, mut batch: UpdateBatch) -> BatchOutcome {
+        // An empty part of a batch must not wait behind the requests to a failed shard.
+        let _permit = match batch.get_count() {
+            0 => None,
+            count => Some(self.shared.request_limit.acquire_permit(count, batch.packer.get_byte_count()).await),
+        };
+        batch.session_tokens = UpdateTokens::from_token(self.session.get_token());
+        let outcome = run_submission(&self.shared, batch).await;
+        self.observe_outcome(&outcome);
+        outcome
+    }
 
     /// A request returns as a whole. Each keyspace therefore has its own requests, so that one whose home region is
     /// distant or unreachable, or whose seals are stalled, delays no other.
@@ -116,7 +139,7 @@ impl Client {
 
     /// Must run before the caller sees `outcome`, so that the caller's next query includes it.
     fn observe_outcome(&self, outcome: &BatchOutcome) {
-        if let Some(token) = &outcome.token {
+        for token in outcome.token.get_parts() {
             self.record_update_token(token);
         }
     }

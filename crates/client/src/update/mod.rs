@@ -4,6 +4,7 @@ mod batch;
 mod methods;
 mod outcome;
 mod seal_order;
+mod sharding;
 mod submission;
 mod writers;
 

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, SessionToken};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ShardedToken};
 
 use super::batch::{ItemHistory, pack_selection};
 use super::seal_order::SealOrder;
 use super::writers::Writer;
 use crate::UpdateBatch;
-use crate::session::join_optional_token;
 
 #[derive(Clone, Debug)]
 #[must_use = "an update may be refused or unknown"]
@@ -74,9 +73,9 @@ pub struct BatchOutcome {
     pub(super) writers: Vec<Arc<Writer>>,
     pub(super) failures: Vec<UpdateFailure>,
     /// Covers everything that the outcome reveals.
-    pub(super) token: Option<Arc<SessionToken>>,
+    pub(super) token: ShardedToken,
     /// The `UpdateBatch::required_token` of a retry.
-    pub(super) required_token: Option<Arc<SessionToken>>,
+    pub(super) required_token: ShardedToken,
 }
 
 impl BatchOutcome {
@@ -135,8 +134,8 @@ impl BatchOutcome {
             let is_late_fill = self.histories[index].is_late_fill || sealed_indexes.contains(&index);
             histories.push(ItemHistory { is_late_fill, ..self.histories[index] });
         }
-        if let Some(token) = self.token.as_ref().filter(|_| !sealed_indexes.is_empty()) {
-            join_optional_token(&mut required_token, token);
+        if !sealed_indexes.is_empty() {
+            required_token.extend(self.token.get_parts().iter().cloned());
         }
         UpdateBatch {
             packer: pack_selection(&self.updates, ascending_indexes),

@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
 use super::seal_order::{SealOrder, add_fills, list_late_fills};
 use super::writers::Writer;
-use crate::client::Shared;
 use crate::session::join_optional_token;
+use crate::shards::Shared;
 use crate::transport::{
     AttemptResult, IndependentPart, LatencyClass, RetrySchedule, Route, extract_error, find_failure_token,
 };
@@ -78,6 +78,9 @@ struct Submission {
 pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> BatchOutcome {
     let updates = batch.packer.finish();
     let order = SealOrder::new(&updates);
+    // A retry of another cluster's updates keeps a token that no replica here covers.
+    let required_token =
+        batch.required_token.find_part(shared.pool.get_cluster_id()).or(batch.required_token.get_parts().first());
     let mut submission = Submission {
         updates,
         session_tokens: batch.session_tokens,
@@ -90,7 +93,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         histories: batch.histories,
         writers: batch.writers,
         token: None,
-        required_token: batch.required_token,
+        required_token: required_token.cloned(),
     };
     let mut schedule = RetrySchedule::new(&shared.pool, Duration::ZERO);
     while !submission.statuses.is_empty() {
@@ -389,6 +392,7 @@ impl Submission {
                 failures.push(UpdateFailure { index, is_unknown: history.may_have_effect && !is_losing_ruling, error });
             }
         }
+        let (token, required_token) = (token.into_iter().collect(), required_token.into_iter().collect());
         BatchOutcome { updates, histories, writers, failures, token, required_token }
     }
 }
@@ -414,7 +418,11 @@ fn select_independent_part(updates: &PackedUpdates, tokens: &UpdateTokens) -> In
 
 /// Returns the index of the first element that matches, after appending one if there is none.
 #[inline]
-fn find_or_append<T>(elements: &mut Vec<T>, is_match: impl Fn(&T) -> bool, build_element: impl FnOnce() -> T) -> usize {
+pub(super) fn find_or_append<T>(
+    elements: &mut Vec<T>,
+    is_match: impl Fn(&T) -> bool,
+    build_element: impl FnOnce() -> T,
+) -> usize {
     elements.iter().position(is_match).unwrap_or_else(|| {
         elements.push(build_element());
         elements.len() - 1

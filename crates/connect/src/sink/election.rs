@@ -6,11 +6,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use latchdb_client::{AdminRequest, Progress};
+use futures::future::join_all;
+use latchdb_client::{AdminRequest, Client, Progress};
+use latchdb_schema::Schema;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, fetch_schema_text};
 use crate::monitoring::format_single_line;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -148,19 +150,33 @@ impl Election {
     }
 
     async fn read_heartbeat(&self) -> anyhow::Result<Heartbeat> {
-        let (client, keyspace) = (self.cluster.create_session(), &self.config.keyspace);
-        if self.cluster.get_schema().find_keyspace(keyspace.as_bytes()).is_none() {
-            // A sealable keyspace is not shed with the statistics during an overload.
-            let schema =
-                format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX);
-            let context = format!("cannot add `{schema}` to the schema");
-            let request = client.send_admin_request(AdminRequest::ApplySchema { schema, backfill: None });
-            timeout(REQUEST_TIMEOUT, request).await.context(context.clone())?.context(context)?;
+        let client = self.cluster.create_session();
+        let result = timeout(REQUEST_TIMEOUT, client.get_progress(self.key.as_str())).await?;
+        if result.as_ref().is_err_and(|error| !error.code.is_transient()) && !self.has_keyspace(&client).await? {
+            return self.create_keyspace(&client).await.map(|()| Heartbeat::default());
         }
-        Ok(match timeout(REQUEST_TIMEOUT, client.get_progress(self.key.as_str())).await?? {
+        Ok(match result? {
             Progress::AtLeast(value) => Heartbeat::decode_value(value),
             Progress::NotYetKnown | Progress::Never => Heartbeat::default(),
         })
+    }
+
+    /// Asks the shard of the key, whose schema can differ from that of another.
+    async fn has_keyspace(&self, client: &Client) -> anyhow::Result<bool> {
+        let text = timeout(REQUEST_TIMEOUT, fetch_schema_text(client, client.find_shard(&self.key))).await??;
+        Ok(Schema::parse_formatted(&text)?.find_keyspace(self.config.keyspace.as_bytes()).is_some())
+    }
+
+    async fn create_keyspace(&self, client: &Client) -> anyhow::Result<()> {
+        // A sealable keyspace is not shed with the statistics during an overload.
+        let keyspace = &self.config.keyspace;
+        let schema =
+            format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX);
+        let context = format!("cannot add `{schema}` to the schema");
+        let request = AdminRequest::ApplySchema { schema, backfill: None };
+        let requests = (0..client.get_shard_count()).map(|index| client.send_shard_request(index, request.clone()));
+        let results = timeout(REQUEST_TIMEOUT, join_all(requests)).await.context(context.clone())?;
+        results.into_iter().try_for_each(|result| result.map(drop)).context(context)
     }
 
     async fn write_heartbeat(&self, heartbeat: Heartbeat) -> anyhow::Result<()> {

@@ -1,4 +1,4 @@
-//! Reads the feed of one trigger, and handles each event in a task of its own, so that none delays another.
+//! Reads the feed of one trigger in one shard, and handles each event in a task of its own, so that none delays another.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -27,6 +27,7 @@ pub struct FeedReader {
     cluster: Cluster,
     source: EventSource,
     group: String,
+    shard_index: usize,
     deliverer: Arc<Deliverer>,
     health: Arc<Health>,
     stop: CancellationToken,
@@ -38,11 +39,12 @@ impl FeedReader {
         cluster: Cluster,
         schema: &Schema,
         trigger: &Trigger,
+        shard_index: usize,
         stop: CancellationToken,
     ) -> Arc<FeedReader> {
         let (deliverer, health) = (sink.deliverer.clone(), sink.feed_health.clone());
         let (source, group) = (EventSource::new(schema, trigger), sink.group.clone());
-        Arc::new(FeedReader { cluster, source, group, deliverer, health, stop })
+        Arc::new(FeedReader { cluster, source, group, shard_index, deliverer, health, stop })
     }
 
     /// Returns after `stop`, once the deliveries in progress are acknowledged.
@@ -79,7 +81,8 @@ impl FeedReader {
 
     async fn read_page(&self, client: &Client, cursor: &mut Vec<u8>) -> anyhow::Result<Vec<FeedEvent>> {
         let (trigger, group) = (self.source.trigger.as_str(), self.group.as_str());
-        let query = Query::Feed { trigger, group, shard_index: 0, shard_count: 1, cursor, count: PAGE_SIZE };
+        let (shard_index, shard_count) = (self.shard_index as u32, client.get_shard_count() as u32);
+        let query = Query::Feed { trigger, group, shard_index, shard_count, cursor, count: PAGE_SIZE };
         match client.submit_query(&query, FEED_WAIT).await.with_context(|| format!("cannot read feed {trigger:?}"))? {
             Answer::Feed { cursor: next_cursor, events } => {
                 *cursor = next_cursor;

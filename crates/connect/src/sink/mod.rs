@@ -76,7 +76,7 @@ impl Sink {
         })
     }
 
-    /// Runs a reader for each matching trigger while this instance is the leader. Returns after `shutdown`.
+    /// Runs a reader for each matching trigger and shard while this instance is the leader. Returns after `shutdown`.
     pub async fn consume_feeds(self, cluster: Cluster, failover: FailoverConfig, shutdown: CancellationToken) {
         let mut election =
             Election::new(cluster.clone(), failover, &format!("{}/{}", self.group, self.trigger_pattern));
@@ -103,7 +103,12 @@ impl Sink {
             for trigger in triggers.into_values().filter(|_| is_active) {
                 readers.entry(trigger.name.clone()).or_insert_with(|| {
                     let stop = shutdown.child_token();
-                    tasks.spawn(FeedReader::new(&self, cluster.clone(), &schema, trigger, stop.clone()).read_events());
+                    for index in 0..cluster.get_shard_count() {
+                        tasks.spawn(
+                            FeedReader::new(&self, cluster.clone(), &schema, trigger, index, stop.clone())
+                                .read_events(),
+                        );
+                    }
                     stop.drop_guard()
                 });
             }

@@ -8,15 +8,17 @@ from typing import TYPE_CHECKING, TypeVar
 
 from .. import queries, updates
 from ..answers import Conflict, DisputedSlot, Never, NotYetKnown, Page, Rank, ReachedPage, Sealed, Verdict
-from ..errors import BatchError
+from ..errors import BatchError, InvalidRequestError
 from ..options import ClientOptions
-from .encoding import Path, Text
-from .query_flow import run_admin_request, run_queries
-from .routing import Router
-from .session import Session, parse_token
+from .encoding import Path, Text, encode_text
+from .query_flow import run_admin_request
+from .session import ShardedSession, parse_token
+from .shard_table import ShardTable
+from .sharded_queries import run_sharded_queries
+from .sharded_updates import run_sharded_updates
 from .transport import Transport
-from .update_flow import UpdateItem, run_updates
-from .writers import CREATE_WRITER_REQUEST, WriterRegistry, parse_writer
+from .update_flow import UpdateItem
+from .writers import CREATE_WRITER_REQUEST, parse_writer
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -31,18 +33,17 @@ class Commands:
     """
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions, transport: Transport) -> None:
-        self._router = Router(addresses, options, transport)
-        self._writers = WriterRegistry()
-        self._session = Session()
+        self._table = ShardTable(addresses, options, transport)
+        self._session = ShardedSession()
 
     async def close(self) -> None:
         """Closes the connections, which all sessions of this client share."""
-        self._router.transport.close_connections()
+        self._table.transport.close_connections()
 
     def create_session(self, token: str | None = None) -> Self:
         """Returns a client that shares these connections and has its own session, which continues `token` if given."""
         client = copy.copy(self)
-        client._session = Session(None if token is None else parse_token(token))
+        client._session = ShardedSession(() if token is None else parse_token(token))
         return client
 
     def export_session(self) -> str:
@@ -51,14 +52,14 @@ class Commands:
 
     def join_session(self, token: str) -> None:
         """Makes this session's later answers include everything that the session of `token` has seen."""
-        if (parsed_token := parse_token(token)) is not None:
-            cluster_id = self._router.get_cluster_id()
-            if cluster_id is not None and (error := Session(parsed_token).find_cluster_mismatch(cluster_id)):
-                raise error
-            self._session.join_token(parsed_token)
+        parts, cluster_ids = parse_token(token), [shard.cluster_id for shard in self._table.shards]
+        if cluster_ids and (error := ShardedSession(parts).find_cluster_mismatch(cluster_ids)):
+            raise error
+        for part in parts:
+            self._session.join_token(part)
 
     async def _run_update(self, item: UpdateItem) -> None:
-        await run_updates(self._router, self._writers, [item])
+        await run_sharded_updates(self._table, [item])
 
     async def submit_update(self, update: updates.Update) -> None:
         """Raises `UnknownOutcomeError` if the update may take effect, and another `CommandError` if it never will."""
@@ -73,7 +74,7 @@ class Commands:
         If an update exceeds a limit, none is sent.
         """
         items = [UpdateItem(update, self._session) for update in batch]
-        await run_updates(self._router, self._writers, items)
+        await run_sharded_updates(self._table, items)
         if failures := {index: error for index, item in enumerate(items) if (error := item.build_error()) is not None}:
             raise BatchError(failures)
 
@@ -113,19 +114,31 @@ class Commands:
         """Decides the disputed slots of a final key. Returns once this ruling has won, or raises `SealedError`."""
         await self.submit_update(updates.Rule(key, slots))
 
-    async def create_writer(self) -> updates.Writer:
-        """Returns a new writer, for an application that assigns and stores dots itself."""
-        return parse_writer(await run_admin_request(self._router, CREATE_WRITER_REQUEST))
+    async def create_writer(self, key: Text | None = None) -> updates.Writer:
+        """Returns a new writer, for an application that assigns and stores dots itself.
+
+        With several shards, it needs a `key`, and the writer serves the keys of that key's shard.
+        """
+        await self._table.discover_shards()
+        if key is None and len(self._table.shards) > 1:
+            raise InvalidRequestError(f"key is required, because the cluster has {len(self._table.shards)} shards")
+        shard = self._table.shards[0 if key is None else await self.find_shard(key)]
+        return parse_writer(await run_admin_request(shard.router, CREATE_WRITER_REQUEST))
+
+    async def find_shard(self, key: Text) -> int:
+        """Returns the index of the shard of `key`."""
+        await self._table.discover_shards()
+        return self._table.find_shard(encode_text("key", key))
 
     async def submit_query(self, query: queries.Query[_Answer], *, wait_seconds: float = 0) -> _Answer:
         """Returns the answer to `query`."""
-        return (await run_queries(self._router, self._session, [query], wait_seconds))[0]
+        return (await run_sharded_queries(self._table, self._session, [query], wait_seconds))[0]
 
     async def submit_queries(
         self, batch: Iterable[queries.Query[_Answer]], *, wait_seconds: float = 0
     ) -> list[_Answer]:
         """Sends queries together, and waits until all are decided. Returns their answers, or raises the first error."""
-        return await run_queries(self._router, self._session, list(batch), wait_seconds)
+        return await run_sharded_queries(self._table, self._session, list(batch), wait_seconds)
 
     async def check_at_least(self, key: Text, bound: int, *, at: Path = (), wait_seconds: float = 0) -> Verdict:
         """Tests whether a number, or the member count of a set or map, has reached `bound`."""

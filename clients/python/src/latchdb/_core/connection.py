@@ -16,6 +16,7 @@ class ReplicaIdentity:
     region: str
     name: str
     accepts_update_tokens: bool = False
+    is_sharded: bool = False
 
 
 class ConnectionState:
@@ -89,6 +90,7 @@ def _parse_hello(frame: RespReply) -> ReplicaIdentity:
             fields[b"region"].decode(),
             fields[b"replica"].decode(),
             fields.get(b"update_tokens") == b"yes",
+            b"shard_count" in fields,
         )
     except (KeyError, ValueError):
         raise ProtocolError("the reply to HELLO has no replica identity: this is not a latchdb replica") from None

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import math
 from collections.abc import Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from ..answers import NOT_YET_KNOWN, FeedPage, Page, Sealed
 from ..errors import CommandError, InvalidRequestError, LaggingError, ProtocolError, RefusedError, UnknownOutcomeError
 from ..queries import Final, Outcome, Query
 from .batch import AdminRequest, QueryRequest, split_into_chunks
+from .connection import ReplicaIdentity
 from .encoding import MAX_WAIT_SECONDS
 from .routing import Route, Router
 from .session import Session
@@ -50,6 +51,11 @@ class _ReadOperation:
                 self.results[index] = RefusedError(result.message)
             if isinstance(result, CommandError) and result.is_transient:
                 self._open_indexes.append(index)
+
+
+class _ConnectOperation(_ReadOperation):
+    async def run_attempt(self, route: Route) -> None:
+        self._record_results([route.identity])
 
 
 class _AdminOperation(_ReadOperation):
@@ -101,6 +107,13 @@ def _is_undecided(result: object) -> bool:
     return result is NOT_YET_KNOWN or (isinstance(result, FeedPage) and not result.events)
 
 
+async def connect_replica(router: Router) -> ReplicaIdentity | CommandError:
+    """Returns the identity of the first replica that accepts a connection."""
+    operation = _ConnectOperation(1)
+    await router.run_operation(operation)
+    return cast("ReplicaIdentity | CommandError", operation.results[0])
+
+
 async def run_admin_request(router: Router, request: AdminRequest) -> object:
     """Returns the decoded JSON reply or a `CommandError`. `request` must be safe to repeat."""
     operation = _AdminOperation(request)
@@ -108,17 +121,22 @@ async def run_admin_request(router: Router, request: AdminRequest) -> object:
     return operation.results[0]
 
 
-async def run_queries(
-    router: Router, session: Session, queries: Sequence[Query[_Answer]], wait_seconds: float
-) -> list[_Answer]:
-    """Returns one answer per query, or raises the first error."""
+def validate_wait(wait_seconds: float) -> None:
     if not 0 <= wait_seconds <= MAX_WAIT_SECONDS:
         raise InvalidRequestError(f"wait_seconds {wait_seconds} is out of range: expected 0 to {MAX_WAIT_SECONDS}")
+
+
+def pack_queries(queries: Sequence[Query[object]]) -> list[bytes]:
     for query in queries:
         if not isinstance(query, Query):
             raise TypeError(f"query must be a Query, not {type(query).__name__}")
-    items = [query.pack_item() for query in queries]
-    wait_end = router.transport.get_time() + wait_seconds
+    return [query.pack_item() for query in queries]
+
+
+async def run_queries(
+    router: Router, session: Session, queries: Sequence[Query[_Answer]], items: Sequence[bytes], wait_end: float
+) -> list[_Answer]:
+    """Returns one answer per query, or raises the first error. `items` are the packed `queries`."""
     answers: list[_Answer] = []
     for chunk in split_into_chunks([len(item) for item in items]):
         operation = _QueryOperation(router, session, items[chunk], wait_end)
@@ -134,7 +152,8 @@ async def _read_remaining_pages(router: Router, session: Session, query: Final |
     """The session keeps the key final on any replica that serves a later page."""
     value = page.value
     while page.next_cursor is not None:
-        [next_page] = await run_queries(router, session, [query.build_page_query(page.next_cursor)], 0)
+        page_query = query.build_page_query(page.next_cursor)
+        [next_page] = await run_queries(router, session, [page_query], [page_query.pack_item()], -math.inf)
         if not isinstance(next_page, Page):
             raise ProtocolError(f"the page at cursor {page.next_cursor} of a sealed key is {next_page!r}")
         page = next_page

@@ -20,6 +20,7 @@ from ..errors import (
 )
 from ..options import ClientOptions
 from .batch import AdminRequest, QueryRequest, Reply, Request
+from .connection import ReplicaIdentity
 from .transport import CONNECTION_ERRORS, Address, Connection, Transport, parse_address
 
 _MIN_BACKOFF_SECONDS = 0.01
@@ -70,8 +71,7 @@ class Route:
     """A connection to the replica of one attempt."""
 
     address: Address
-    cluster_id: int
-    region: str
+    identity: ReplicaIdentity
     exchange_request: Callable[[Request], Awaitable[Reply]]
     """If the connection fails, every result of the reply is an `UnknownOutcomeError`."""
     demote_replica: Callable[[], None]
@@ -93,14 +93,16 @@ class Operation(Protocol):
 
 
 class Router:
-    def __init__(self, addresses: str | Sequence[str], options: ClientOptions, transport: Transport) -> None:
-        self._endpoints = [
-            _Endpoint(parse_address(text)) for text in ([addresses] if isinstance(addresses, str) else addresses)
-        ]
-        if not self._endpoints:
-            raise ValueError("addresses is empty: expected at least one host:port")
+    """Routes within one shard."""
+
+    def __init__(
+        self, addresses: list[str], options: ClientOptions, transport: Transport, cluster_id: int | None = None
+    ) -> None:
+        """Without a `cluster_id`, the first replica that answers determines it."""
+        self.addresses = addresses
+        self._endpoints = [_Endpoint(parse_address(text)) for text in addresses]
         self._options = options
-        self._cluster_id: int | None = None
+        self._cluster_id = cluster_id
         self._origin_names: list[str] = []
         self._origins_requested_at = -math.inf
         self.transport = transport
@@ -109,9 +111,8 @@ class Router:
         """Returns when an operation that starts now, and does not wait, times out."""
         return self.transport.get_time() + self._options.request_timeout_seconds
 
-    def get_cluster_id(self) -> int | None:
-        """Returns `None` until a connection has been made."""
-        return self._cluster_id
+    def has_failed_endpoint(self) -> bool:
+        return not self._endpoints or any(endpoint.has_failed for endpoint in self._endpoints)
 
     async def refresh_origins(self, route: Route) -> CommandError | None:
         """Asks the replica of `route` for the origins of its region, if that is due. Returns a connection failure."""
@@ -173,6 +174,8 @@ class Router:
         deadline = self.compute_deadline() + wait_seconds
         attempt_counts: Counter[_Endpoint] = Counter()
         endpoints = list(self._endpoints)
+        if not endpoints:
+            operation.record_connect_error(RefusedError("no replica of the shard is known", "shard_unavailable"))
         retry_count = 0
         while True:
             usable = [entry for entry in endpoints if entry.region is None or operation.accepts_region(entry.region)]
@@ -241,9 +244,7 @@ class Router:
                 )
             endpoint.name, endpoint.region = identity.name, identity.region
             if region in (None, identity.region) and operation.accepts_region(identity.region):
-                await operation.run_attempt(
-                    Route(endpoint.address, identity.cluster_id, identity.region, exchange_request, demote_endpoint)
-                )
+                await operation.run_attempt(Route(endpoint.address, identity, exchange_request, demote_endpoint))
             return None
         finally:
             connection.release_connection()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import base64
 import threading
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from ..errors import InvalidRequestError, ProtocolError
@@ -14,6 +14,7 @@ from .process_local import ProcessLocal
 
 _MAX_RETIRED_STREAMS = 4
 _TEXT_VERSION = 1
+_SHARDED_TEXT_VERSION = 2
 _MAX_TEXT_BYTES = 1 << 20
 _NEW_SESSION_TEXT = "new"
 
@@ -54,8 +55,11 @@ class SessionToken:
         return header + pack_varint(len(positions)) + b"".join(positions)
 
     def format_text(self) -> str:
-        content = bytes([_TEXT_VERSION]) + self.pack_binary()
-        return base64.urlsafe_b64encode(content + _compute_checksum(content)).rstrip(b"=").decode()
+        return _encode_text(bytes([_TEXT_VERSION]) + self.pack_binary())
+
+
+def _encode_text(content: bytes) -> str:
+    return base64.urlsafe_b64encode(content + _compute_checksum(content)).rstrip(b"=").decode()
 
 
 def _compute_checksum(content: bytes) -> bytes:
@@ -71,10 +75,10 @@ def read_token(reader: Reader) -> SessionToken:
     return token
 
 
-def parse_token(text: str) -> SessionToken | None:
-    """Parses the output of `Session.export_text`. Returns `None` for a new session."""
+def parse_token(text: str) -> list[SessionToken]:
+    """Parses the output of `ShardedSession.export_text`. Returns one part for each shard that it has used."""
     if text.lower() == _NEW_SESSION_TEXT:
-        return None
+        return []
     try:
         if len(text) > _MAX_TEXT_BYTES:
             raise ValueError(f"it exceeds the limit of {_MAX_TEXT_BYTES} bytes")
@@ -82,19 +86,22 @@ def parse_token(text: str) -> SessionToken | None:
         if _compute_checksum(data[:-4]) != data[-4:]:
             raise ValueError("checksum mismatch")
         reader = Reader(data[:-4])
-        if (version := reader.read_byte()) != _TEXT_VERSION:
-            raise ValueError(f"its version is {version}, expected {_TEXT_VERSION}")
-        token = read_token(reader)
+        if (version := reader.read_byte()) not in (_TEXT_VERSION, _SHARDED_TEXT_VERSION):
+            raise ValueError(f"its version is {version}, expected {_TEXT_VERSION} or {_SHARDED_TEXT_VERSION}")
+        parts = [read_token(reader)] if version == _TEXT_VERSION else reader.read_list(lambda: read_token(reader))
+        cluster_ids = [part.cluster_id for part in parts]
+        if version == _SHARDED_TEXT_VERSION and (len(parts) < 2 or cluster_ids != sorted(set(cluster_ids))):
+            raise ValueError("it has fewer than two parts, or unsorted ones")
         if not reader.is_empty():
             raise ValueError("it has trailing bytes")
     except (ValueError, ProtocolError) as error:
         subject = "in the form of an access token" if "latchdb_" in text else repr(text[:64])
         raise InvalidRequestError(f"session token {subject} is invalid: {error}") from None
-    return token
+    return parts
 
 
 class Session:
-    """Holds a token that covers every result that has been returned to a caller. It is thread-safe."""
+    """Holds a token that covers every result of one shard that has been returned to a caller. It is thread-safe."""
 
     def __init__(self, token: SessionToken | None = None) -> None:
         self.token = token
@@ -109,16 +116,6 @@ class Session:
             self._stream_count_before_compaction = stream_count
         return is_due
 
-    def export_text(self) -> str:
-        token = self.token
-        return _NEW_SESSION_TEXT if token is None else token.format_text()
-
-    def find_cluster_mismatch(self, cluster_id: int) -> InvalidRequestError | None:
-        token = self.token
-        if token is None or token.cluster_id == cluster_id:
-            return None
-        return InvalidRequestError(f"the session token is from cluster {token.cluster_id:016x}, not {cluster_id:016x}")
-
     def join_token(self, other: SessionToken) -> None:
         with self._lock.get_value():
             self._join_locked(other, sent=None)
@@ -130,8 +127,6 @@ class Session:
             self._stream_count_before_compaction = 0
 
     def _join_locked(self, other: SessionToken, sent: SessionToken | None) -> None:
-        if (error := self.find_cluster_mismatch(other.cluster_id)) is not None:
-            raise error
         token = self.token
         if token is None or token is sent or token is other:
             self.token = other
@@ -141,3 +136,30 @@ class Session:
             # `other` implies the positions of `sent`, even those of the retired streams that it omits.
             added = {stream: value for stream, value in token.frontier.items() if value > sent.frontier.get(stream, 0)}
             self.token = replace(token, issuer=0, frontier=added).join_token(other)
+
+
+class ShardedSession:
+    """A `Session` for each shard, by its cluster ID. It is thread-safe."""
+
+    def __init__(self, tokens: Iterable[SessionToken] = ()) -> None:
+        self._parts = {token.cluster_id: Session(token) for token in tokens}
+
+    def get_part(self, cluster_id: int) -> Session:
+        return self._parts.get(cluster_id) or self._parts.setdefault(cluster_id, Session())
+
+    def join_token(self, token: SessionToken) -> None:
+        self.get_part(token.cluster_id).join_token(token)
+
+    def export_text(self) -> str:
+        tokens = [part.token for _, part in sorted(self._parts.copy().items()) if part.token is not None]
+        if len(tokens) <= 1:
+            return tokens[0].format_text() if tokens else _NEW_SESSION_TEXT
+        packed = b"".join(token.pack_binary() for token in tokens)
+        return _encode_text(bytes([_SHARDED_TEXT_VERSION]) + pack_varint(len(tokens)) + packed)
+
+    def find_cluster_mismatch(self, cluster_ids: Sequence[int]) -> InvalidRequestError | None:
+        for foreign_id in self._parts.copy().keys() - cluster_ids:
+            return InvalidRequestError(
+                f"the session token is from cluster {foreign_id:016x}, not {cluster_ids[0]:016x}"
+            )
+        return None

@@ -6,11 +6,15 @@ instead, so a core coroutine that uses it finishes in one step, with no event lo
 
 from __future__ import annotations
 
-from typing import NamedTuple, Protocol
+from collections.abc import Collection, Coroutine, Iterable
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from ..errors import CommandError, ProtocolError
 from .batch import Reply, Request
 from .connection import ReplicaIdentity
+
+_T = TypeVar("_T")
+_T_co = TypeVar("_T_co", covariant=True)
 
 CONNECTION_ERRORS = (OSError, ProtocolError, CommandError)
 """What a transport raises when a connection fails."""
@@ -48,11 +52,30 @@ class Connection(Protocol):
         """Keeps the connection from being acquired again. Call it before `release_connection`."""
 
 
+class Task(Protocol[_T_co]):
+    """What the futures of `asyncio` and of `concurrent.futures` have in common."""
+
+    def done(self) -> bool: ...
+
+    def result(self) -> _T_co: ...
+
+    def exception(self) -> BaseException | None: ...
+
+    def cancel(self) -> bool:
+        """A task of the blocking transport ignores it."""
+
+
 class Transport(Protocol):
     def get_time(self) -> float:
         """Returns the monotonic time in seconds, to which all deadlines refer."""
 
     async def sleep_for(self, seconds: float) -> None: ...
+
+    def start_task(self, coroutine: Coroutine[Any, Any, _T]) -> Task[_T]:
+        """Runs `coroutine` concurrently. Nobody has to read its result or its exception."""
+
+    async def wait_for_any(self, tasks: Collection[Task[_T]], timeout_seconds: float | None) -> Collection[Task[_T]]:
+        """Returns the finished `tasks`, once there is one or the timeout has passed."""
 
     async def acquire_connection(self, address: Address, deadline: float) -> Connection:
         """Returns a connection whose handshake is complete. It may also raise `UnusableTransportError`.
@@ -64,3 +87,18 @@ class Transport(Protocol):
         """Makes the next connection to `address` wait for a name lookup. Returns `False` if it needs none."""
 
     def close_connections(self) -> None: ...
+
+
+async def gather_results(transport: Transport, coroutines: Iterable[Coroutine[Any, Any, _T]]) -> list[_T]:
+    """Runs `coroutines` concurrently. Once all have ended, it returns their results or raises the first exception."""
+    coroutines = list(coroutines)
+    if len(coroutines) == 1:
+        return [await coroutines[0]]
+    tasks = [transport.start_task(coroutine) for coroutine in coroutines]
+    try:
+        for task in tasks:
+            await transport.wait_for_any([task], None)
+    finally:
+        for task in tasks:
+            task.cancel()
+    return [task.result() for task in tasks]

@@ -12,7 +12,6 @@ Any `Fill` may have closed its round, so the retry of a later one repeats it too
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
 
@@ -31,8 +30,7 @@ from ..updates import Dot, FeedAck, Fill, FillRetry, Increment, Retry, Rule, Sea
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
 from .routing import Route, Router, is_awaiting_finality
-from .session import Session, SessionToken, parse_token
-from .transport import UnusableTransportError
+from .session import SessionToken, ShardedSession, parse_token
 from .writers import ANY_REGION, DotAllocator, WriterRegistry, parse_writer
 
 # Every command replies within this time.
@@ -64,7 +62,7 @@ class UpdateItem:
         "update",
     )
 
-    def __init__(self, update: Update, session: Session) -> None:
+    def __init__(self, update: Update, session: ShardedSession) -> None:
         if not isinstance(update, Update):
             raise TypeError(f"update must be an Update, not {type(update).__name__}")
         self.may_have_effect = isinstance(update, Retry)
@@ -75,7 +73,7 @@ class UpdateItem:
         """What a replica's state must cover before this update is sent to it."""
         while isinstance(update, Retry):
             if isinstance(update, FillRetry):
-                self.required_token = parse_token(update.required_token)
+                self.required_token = next(iter(parse_token(update.required_token)), None)
             update = update.update
         self.update = update
         self.packed = update.pack_item()
@@ -114,6 +112,10 @@ class UpdateItem:
 
     def is_sendable(self, region: str) -> bool:
         return not self.is_finished and (self.dot is None or self.dot.writer.region in (region, ANY_REGION))
+
+    def record_connect_error(self, error: CommandError) -> None:
+        if not self.is_finished and (self.error is _UNSENT_ERROR or not error.is_transient):
+            self.error = error
 
     def record_result(self, error: CommandError | None) -> None:
         if self.allocator is not None and error is not None:
@@ -277,8 +279,7 @@ class _UpdateOperation:
 
     def record_connect_error(self, error: CommandError) -> None:
         for item in self._items:
-            if not item.is_finished and (item.error is _UNSENT_ERROR or not error.is_transient):
-                item.error = error
+            item.record_connect_error(error)
 
     async def run_attempt(self, route: Route) -> None:
         if (error := await self._router.refresh_origins(route)) is not None:
@@ -294,24 +295,24 @@ class _UpdateOperation:
         if items:
             sent_items = _add_repetitions(self._items, items)
             packed = pack_updates((item.packed, item.dot) for item in sent_items)
-            request = UpdateRequest(packed, len(sent_items), [item.session.token for item in sent_items])
+            sessions = {item.session for item in sent_items}
+            parts = {session: session.get_part(route.identity.cluster_id) for session in sessions}
+            request = UpdateRequest(packed, len(sent_items), [parts[item.session].token for item in sent_items])
             reply = await route.exchange_request(request)
             for item, result in zip(sent_items, reply.results, strict=True):
                 if not item.is_finished:
                     item.record_result(result if isinstance(result, CommandError) else None)
             if any(map(is_awaiting_finality, reply.results)):
-                self._finality_region = route.region
+                self._finality_region = route.identity.region
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
             if reply.token is not None:
                 closing_items = (item for item in items if isinstance(item.update, Fill | Seal) and item.error is None)
                 for key in {item.get_key() for item in closing_items}:
                     self._fill_tokens[key] = _join_tokens(self._fill_tokens.get(key), reply.token)
                 for session in {item.session for item in items if item.is_finished}:
-                    # A session that has joined a token of another cluster meanwhile fails in its next call.
-                    with suppress(InvalidRequestError):
-                        session.join_token(reply.token)
-                        if session.begin_compaction(reply.token):
-                            grown_sessions.append(session)
+                    parts[session].join_token(reply.token)
+                    if parts[session].begin_compaction(reply.token):
+                        grown_sessions.append(parts[session])
         late_fills = _find_late_fills(self._items)
         self._require_fills(late_fills)
         self._unknown_late_fills = {item for item in late_fills if isinstance(item.error, UnknownOutcomeError)}
@@ -319,22 +320,19 @@ class _UpdateOperation:
             self.held_items = _find_held_items(self._items)
         self._on_progress()
         # Only the reply to a query removes retired streams from a token.
-        for session in grown_sessions:
-            sent_token = session.token
+        for part in grown_sessions:
+            sent_token = part.token
             if (token := (await route.exchange_request(QueryRequest(b"", 0, 0, sent_token))).token) is not None:
-                session.advance_token(sent_token, token)
+                part.advance_token(sent_token, token)
 
     async def _prepare_items(self, route: Route, candidates: Sequence[UpdateItem]) -> list[UpdateItem]:
         """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
-        candidates = [item for item in candidates if self._is_sendable(item, route.region)]
+        candidates = [item for item in candidates if self._is_sendable(item, route.identity.region)]
         candidates = await _omit_uncovered_fills(route, candidates)
         keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
         allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
         items = []
         for item in candidates:
-            if (error := item.session.find_cluster_mismatch(route.cluster_id)) is not None:
-                item.record_result(error)
-                continue
             if item.keyspace is not None and item.dot is None:
                 allocator = allocators[item.keyspace]
                 if isinstance(allocator, CommandError):
@@ -345,7 +343,7 @@ class _UpdateOperation:
         return items
 
     async def _get_allocator(self, route: Route, keyspace: bytes) -> DotAllocator | CommandError:
-        if (allocator := self._writers.find_allocator(route.address, route.region, keyspace)) is not None:
+        if (allocator := self._writers.find_allocator(route.address, route.identity.region, keyspace)) is not None:
             return allocator
         request = self._writers.get_writer_request(keyspace)
         reply = await route.exchange_request(request)
@@ -353,7 +351,9 @@ class _UpdateOperation:
         if (better_request := self._writers.get_writer_request(keyspace)) is not request:
             reply = await route.exchange_request(better_request)
         try:
-            return self._writers.add_writer(route.address, route.region, keyspace, parse_writer(reply.results[0]))
+            return self._writers.add_writer(
+                route.address, route.identity.region, keyspace, parse_writer(reply.results[0])
+            )
         except (UnknownOutcomeError, ProtocolError) as error:
             # Only a request for a writer ID was lost, not an update.
             return RefusedError(f"cannot create a writer: {error}")
@@ -362,7 +362,7 @@ class _UpdateOperation:
 
 
 async def run_updates(
-    router: Router, writers: WriterRegistry, items: Sequence[UpdateItem], on_progress: Callable[[], None] = lambda: None
+    router: Router, writers: WriterRegistry, items: Sequence[UpdateItem], on_progress: Callable[[], None]
 ) -> None:
     """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
     chunks = list(split_into_chunks([len(item.packed) for item in items]))
@@ -372,12 +372,6 @@ async def run_updates(
         operation = _UpdateOperation(router, items[chunk], fill_tokens, writers, on_progress)
         try:
             await router.run_operation(operation, is_update=True)
-        except UnusableTransportError as error:
-            # A caller takes this exception to mean that nothing was sent.
-            if not any(item.is_finished or item.has_unknown_attempt for item in items):
-                raise
-            _abandon_items(items, str(error))
-            return
         finally:
             _require_seals(items[chunk], fill_tokens)
         for item in operation.held_items:
@@ -385,7 +379,7 @@ async def run_updates(
         if not any(item.is_finished for item in items[chunk]):
             # Each further chunk would add a request timeout.
             reason = f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}"
-            _abandon_items(items[chunk.stop :], reason)
+            abandon_items(items[chunk.stop :], reason)
             return
 
 
@@ -396,7 +390,7 @@ def _require_seals(items: Sequence[UpdateItem], fill_tokens: dict[bytes, Session
             item.required_token = _join_tokens(item.required_token, fill_tokens.get(item.get_key()))
 
 
-def _abandon_items(items: Sequence[UpdateItem], reason: str) -> None:
+def abandon_items(items: Sequence[UpdateItem], reason: str) -> None:
     """Records that the unfinished `items` get no further attempt."""
     error = RefusedError(reason)
     for item in items:

@@ -6,15 +6,15 @@ import concurrent.futures
 import ssl
 import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Collection, Coroutine
 from typing import Any, TypeVar, cast
 
 from .._core.batch import Reply, Request
 from .._core.connection import ConnectionState, ReplicaIdentity
 from .._core.process_local import ProcessLocal, get_process_identity
-from .._core.transport import CONNECTION_ERRORS, Address, UnusableTransportError
+from .._core.transport import CONNECTION_ERRORS, Address, Task, UnusableTransportError
 from ..options import ClientOptions
-from .dialer import Dialer, get_remaining_seconds
+from .dialer import Dialer, get_remaining_seconds, run_in_thread
 
 _T = TypeVar("_T")
 
@@ -125,6 +125,13 @@ class BlockingTransport:
 
     async def sleep_for(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251 (this transport blocks instead of suspending)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, _T]) -> Task[_T]:
+        return run_in_thread(lambda: run_coroutine(coroutine))
+
+    async def wait_for_any(self, tasks: Collection[Task[_T]], timeout_seconds: float | None) -> Collection[Task[_T]]:
+        futures = cast("Collection[concurrent.futures.Future[_T]]", tasks)
+        return concurrent.futures.wait(futures, timeout_seconds, concurrent.futures.FIRST_COMPLETED).done
 
     async def acquire_connection(self, address: Address, deadline: float) -> BlockingConnection:
         while (connection := self._take_idle_connection(address)) is not None:

@@ -1,4 +1,4 @@
-"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request per keyspace.
+"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request per shard and keyspace.
 
 A request has one reply, so updates to a keyspace with a remote home region would delay all others that shared it.
 So would a ruling, which waits for every region, and therefore shares a request only with other rulings.
@@ -11,9 +11,9 @@ import asyncio
 from collections.abc import Iterator
 
 from .._core.batch import split_into_chunks
-from .._core.routing import Router
-from .._core.update_flow import UpdateItem, run_updates
-from .._core.writers import WriterRegistry
+from .._core.shard_table import ShardTable
+from .._core.sharded_updates import run_sharded_updates
+from .._core.update_flow import UpdateItem
 from ..updates import FeedAck, Fill, Rule, Seal
 
 
@@ -41,24 +41,24 @@ def _split_into_batches(items: list[UpdateItem]) -> Iterator[list[UpdateItem]]:
 
 
 class UpdateCoalescer:
-    def __init__(self, router: Router, writers: WriterRegistry) -> None:
-        self._router = router
-        self._writers = writers
-        self._queued_by_partition: dict[tuple[bytes, bool], dict[UpdateItem, asyncio.Future[None]]] = {}
+    def __init__(self, table: ShardTable) -> None:
+        self._table = table
+        self._queued_by_partition: dict[tuple[int, bytes, bool], dict[UpdateItem, asyncio.Future[None]]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         """The event loop holds only weak references to tasks."""
 
     async def run_update(self, item: UpdateItem) -> None:
         """Returns once `item` has its outcome. Cancellation does not withdraw the update."""
         loop = asyncio.get_running_loop()
-        partition = (item.get_keyspace(), isinstance(item.update, Rule))
+        key = item.get_key()
+        partition = (self._table.find_shard(key), key.partition(b":")[0], isinstance(item.update, Rule))
         queued = self._queued_by_partition.setdefault(partition, {})
         if not queued:
             loop.call_soon(self._send_queued_updates, partition)
         future = queued[item] = loop.create_future()
         await future
 
-    def _send_queued_updates(self, partition: tuple[bytes, bool]) -> None:
+    def _send_queued_updates(self, partition: tuple[int, bytes, bool]) -> None:
         futures = self._queued_by_partition.pop(partition)
         for batch in _split_into_batches(list(futures)):
             self._start_batch({item: futures[item] for item in batch})
@@ -82,6 +82,6 @@ class UpdateCoalescer:
                 else:
                     future.set_result(None)
 
-        task = asyncio.create_task(run_updates(self._router, self._writers, list(futures), resolve_finished_items))
+        task = asyncio.create_task(run_sharded_updates(self._table, list(futures), resolve_finished_items))
         self._tasks.add(task)
         task.add_done_callback(resolve_remaining_items)

@@ -40,7 +40,7 @@ def run_in_thread(function: Callable[[], _T]) -> Future[_T]:
         except Exception as error:  # noqa: BLE001 (the future raises it)
             future.set_exception(error)
 
-    threading.Thread(target=run_function, name="latchdb-dialer", daemon=True).start()
+    threading.Thread(target=run_function, name="latchdb", daemon=True).start()
     return future
 
 

@@ -5,12 +5,13 @@ from __future__ import annotations
 import asyncio
 import socket
 import time
+from collections.abc import Collection, Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar, cast
 
 from .._core.batch import Reply, Request
 from .._core.connection import ConnectionState, ReplicaIdentity
-from .._core.transport import CONNECTION_ERRORS, Address, UnusableTransportError
+from .._core.transport import CONNECTION_ERRORS, Address, Task, UnusableTransportError
 from ..options import ClientOptions
 from .dialer import Dialer, run_in_thread
 
@@ -175,12 +176,30 @@ class MultiplexedTransport:
         self._connections: dict[Address, MultiplexedConnection] = {}
         self._dialers: dict[Address, Dialer] = {}
         self._is_closed = False
+        self._tasks: set[asyncio.Task[Any]] = set()
+        """The event loop holds only weak references to tasks."""
 
     def get_time(self) -> float:
         return time.monotonic()
 
     async def sleep_for(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, _T]) -> Task[_T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._release_task)
+        return task
+
+    def _release_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled():
+            # The event loop would log an exception that nobody has read.
+            task.exception()
+
+    async def wait_for_any(self, tasks: Collection[Task[_T]], timeout_seconds: float | None) -> Collection[Task[_T]]:
+        futures = cast("Collection[asyncio.Task[_T]]", tasks)
+        return (await asyncio.wait(futures, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED))[0]
 
     async def acquire_connection(self, address: Address, deadline: float) -> MultiplexedConnection:
         if self._is_closed:

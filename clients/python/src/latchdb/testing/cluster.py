@@ -24,6 +24,7 @@ class Replica:
     region: str
     resp_address: str
     http_address: str
+    shard: int = 0
 
 
 class LocalCluster:
@@ -49,7 +50,7 @@ class LocalCluster:
     def list_replicas(self, *names: str) -> list[Replica]:
         """Returns the replicas with these replica or region names, in the order of `names`. The default is all."""
         replicas = [
-            Replica(entry["name"], entry["region"], entry["resp_address"], entry["http_address"])
+            Replica(entry["name"], entry["region"], entry["resp_address"], entry["http_address"], entry.get("shard", 0))
             for entry in json.loads(self._read_manifest())["replicas"]
         ]
         for name in names:
