@@ -71,6 +71,9 @@ tests:
     interval: 1m
     input_series:
       - { series: 'latchdb_region_unreachable{region="eu", peer_region="eu"}', values: 0x10 }
+      - { series: 'latchdb_ready{region="eu"}', values: 1x10 }
+      - series: 'latchdb_keyspace_refusing_updates{region="eu", keyspace="wins", reason="no_second_region"}'
+        values: 1x10
       - { series: 'latchdb_region_unreachable{region="eu", peer_region="us"}', values: 1x10 }
       - { series: 'latchdb_spanning_seal_lag_seconds{region="eu"}', values: 90x10 }
       - { series: 'latchdb_region_unreachable{region="us", peer_region="eu"}', values: 1x10 }

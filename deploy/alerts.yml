@@ -29,12 +29,14 @@ groups:
             Region {{ $labels.peer_region }} is unreachable. Seals wait for it, except in keyspaces that have
             survives = "region" or another home_region.
 
-      # One alert for each keyspace that most replicas of some region refuse.
+      # One alert for each keyspace that most replicas of some reachable region refuse.
       - alert: LatchdbKeyspaceRefusesUpdates
         expr: >-
           count by (keyspace, reason) (
             count by (keyspace, reason, region) (latchdb_keyspace_refusing_updates == 1)
             > on (region) group_left count by (region) (latchdb_ready) / 2
+            unless on (region)
+            label_replace(ALERTS{alertname="LatchdbRegionUnreachable"}, "region", "$1", "peer_region", "(.*)")
           )
         for: 1m
         labels: { severity: critical }
