@@ -9,7 +9,9 @@ from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._core.commands import Commands
 from ._core.feed import AsyncFeedConsumer
+from ._core.update_flow import UpdateItem
 from ._io.blocking import BlockingTransport, run_coroutine
+from ._io.thread_coalescer import ThreadCoalescer
 from .options import ClientOptions
 from .queries import DEFAULT_FEED_COUNT, Feed
 
@@ -47,6 +49,15 @@ class FeedConsumer(_Facade[AsyncFeedConsumer]):
         self._core.reset_cursor()
 
 
+class _BlockingCommands(Commands):
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
+        super().__init__(addresses, options, BlockingTransport(options))
+        self._coalescer = ThreadCoalescer(self._table)
+
+    async def _run_update(self, item: UpdateItem) -> None:
+        self._coalescer.run_update(item)
+
+
 class Client(_Facade[Commands]):
     """A session with a cluster. Threads may share it, and it remains usable in both processes after a fork.
 
@@ -54,8 +65,7 @@ class Client(_Facade[Commands]):
     """
 
     def __init__(self, addresses: str | Sequence[str], options: ClientOptions | None = None) -> None:
-        options = options or ClientOptions()
-        super().__init__(Commands(addresses, options, BlockingTransport(options)))
+        super().__init__(_BlockingCommands(addresses, options or ClientOptions()))
 
     def __enter__(self) -> Self:
         return self

@@ -5,9 +5,22 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 
 from ..errors import CommandError
+from ..updates import Rule
 from .shard_table import Shard, ShardTable
 from .transport import UnusableTransportError, gather_results
 from .update_flow import UpdateItem, abandon_items, run_updates
+
+Partition = tuple[int, bytes, bool]
+
+
+def find_partition(table: ShardTable, item: UpdateItem) -> Partition:
+    """Only the updates of concurrent calls with equal partitions may share a request.
+
+    A request has one reply, so a failed shard, or a keyspace with a remote home region, would delay all that shared it.
+    So would a ruling, which waits for every region.
+    """
+    key = item.get_key()
+    return table.find_shard(key), key.partition(b":")[0], isinstance(item.update, Rule)
 
 
 async def run_sharded_updates(

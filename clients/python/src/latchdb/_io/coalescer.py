@@ -1,7 +1,5 @@
-"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request per shard and keyspace.
+"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request per partition.
 
-A request has one reply, so updates to a keyspace with a remote home region would delay all others that shared it.
-So would a ruling, which waits for every region, and therefore shares a request only with other rulings.
 The requests of one iteration run concurrently, so that their timeouts do not add up.
 """
 
@@ -12,9 +10,9 @@ from collections.abc import Iterator
 
 from .._core.batch import split_into_chunks
 from .._core.shard_table import ShardTable
-from .._core.sharded_updates import run_sharded_updates
+from .._core.sharded_updates import Partition, find_partition, run_sharded_updates
 from .._core.update_flow import UpdateItem
-from ..updates import FeedAck, Fill, Rule, Seal
+from ..updates import FeedAck, Fill, Seal
 
 
 def _split_into_batches(items: list[UpdateItem]) -> Iterator[list[UpdateItem]]:
@@ -43,22 +41,21 @@ def _split_into_batches(items: list[UpdateItem]) -> Iterator[list[UpdateItem]]:
 class UpdateCoalescer:
     def __init__(self, table: ShardTable) -> None:
         self._table = table
-        self._queued_by_partition: dict[tuple[int, bytes, bool], dict[UpdateItem, asyncio.Future[None]]] = {}
+        self._queued_by_partition: dict[Partition, dict[UpdateItem, asyncio.Future[None]]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         """The event loop holds only weak references to tasks."""
 
     async def run_update(self, item: UpdateItem) -> None:
         """Returns once `item` has its outcome. Cancellation does not withdraw the update."""
         loop = asyncio.get_running_loop()
-        key = item.get_key()
-        partition = (self._table.find_shard(key), key.partition(b":")[0], isinstance(item.update, Rule))
+        partition = find_partition(self._table, item)
         queued = self._queued_by_partition.setdefault(partition, {})
         if not queued:
             loop.call_soon(self._send_queued_updates, partition)
         future = queued[item] = loop.create_future()
         await future
 
-    def _send_queued_updates(self, partition: tuple[int, bytes, bool]) -> None:
+    def _send_queued_updates(self, partition: Partition) -> None:
         futures = self._queued_by_partition.pop(partition)
         for batch in _split_into_batches(list(futures)):
             self._start_batch({item: futures[item] for item in batch})
