@@ -193,6 +193,7 @@ A file in this directory records one design decision: the problem, each option w
 - [slowest_replica_backlog_grows](bugs/slowest_replica_backlog_grows.md)
 - [slowest_replica_urgent_backlog_grows](bugs/slowest_replica_urgent_backlog_grows.md)
 - [state_delta_livelock](bugs/state_delta_livelock.md)
+- [survivors_keep_different_parts_of_dark_region](bugs/survivors_keep_different_parts_of_dark_region.md)
 - [two_way_heal_restarts_delta](bugs/two_way_heal_restarts_delta.md)
 
 </details>
