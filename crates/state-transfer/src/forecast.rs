@@ -1,26 +1,32 @@
-//! Estimates the memory that the state deltas after a partition will allocate.
+//! Prepares for the state deltas after a partition: estimates their memory, and keeps their keys out of cold files.
+
+use latchdb_replication::{Micros, SECOND};
 
 use crate::host::Host;
 
 /// A delta of every key is about a quarter of the store.
 const STORE_DIVISOR: u64 = 4;
+/// Bounds the growth of checkpoints in a longer partition. See `journal/parallel-repair.md`.
+const MAX_EVICTION_DEFERRAL: Micros = 15 * 60 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct RepairForecast {
-    /// The size of all applied batches when every region was last reachable, or at the start.
-    connected_bytes: Option<u64>,
+    /// When every region was last reachable, or the start, and the size of all applied batches then.
+    last_connected: Option<(Micros, u64)>,
     /// 0 unless a region is unreachable.
     pub expected_bytes: u64,
 }
 
 impl RepairForecast {
-    pub fn run_timers(&mut self, host: &impl Host) {
+    pub fn run_timers(&mut self, host: &mut impl Host) {
         let applied_bytes: u64 = host.get_table().get_region_bytes().iter().sum();
         if !host.get_replicator().has_unreachable_region() {
-            *self = RepairForecast { connected_bytes: Some(applied_bytes), expected_bytes: 0 };
-            return;
+            *self = RepairForecast { last_connected: Some((host.get_time(), applied_bytes)), expected_bytes: 0 };
+            return host.defer_routine_eviction(false);
         }
-        let backlog_bytes = applied_bytes.saturating_sub(*self.connected_bytes.get_or_insert(applied_bytes));
+        let (connected_at, connected_bytes) = *self.last_connected.get_or_insert((host.get_time(), applied_bytes));
+        host.defer_routine_eviction(host.get_time() < connected_at + MAX_EVICTION_DEFERRAL);
+        let backlog_bytes = applied_bytes.saturating_sub(connected_bytes);
         let max_bytes = host.get_store().get_statistics().memory_bytes / STORE_DIVISOR;
         // A packed delta and the growth of the store are about as large as the batches that one region has applied.
         self.expected_bytes = backlog_bytes.min(max_bytes);

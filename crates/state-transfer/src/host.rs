@@ -32,6 +32,8 @@ pub trait Host {
 
     /// See `Store::defer_eviction`.
     fn defer_eviction(&mut self, is_repairing: bool);
+    /// See `Store::defer_routine_eviction`.
+    fn defer_routine_eviction(&mut self, is_delta_expected: bool);
     /// Makes session tokens cover `visible`. Call it before installing a chunk that may have those updates.
     fn cover_positions(&mut self, visible: &Frontier);
     /// Whether `begin_install` was called, and `finish_install` not yet.

@@ -75,6 +75,10 @@ impl Host for RepairHost<'_> {
         self.state.defer_eviction(is_repairing);
     }
 
+    fn defer_routine_eviction(&mut self, is_delta_expected: bool) {
+        self.state.defer_routine_eviction(is_delta_expected);
+    }
+
     fn cover_positions(&mut self, visible: &Frontier) {
         self.state.cover_positions(visible);
     }

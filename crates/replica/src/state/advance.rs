@@ -25,6 +25,11 @@ impl ReplicatedState {
         self.propagate_frontier();
     }
 
+    /// See `Store::defer_routine_eviction`.
+    pub fn defer_routine_eviction(&mut self, is_delta_expected: bool) {
+        self.store.defer_routine_eviction(is_delta_expected);
+    }
+
     /// See `Store::begin_snapshot_sections`.
     pub fn begin_snapshot_sections(
         &mut self,

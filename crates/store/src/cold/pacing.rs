@@ -18,10 +18,22 @@ enum Deferral {
     Exhausted,
 }
 
+impl Deferral {
+    fn get_next_state(self, is_requested: bool, is_memory_short: bool) -> Deferral {
+        match self {
+            _ if !is_requested => Deferral::NotRequested,
+            Deferral::Exhausted => Deferral::Exhausted,
+            _ if is_memory_short => Deferral::Exhausted,
+            _ => Deferral::Active,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Pacing {
     max_install_bytes: u64,
     deferral: Deferral,
+    routine_deferral: Deferral,
     /// Lasts from the start of a repair or a replay until its keys have fired their events, and the store is below the ceiling.
     is_recovering: bool,
     is_catching_up: bool,
@@ -43,7 +55,7 @@ impl Pacing {
 
     /// Whether no batch of eviction and no step of a merge may start.
     pub fn is_deferring(&self) -> bool {
-        self.deferral == Deferral::Active
+        self.deferral == Deferral::Active || self.routine_deferral == Deferral::Active
     }
 
     /// Whether a running repair has brought the store close to the install ceiling.
@@ -68,12 +80,15 @@ impl Store {
 
     /// Suspends eviction and merges while `is_repairing`, until memory approaches the ceiling. Call it in every turn.
     pub fn defer_eviction(&mut self, is_repairing: bool) {
-        self.cold.pacing.deferral = match self.cold.pacing.deferral {
-            _ if !is_repairing => Deferral::NotRequested,
-            Deferral::Exhausted => Deferral::Exhausted,
-            _ if self.cold.would_reach_ceiling(self.get_batch_bytes()) => Deferral::Exhausted,
-            _ => Deferral::Active,
-        };
+        let is_memory_short = self.cold.would_reach_ceiling(self.get_batch_bytes());
+        self.cold.pacing.deferral = self.cold.pacing.deferral.get_next_state(is_repairing, is_memory_short);
+    }
+
+    /// Suspends eviction and merges while `is_delta_expected`, until the store reaches its threshold. A state delta has only
+    /// the later events of a tally in memory, but all events of one that was evicted since its change.
+    pub fn defer_routine_eviction(&mut self, is_delta_expected: bool) {
+        let deferral = self.cold.pacing.routine_deferral;
+        self.cold.pacing.routine_deferral = deferral.get_next_state(is_delta_expected, self.cold.is_over_threshold());
     }
 
     /// Call it in every turn. While `is_catching_up`, keys arrive whose finality and acknowledgements may lag behind them.

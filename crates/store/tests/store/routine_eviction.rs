@@ -209,3 +209,14 @@ fn abandoned_round_leaves_memory_and_can_still_seal() {
         }
     }
 }
+
+#[test]
+fn idle_keys_stay_in_memory_while_a_state_delta_is_expected() {
+    let mut fixture = Fixture::new(0);
+    fixture.complete_rounds(0..100);
+    for (is_delta_expected, expected_count) in [(true, 0), (false, 100)] {
+        fixture.replica.defer_routine_eviction(is_delta_expected);
+        fixture.run_periods(3);
+        assert_eq!(fixture.count_cold_keys(), expected_count);
+    }
+}
