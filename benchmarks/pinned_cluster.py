@@ -1,4 +1,4 @@
-"""Starts a three-replica cluster in which each replica, and the load generator, has its own cores."""
+"""Starts a one-region cluster in which each replica, and the load generator, has its own cores."""
 
 import contextlib
 import json
@@ -23,15 +23,15 @@ class CoreAssignment:
     generator: str
 
 
-def assign_cores(cores_per_replica: int) -> CoreAssignment:
+def assign_cores(cores_per_replica: int, replica_count: int = REPLICA_COUNT) -> CoreAssignment:
     """Divides the cores that this process may use. The generator gets those that the replicas do not need.
 
     If `cores_per_replica` is 0, all processes share all cores.
     """
     cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
     if cores_per_replica == 0:
-        return CoreAssignment([",".join(cores)] * REPLICA_COUNT, ",".join(cores))
-    server_core_count = REPLICA_COUNT * cores_per_replica
+        return CoreAssignment([",".join(cores)] * replica_count, ",".join(cores))
+    server_core_count = replica_count * cores_per_replica
     if len(cores) < server_core_count + MIN_GENERATOR_CORE_COUNT:
         sys.exit(f"{len(cores)} cores are available: expected {server_core_count + MIN_GENERATOR_CORE_COUNT}")
     starts = range(0, server_core_count, cores_per_replica)

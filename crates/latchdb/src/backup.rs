@@ -1,4 +1,4 @@
-//! `latchdb backup`: streams a point-in-time snapshot from one replica into a file.
+//! `latchdb backup`: streams a point-in-time snapshot from one replica of each shard into a file.
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
@@ -7,14 +7,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
-use latchdb_disk::create_backup_file;
-use latchdb_replica::BackupHeader;
 
 use crate::connection::ConnectionArguments;
-use crate::download::{CompletenessArguments, Download};
+use crate::download::{CompletenessArguments, download_backup};
 use crate::input_file::is_standard_stream;
 use crate::output_file::OutputFile;
 use crate::s3_object::S3Object;
+use crate::shards::Shards;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,14 +54,11 @@ fn write_temporary_backup(arguments: &Arguments) -> anyhow::Result<(File, String
 /// Returns a summary for the operator.
 fn write_backup(arguments: &Arguments, path: &Path) -> anyhow::Result<String> {
     let output_file = OutputFile::new(path)?;
-    let mut writer = create_backup_file(output_file.get_partial_path())?;
-    let mut download = Download::request_snapshot(arguments.connection.open_connection()?, arguments.completeness)?;
-    let BackupHeader { key_count, source, .. } = arguments.completeness.decode_header(&download.header.0)?;
-    writer.write_chunk(&download.header.0)?;
-    while let Some(chunk) = download.read_chunk()? {
-        writer.write_chunk(&chunk)?;
-    }
-    writer.finish_file()?;
+    ensure!(arguments.connection.shard.is_none(), "--shard does not apply: a restore needs every shard");
+    let shards = Shards::discover(&arguments.connection)?;
+    let headers = download_backup(&shards, arguments.completeness, output_file.get_partial_path())?;
+    let key_count: u64 = headers.iter().map(|header| header.key_count).sum();
+    let source = Vec::from_iter(headers.into_iter().map(|header| header.source)).join(", ");
     output_file.publish_file()?;
     let size = HumanBytes(std::fs::metadata(path)?.len());
     Ok(format!("Wrote {key_count} keys from {source} to {} ({size}).", arguments.output_file.display()))

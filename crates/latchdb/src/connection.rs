@@ -29,9 +29,16 @@ pub struct ConnectionArguments {
     /// How long to wait for one request to succeed.
     #[arg(long, global = true, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout_seconds: u64,
+    /// Act on this shard only, instead of all.
+    #[arg(long, global = true, value_name = "INDEX")]
+    pub shard: Option<usize>,
 }
 
 impl ConnectionArguments {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_seconds)
+    }
+
     fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
         // Clap cannot require an argument that is global.
         let address = self.address.as_ref().ok_or_else(|| anyhow!("--address or LATCHDB_ADDRESS is required"))?;
@@ -39,7 +46,7 @@ impl ConnectionArguments {
     }
 
     fn build_options_for_address(&self, address: &str) -> anyhow::Result<ClientOptions> {
-        let timeout = Duration::from_secs(self.timeout_seconds);
+        let timeout = self.get_timeout();
         let options =
             ClientOptions { request_timeout: timeout, silence_timeout: timeout, ..ClientOptions::new([address]) };
         Ok(options.load_credentials(self.ca_file.as_deref(), self.token_file.as_deref())?)
@@ -53,11 +60,6 @@ impl ConnectionArguments {
     pub fn open_connection_to_address(&self, address: &str) -> anyhow::Result<Connection> {
         Connection::open_without_retries(self.build_options_for_address(address)?)
     }
-
-    /// Connects, and sends `request` with the retries of the client library. Do not call it from asynchronous code.
-    pub fn send_request(&self, request: AdminRequest) -> anyhow::Result<AdminResponse> {
-        Ok(Connection::open(self.build_client_options()?)?.send_request(request)?)
-    }
 }
 
 /// A blocking connection to one replica. Do not use it from asynchronous code.
@@ -68,15 +70,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn open(options: ClientOptions) -> anyhow::Result<Connection> {
-        let (runtime, timeout) = (Builder::new_current_thread().enable_all().build()?, options.request_timeout);
-        Ok(Connection { client: runtime.block_on(Client::connect(options))?, runtime, timeout })
-    }
-
     pub fn open_without_retries(options: ClientOptions) -> anyhow::Result<Connection> {
         let (timeout, request_timeout) = (options.request_timeout, options.request_timeout.max(REPLY_TIMEOUT));
-        let options = ClientOptions { max_retry_count: 0, is_hedging_enabled: false, request_timeout, ..options };
-        Ok(Connection { timeout, ..Connection::open(options)? })
+        let options = ClientOptions {
+            max_retry_count: 0,
+            is_hedging_enabled: false,
+            is_shard_routing_enabled: false,
+            request_timeout,
+            ..options
+        };
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        Ok(Connection { client: runtime.block_on(Client::connect(options))?, runtime, timeout })
     }
 
     /// Returns the value of `--timeout-seconds`.
@@ -100,8 +104,12 @@ impl Connection {
     }
 
     pub fn fetch_schema(&self) -> anyhow::Result<Schema> {
+        Ok(Schema::parse_formatted(&self.fetch_schema_text()?)?)
+    }
+
+    pub fn fetch_schema_text(&self) -> anyhow::Result<String> {
         match self.retry_request(&AdminRequest::GetSchema)? {
-            AdminResponse::Schema(text) => Ok(Schema::parse_formatted(&text)?),
+            AdminResponse::Schema(text) => Ok(text),
             response => Err(build_response_error(&response)),
         }
     }

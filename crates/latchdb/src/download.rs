@@ -1,14 +1,20 @@
-//! Receives the snapshot behind `backup` and `export` from one replica.
+//! Receives the snapshots behind `backup` and `export` from one replica of each shard.
 
 use std::collections::VecDeque;
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
 use latchdb_replica::BackupHeader;
+use latchdb_server::{Backup, BackupWriter};
 
 use crate::connection::{Connection, build_response_error};
+use crate::shards::{Shards, format_shards};
+
+/// A replica cancels a snapshot that is read too slowly, so only this many shards share the link and the disk at a time.
+const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct CompletenessArguments {
@@ -24,12 +30,28 @@ impl CompletenessArguments {
     /// Fails if the snapshot is incomplete, unless that is allowed.
     pub fn decode_header(self, chunk: &[u8]) -> anyhow::Result<BackupHeader> {
         let header = BackupHeader::decode(chunk)?;
-        if let Some(description) = describe_omission(&header) {
+        self.check_header(&header).map(|()| header)
+    }
+
+    /// Fails if `backup` lacks a shard or has an incomplete one, unless that is allowed.
+    pub fn check_backup(self, backup: &Backup) -> anyhow::Result<()> {
+        let missing_indexes = backup.list_missing_shards();
+        if !missing_indexes.is_empty() {
+            let description =
+                format!("the snapshot is marked as incomplete, and lacks {}", format_shards(&missing_indexes));
+            ensure!(self.allow_incomplete, "{description}: pass --allow-incomplete to use it");
+            eprintln!("warning: {description}");
+        }
+        backup.iter_snapshots().try_for_each(|snapshot| self.check_header(&snapshot.header))
+    }
+
+    fn check_header(self, header: &BackupHeader) -> anyhow::Result<()> {
+        if let Some(description) = describe_omission(header) {
             let is_allowed = self.allow_incomplete || self.spanning_keyspaces && header.has_complete_spanning_keyspaces;
             ensure!(is_allowed, "{description}: pass --allow-incomplete to use it");
             eprintln!("warning: {description}");
         }
-        Ok(header)
+        Ok(())
     }
 }
 
@@ -37,12 +59,13 @@ pub fn describe_omission(header: &BackupHeader) -> Option<String> {
     let reason = header.omission.as_ref()?;
     let scope =
         if header.has_complete_spanning_keyspaces { " of the keyspaces without survives = \"region\"" } else { "" };
-    Some(format!("the snapshot is marked as incomplete, and may lack acknowledged updates{scope} ({reason})"))
+    let shard = header.get_shard().map(|shard| format!(" of shard {}", shard.index)).unwrap_or_default();
+    Some(format!("the snapshot{shard} is marked as incomplete, and may lack acknowledged updates{scope} ({reason})"))
 }
 
 /// A snapshot that a replica is serving.
-pub struct Download {
-    connection: Connection,
+pub struct Download<'a> {
+    connection: &'a Connection,
     backup_id: u64,
     pub header: Binary,
     received_count: u64,
@@ -51,8 +74,55 @@ pub struct Download {
     progress: ProgressBar,
 }
 
-impl Download {
-    pub fn request_snapshot(connection: Connection, completeness: CompletenessArguments) -> anyhow::Result<Download> {
+pub fn create_progress_bar() -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{spinner} received {bytes} ({bytes_per_sec})")?;
+    Ok(ProgressBar::new_spinner().with_style(style))
+}
+
+/// Writes a snapshot of each selected shard to the new file `path`, and returns their headers.
+pub fn download_backup(
+    shards: &Shards<'_>,
+    completeness: CompletenessArguments,
+    path: &Path,
+) -> anyhow::Result<Vec<BackupHeader>> {
+    let (writer, progress) = (BackupWriter::create(path, shards.get_map())?, create_progress_bar()?);
+    let download_shard = |index, connection: &Connection| {
+        let mut download = Download::request_snapshot(connection, completeness, progress.clone())?;
+        let header = completeness.decode_header(&download.header.0)?;
+        writer.write_chunk(index, download.header.0.to_vec())?;
+        while let Some(chunk) = download.read_chunk()? {
+            writer.write_chunk(index, chunk)?;
+        }
+        writer.finish_shard(index)?;
+        Ok(header)
+    };
+    let mut results = shards.collect_results([]);
+    for indexes in shards.list_selected().chunks(CONCURRENT_DOWNLOAD_COUNT) {
+        results.append_results(shards.run_on_shards(indexes.to_vec(), download_shard));
+    }
+    progress.finish_and_clear();
+    let has_any_shard = !results.values.is_empty();
+    for (index, error) in results.errors.extract_if(.., |_| has_any_shard && completeness.allow_incomplete) {
+        eprintln!("warning: the snapshot is marked as incomplete, and lacks shard {index}: {error:#}");
+    }
+    let headers = match results.require_success() {
+        Err(error) if has_any_shard => {
+            return Err(
+                error.context("nothing was written, since a shard is missing and --allow-incomplete is not given")
+            );
+        }
+        result => result?,
+    };
+    writer.finish_file()?;
+    Ok(headers.into_iter().map(|(_, header)| header).collect())
+}
+
+impl<'a> Download<'a> {
+    pub fn request_snapshot(
+        connection: &'a Connection,
+        completeness: CompletenessArguments,
+        progress: ProgressBar,
+    ) -> anyhow::Result<Download<'a>> {
         let CompletenessArguments { allow_incomplete, spanning_keyspaces: is_spanning_only } = completeness;
         let request = AdminRequest::BeginBackup { allow_incomplete, is_spanning_only };
         let (backup_id, header) = match connection.retry_request(&request) {
@@ -63,8 +133,7 @@ impl Download {
             }
             Err(error) => return Err(error.into()),
         };
-        let style = ProgressStyle::with_template("{spinner} received {bytes} ({bytes_per_sec})")?;
-        let (chunks, progress) = (VecDeque::new(), ProgressBar::new_spinner().with_style(style));
+        let chunks = VecDeque::new();
         Ok(Download { connection, backup_id, header, received_count: 0, chunks, is_finished: false, progress })
     }
 
@@ -80,9 +149,6 @@ impl Download {
                 }
                 response => return Err(build_response_error(&response)),
             }
-        }
-        if self.is_finished {
-            self.progress.finish_and_clear();
         }
         Ok(self.chunks.pop_front().map(|chunk| chunk.0.into()))
     }

@@ -10,6 +10,7 @@ use latchdb_command::explanation::{Explanation, KeySummary, ValueExcerpt};
 use latchdb_protocol::unquote_text;
 
 use crate::connection::{ConnectionArguments, build_response_error};
+use crate::shards::Shards;
 use crate::status::format_seal_blockers;
 
 #[derive(Args)]
@@ -25,7 +26,10 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let key = unquote_text(arguments.key.as_encoded_bytes()).context("cannot parse KEY")?;
-    match arguments.connection.send_request(AdminRequest::Explain { key })? {
+    let shards = Shards::discover(&arguments.connection)?;
+    let (index, request) = (shards.find_shard(&key), AdminRequest::Explain { key });
+    let results = shards.run_on_shards([index], |_, connection| Ok(connection.retry_request(&request)?));
+    match results.require_success()?.remove(0).1 {
         AdminResponse::Explanation(explanation) if arguments.json => {
             println!("{}", serde_json::to_string_pretty(&explanation)?)
         }

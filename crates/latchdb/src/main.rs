@@ -19,6 +19,7 @@ mod import;
 mod init;
 mod input_file;
 mod log_queue;
+mod member_shards;
 mod output_file;
 mod replica;
 mod restore;
@@ -26,7 +27,9 @@ mod rotation;
 mod row;
 mod s3_object;
 mod schema;
+mod schema_change;
 mod serve;
+mod shards;
 mod status;
 mod table;
 mod token;
@@ -56,7 +59,7 @@ enum Command {
     Bootstrap(bootstrap::Arguments),
     /// Create an access token and print its secret.
     Token(token::Arguments),
-    /// Print the state of a replica.
+    /// Print the state of a replica, and of every shard.
     Status(status::Arguments),
     /// Say why a key is pending.
     Explain(explain::Arguments),

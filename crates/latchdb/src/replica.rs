@@ -1,5 +1,6 @@
 //! `latchdb replica`: changes the members of a running cluster. Every action is safe to repeat.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -16,6 +17,8 @@ use crate::bootstrap::print_start_steps;
 use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
+use crate::member_shards::{divide_names, divide_topology};
+use crate::shards::Shards;
 
 /// A replica probes every member of a healthy region within this time, so the first status is normally fresh enough.
 const PROBE_DELAY: Duration = Duration::from_millis(300);
@@ -109,23 +112,22 @@ struct Removal {
 }
 
 impl Removal {
-    fn send_requests(&self, connection: &Connection, requests: &[AdminRequest]) -> anyhow::Result<()> {
-        remove_replicas(connection, requests, self.cluster_directory.as_deref())?;
+    fn warn_without_directory(&self) {
         if self.no_cluster_directory {
             eprintln!(
                 "warning: join-catalog.bin lacks this removal, so a replica that loses its disk can copy from the removed \
                  ones. Keep them off, and repeat this command with --cluster-directory."
             );
         }
-        Ok(())
     }
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let connection = arguments.connection.open_connection()?;
+    let shards = Shards::discover(&arguments.connection)?;
+    let connection = shards.get_connection(shards.get_addressed_index())?;
     match arguments.action {
-        Action::Add(addition) => drop(add_replicas(&connection, &addition)?),
-        Action::SetAddress(change) => set_addresses(&connection, &change)?,
+        Action::Add(addition) => drop(change_topology(&shards, &addition, None, add_replicas)?),
+        Action::SetAddress(change) => drop(change_topology(&shards, &change, None, set_addresses)?),
         Action::RemoveRegion { region, removal, yes } => {
             if !yes {
                 let warning = format!(
@@ -137,27 +139,45 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 AdminRequest::DrainRegion { region: region.clone() },
                 AdminRequest::RemoveRegion { region: region.clone() },
             ];
-            let mut spanning_members = connection.get_status()?.members;
-            spanning_members.retain(|member| member.region == SPANNING_REGION_NAME && member.failure_group == region);
-            removal.send_requests(&connection, &requests)?;
-            for MemberStatus { name, .. } in spanning_members {
-                println!("The spanning member {name} remains. To remove it, stop it and run `latchdb replica remove`.");
-            }
+            let remove_region = |_, connection: &Connection| {
+                let mut spanning_members = connection.get_status()?.members;
+                spanning_members
+                    .retain(|member| member.region == SPANNING_REGION_NAME && member.failure_group == region);
+                remove_replicas(connection, &requests, removal.cluster_directory.as_deref())?;
+                for MemberStatus { name, .. } in spanning_members {
+                    println!(
+                        "The spanning member {name} remains. To remove it, stop it and run `latchdb replica remove`."
+                    );
+                }
+                Ok(())
+            };
+            shards.run_on_all(remove_region).require_success()?;
+            removal.warn_without_directory();
         }
         Action::Remove { name, removal } => {
-            removal.send_requests(&connection, &[AdminRequest::RemoveReplica { name }])?
+            remove_members(&shards, &[name], build_removal_request, removal.cluster_directory.as_deref())?;
+            removal.warn_without_directory();
         }
         Action::Replace { name, addition, start_timeout_seconds } => {
-            let is_member = connection.get_status()?.members.iter().any(|member| member.name == name);
-            let removal = [AdminRequest::RemoveReplica { name }];
-            if !is_member {
+            let names = [name];
+            let index = match divide_names(&shards, &names).into_keys().next().flatten() {
+                Some(index)
+                    if shards
+                        .get_connection(index)?
+                        .get_status()?
+                        .members
+                        .iter()
+                        .any(|member| member.name == names[0]) =>
+                {
+                    index
+                }
                 // This rejects an unknown name before any addition, and finishes the removal of an interrupted command.
-                remove_replicas(&connection, &removal, None)?;
-            }
-            for replica in add_replicas(&connection, &addition)? {
+                _ => remove_members(&shards, &names, build_removal_request, None)?[0],
+            };
+            for replica in change_topology(&shards, &addition, Some(index), add_replicas)? {
                 wait_until_ready(&arguments.connection, &replica, Duration::from_secs(start_timeout_seconds))?;
             }
-            remove_replicas(&connection, &removal, Some(&addition.cluster_directory))?;
+            remove_members(&shards, &names, build_removal_request, Some(&addition.cluster_directory))?;
         }
         Action::DeclareDestroyed { names, removal, yes } => {
             let is_loss_held = connection.get_status()?.wire_version >= 5;
@@ -170,7 +190,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if !yes {
                 require_confirmation(&describe_destruction(&names), &names.join(" "))?;
             }
-            removal.send_requests(&connection, &[AdminRequest::DeclareDestroyed { names }])?;
+            let build_request = |names: &[String]| AdminRequest::DeclareDestroyed { names: names.to_vec() };
+            remove_members(&shards, &names, build_request, removal.cluster_directory.as_deref())?;
+            removal.warn_without_directory();
             if is_loss_held {
                 println!(
                     "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \
@@ -184,16 +206,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                                and their outcomes may contradict earlier answers";
                 require_confirmation(warning, "accept loss")?;
             }
-            apply_change(&connection, &AdminRequest::AcceptLoss)?;
+            shards.run_on_all(|_, connection| apply_change(connection, &AdminRequest::AcceptLoss)).require_success()?;
             println!("Every known loss is accepted, so final answers resume.");
         }
         Action::ActivateVersion { wire_version: version, dry_run: is_dry_run } => {
-            apply_change(&connection, &AdminRequest::ActivateWireVersion { version, is_dry_run })?
+            let request = AdminRequest::ActivateWireVersion { version, is_dry_run };
+            shards.run_on_all(|_, connection| apply_change(connection, &request)).require_success()?;
         }
         Action::CheckRestart => {
+            ensure!(
+                arguments.connection.shard.is_none(),
+                "--shard does not apply: this checks the replica at --address"
+            );
             let started_at = Instant::now();
             std::thread::sleep(PROBE_DELAY);
-            let name = retry_until_timeout(connection.get_timeout(), || check_restart(&connection, started_at));
+            let name = retry_until_timeout(connection.get_timeout(), || check_restart(connection, started_at));
             println!("{} is safe to restart.", name.context("the replica is not safe to restart")?);
         }
     }
@@ -217,14 +244,12 @@ fn apply_change(connection: &Connection, request: &AdminRequest) -> anyhow::Resu
 }
 
 fn open_cluster_directory(connection: &Connection, path: &Path) -> anyhow::Result<ClusterDirectory> {
-    let directory = ClusterDirectory::open(path)?;
-    let (expected_id, status) = (directory.get_genesis().cluster_id.to_string(), connection.get_status()?);
-    ensure!(
-        status.cluster_id == expected_id,
-        "--address leads to cluster {}, but --cluster-directory belongs to cluster {expected_id}",
-        status.cluster_id
-    );
-    Ok(directory)
+    let (mut directories, cluster_id) = (ClusterDirectory::open_shards(path)?, connection.get_status()?.cluster_id);
+    let expected_id = directories[0].get_genesis().cluster_id;
+    directories.retain(|directory| directory.get_genesis().cluster_id.to_string() == cluster_id);
+    directories.pop().with_context(|| {
+        format!("--address leads to cluster {cluster_id}, but --cluster-directory belongs to cluster {expected_id}")
+    })
 }
 
 /// Returns the join catalog, and the initial members of the regions that have not started.
@@ -239,6 +264,58 @@ fn write_join_catalog(directory: &ClusterDirectory, catalog: &[u8]) -> anyhow::R
     let path = directory.update_join_catalogs(&directory.extend_join_catalog(catalog)?)?;
     println!("Copy {} into the directory of every other replica. None needs a restart.", path.display());
     Ok(())
+}
+
+fn build_removal_request(names: &[String]) -> AdminRequest {
+    AdminRequest::RemoveReplica { name: names[0].clone() }
+}
+
+/// Sends each shard the request for its own replicas among `names`. Returns the indexes of those shards.
+fn remove_members(
+    shards: &Shards<'_>,
+    names: &[String],
+    build_request: fn(&[String]) -> AdminRequest,
+    cluster_directory: Option<&Path>,
+) -> anyhow::Result<Vec<usize>> {
+    let remove = |connection: &Connection, names: &[String]| {
+        let neighbour = connect_to_neighbour(shards, connection, names, cluster_directory)?;
+        remove_replicas(neighbour.as_ref().unwrap_or(connection), &[build_request(names)], cluster_directory)
+    };
+    let (mut names_by_shard, mut successes) = (divide_names(shards, names), Vec::new());
+    // Only its own shard accepts the name of a removed replica. A misspelled name fails before any member is removed.
+    for name in names_by_shard.remove(&None).unwrap_or_default() {
+        let mut results = shards.run_on_all(|_, connection| remove(connection, std::slice::from_ref(&name)));
+        results.errors.retain(|_| results.values.is_empty());
+        successes.extend(results.require_success()?);
+    }
+    let indexes = names_by_shard.keys().flatten().copied();
+    let results = shards.run_on_shards(indexes, |index, connection| remove(connection, &names_by_shard[&Some(index)]));
+    Ok(successes.into_iter().chain(results.require_success()?).map(|(index, ())| index).collect())
+}
+
+/// Only its own region can tell whether a replica has stopped. If `connection` leads to another region than that of
+/// `names`, this connects to a running member of theirs, provided that an address is known.
+fn connect_to_neighbour(
+    shards: &Shards<'_>,
+    connection: &Connection,
+    names: &[String],
+    cluster_directory: Option<&Path>,
+) -> anyhow::Result<Option<Connection>> {
+    let Status { cluster_id, region, members, .. } = connection.get_status()?;
+    let (leaving, mut neighbours): (Vec<_>, Vec<_>) = members.iter().partition(|member| names.contains(&member.name));
+    neighbours.retain(|member| {
+        member.is_reachable == Some(true)
+            && member.region != region
+            && leaving.iter().any(|other| other.region == member.region)
+    });
+    let mut addresses = BTreeMap::new();
+    if let Some(path) = cluster_directory.filter(|_| !neighbours.is_empty()) {
+        let recorded = open_cluster_directory(connection, path)?.load_members()?.replicas;
+        addresses.extend(recorded.into_iter().map(|replica| (replica.name, replica.resp_address)));
+    }
+    addresses.extend(shards.get_replicas().iter().map(|replica| (replica.name.clone(), replica.resp_address.clone())));
+    let addresses = neighbours.iter().filter_map(|member| addresses.get(&member.name));
+    Ok(shards.connect_to_any_replica(&cluster_id, addresses.map(String::as_str)).ok())
 }
 
 fn remove_replicas(
@@ -279,43 +356,75 @@ fn wait_for_recorded_changes(connection: &Connection, directory: &ClusterDirecto
     retry_until_timeout(connection.get_timeout(), attempt)?
 }
 
-/// Validates the topology together with the current members, and only then changes the cluster. Also returns the lock of
-/// the directory.
-fn apply_topology(
-    connection: &Connection,
+/// Runs `apply` on each shard that the topology file concerns, and returns the replicas of that file.
+fn change_topology(
+    shards: &Shards<'_>,
     change: &TopologyChange,
-    build_request: fn(Vec<MemberDefinition>) -> AdminRequest,
-) -> anyhow::Result<(Topology, ClusterDirectory, File)> {
-    let topology = Topology::load(&InputFile::open(&change.topology)?.path)?;
+    default_index: Option<usize>,
+    apply: fn(&Connection, &Topology, &Path) -> anyhow::Result<()>,
+) -> anyhow::Result<Vec<TopologyReplica>> {
+    let (topology, path) = (Topology::load(&InputFile::open(&change.topology)?.path)?, &change.cluster_directory);
     ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", change.topology);
-    let directory = open_cluster_directory(connection, &change.cluster_directory)?;
+    let parts = divide_topology(shards, topology, default_index)?;
+    if parts.len() > 1 {
+        let plans = shards.run_on_shards(parts.keys().copied(), |index, connection| {
+            plan_members(connection, &parts[&index], path).map(drop)
+        });
+        plans.require_success().context("nothing was changed")?;
+    }
+    shards
+        .run_on_shards(parts.keys().copied(), |index, connection| apply(connection, &parts[&index], path))
+        .require_success()?;
+    Ok(parts.into_values().flat_map(|part| part.replicas).collect())
+}
+
+/// Validates `topology` together with the current members. Returns all of them, the directory at `path` and its lock.
+fn plan_members(
+    connection: &Connection,
+    topology: &Topology,
+    path: &Path,
+) -> anyhow::Result<(Topology, ClusterDirectory, File)> {
+    let directory = open_cluster_directory(connection, path)?;
     let lock = directory.lock_directory()?;
     wait_for_recorded_changes(connection, &directory)?;
     let status = connection.get_status()?;
     let member_names = Vec::from_iter(status.members.iter().map(|member| member.name.as_str()));
-    let members = directory.plan_members(&member_names, &topology)?;
-    apply_change(connection, &build_request(topology.replicas.iter().map(TopologyReplica::to_member).collect()))?;
-    directory.record_members(&members)?;
-    Ok((topology, directory, lock))
+    Ok((directory.plan_members(&member_names, topology)?, directory, lock))
 }
 
-fn set_addresses(connection: &Connection, change: &TopologyChange) -> anyhow::Result<()> {
-    let (topology, directory, _lock) =
-        apply_topology(connection, change, |replicas| AdminRequest::SetAddresses { replicas })?;
+/// Changes the cluster only after `plan_members`. Returns the directory at `path` and its lock.
+fn apply_topology(
+    connection: &Connection,
+    topology: &Topology,
+    path: &Path,
+    build_request: fn(Vec<MemberDefinition>) -> AdminRequest,
+) -> anyhow::Result<(ClusterDirectory, File)> {
+    let (members, directory, lock) = plan_members(connection, topology, path)?;
+    apply_change(connection, &build_request(topology.replicas.iter().map(TopologyReplica::to_member).collect()))?;
+    directory.record_members(&members)?;
+    Ok((directory, lock))
+}
+
+fn set_addresses(connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
+    let (directory, _lock) =
+        apply_topology(connection, topology, path, |replicas| AdminRequest::SetAddresses { replicas })?;
     for replica in &topology.replicas {
         let ListenConfig { resp, http, peer } = replica.get_listen_config()?;
         println!("Before you restart {}:", replica.name);
         if let Some(path) = directory.reissue_certificate(replica)? {
             println!("  copy the files of {} into its directory", path.display());
         }
+        if directory.get_genesis().shard.is_some() {
+            println!("  copy {} into its directory as shard-members.toml", directory.get_members_path().display());
+        }
         println!("  set [listen] in its latchdb.toml to resp = \"{resp}\", http = \"{http}\", peer = \"{peer}\"");
     }
     write_join_catalog(&directory, &fetch_join_catalog(connection)?.0)
 }
 
-fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::Result<Vec<TopologyReplica>> {
-    let (topology, directory, _lock) =
-        apply_topology(connection, addition, |replicas| AdminRequest::AddReplicas { replicas })?;
+fn add_replicas(connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
+    let (directory, _lock) =
+        apply_topology(connection, topology, path, |replicas| AdminRequest::AddReplicas { replicas })?;
     let (catalog, initial_members) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
         let options = JoinOptions {
@@ -327,9 +436,8 @@ fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::R
         directory.create_replica_directory(replica, &options)?;
     }
     transfer_permits(connection, &directory, &initial_members)?;
-    print_start_steps(&addition.cluster_directory, topology.replicas.iter().map(|replica| &replica.name))?;
-    write_join_catalog(&directory, &catalog)?;
-    Ok(topology.replicas)
+    print_start_steps(path, topology.replicas.iter().map(|replica| &replica.name))?;
+    write_join_catalog(&directory, &catalog)
 }
 
 fn build_transient_error(reason: String) -> CommandError {

@@ -3,29 +3,53 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use latchdb_disk::open_backup_file;
-use latchdb_replica::BackupHeader;
-use latchdb_server::InitOptions;
+use anyhow::ensure;
+use latchdb_server::{Backup, BackupSnapshot, InitOptions};
 
 use crate::download::describe_omission;
 use crate::init::{DeploymentArguments, create_deployment};
 use crate::input_file::InputFile;
+use crate::schema_change::require_equal_schemas;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The file or the `s3://bucket/key` that `latchdb backup` wrote.
     backup_file: PathBuf,
+    /// Take each shard that the backup lacks from this earlier backup of the same cluster.
+    #[arg(long, value_name = "FILE")]
+    fallback_backup: Option<PathBuf>,
+    /// Fail unless the keyspaces with survives = "region" are complete. By default, an incomplete backup only gets a warning.
+    #[arg(long)]
+    spanning_keyspaces: bool,
     #[command(flatten)]
     deployment: DeploymentArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let backup = InputFile::open_backup(&arguments.backup_file)?;
-    let content = InitOptions { backup_file: Some(backup.path.clone()), ..InitOptions::default() };
-    let exit_code = create_deployment(&arguments.deployment, content)?;
-    let header = BackupHeader::decode(&open_backup_file(&backup.path)?.read_chunk()?.unwrap_or_default())?;
-    if let Some(description) = describe_omission(&header) {
-        eprintln!("warning: {description}");
+    let input = InputFile::open_backup(&arguments.backup_file)?;
+    let fallback = arguments.fallback_backup.as_deref().map(InputFile::open_backup).transpose()?;
+    let mut backup = Backup::open(&input.path)?;
+    if let Some(fallback) = &fallback {
+        for index in backup.list_missing_shards() {
+            eprintln!("warning: shard {index} comes from --fallback-backup, and lacks the updates since that");
+        }
+        backup.fill_missing_shards(Backup::open(&fallback.path)?)?;
+    }
+    let mut schemas = Vec::new();
+    for BackupSnapshot { header, .. } in backup.iter_snapshots() {
+        if let Some(description) = describe_omission(header) {
+            ensure!(!arguments.spanning_keyspaces || header.has_complete_spanning_keyspaces, "{description}");
+            eprintln!("warning: {description}");
+        }
+        schemas.push((
+            header.get_shard().map_or(0, |shard| shard.index),
+            header.create_store()?.get_schema().format_toml(),
+        ));
+    }
+    let exit_code =
+        create_deployment(&arguments.deployment, InitOptions { backup: Some(backup), ..InitOptions::default() })?;
+    if let Err(error) = require_equal_schemas(&schemas) {
+        eprintln!("warning: {error:#}");
     }
     println!(
         "\nOnly the keys that were final in the backup are final. Send the updates since the backup again, and then run \

@@ -5,14 +5,15 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::admin::AdminRequest;
 use latchdb_schema::Schema;
 
 use crate::confirmation::require_confirmation;
-use crate::connection::{ConnectionArguments, build_response_error, retry_until_timeout};
+use crate::connection::ConnectionArguments;
 use crate::input_file::InputFile;
 use crate::rotation;
+use crate::schema_change::{change_schema, require_equal_schemas};
+use crate::shards::Shards;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -85,7 +86,7 @@ pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let request = match arguments.action {
-        Action::Show => AdminRequest::GetSchema,
+        Action::Show => return show_schema(&Shards::discover(&arguments.connection)?),
         Action::Apply { file, backfill, no_backfill, dry_run } => {
             let (schema, backfill) = (read_schema_file(&file)?, (backfill || no_backfill).then_some(backfill));
             match dry_run {
@@ -121,27 +122,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             AdminRequest::RetireKeyspace { keyspace, discard_events }
         }
     };
-    let (connection, mut is_outcome_unknown) = (arguments.connection.open_connection()?, false);
-    let send_request = || {
-        connection
-            .send_request(request.clone())
-            .inspect_err(|error| is_outcome_unknown |= error.code == ErrorCode::Unknown)
-    };
-    let is_read_only = matches!(request, AdminRequest::GetSchema | AdminRequest::PlanSchema { .. });
-    let response = match retry_until_timeout(connection.get_timeout(), send_request) {
-        // The last attempt may have reached a replica that is cut off from the proposal of an earlier one.
-        Err(error) if is_outcome_unknown && !is_read_only && error.code != ErrorCode::Unknown => {
-            let message = format!("an earlier attempt may take effect, and the last one failed: {}", error.message);
-            Err(CommandError::new(ErrorCode::Unknown, message))
-        }
-        result => result,
-    };
-    match response? {
-        AdminResponse::Schema(schema) => println!("{}", schema.trim_end()),
-        AdminResponse::Done(changes) if changes.is_empty() && is_outcome_unknown => println!("The change is complete."),
-        AdminResponse::Done(changes) if changes.is_empty() => println!("No changes."),
-        AdminResponse::Done(changes) => println!("{}", changes.join("\n")),
-        response => return Err(build_response_error(&response)),
-    }
+    let shards = Shards::discover(&arguments.connection)?;
+    change_schema(&shards, shards.list_selected(), &request, |report| match report.changes[..] {
+        [] if report.is_partial => println!("The change is complete."),
+        [] => println!("No changes."),
+        _ => println!("{}", report.changes.join("\n")),
+    })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Prints the schema of the first shard that answers. Fails unless every shard has the same.
+fn show_schema(shards: &Shards<'_>) -> anyhow::Result<ExitCode> {
+    let schemas = shards.run_on_all(|_, connection| connection.fetch_schema_text());
+    if let Some((_, text)) = schemas.values.first() {
+        println!("{}", text.trim_end());
+    }
+    let comparison = require_equal_schemas(&schemas.values).inspect_err(|error| eprintln!("error: {error:#}"));
+    schemas.require_success()?;
+    Ok(comparison.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS))
 }

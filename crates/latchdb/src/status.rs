@@ -1,12 +1,15 @@
-//! `latchdb status`: prints the state of one replica.
+//! `latchdb status`: prints the state of one replica, and a summary of every shard.
 
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Args;
 use latchdb_command::admin::{AdminRequest, AdminResponse, SealBlocker, Status};
+use latchdb_command::shards::{ShardDefinition, ShardMap};
+use serde::Serialize;
 
-use crate::connection::{ConnectionArguments, build_response_error};
+use crate::connection::{Connection, ConnectionArguments, build_response_error};
+use crate::shards::Shards;
 use crate::table::format_table;
 
 #[derive(Args)]
@@ -21,30 +24,93 @@ pub struct Arguments {
     no_digest: bool,
 }
 
-/// Omits the digest if it outlasts the timeout, as that of a store with millions of cold tallies can.
-fn fetch_status(arguments: &Arguments) -> anyhow::Result<(AdminResponse, ExitCode)> {
-    let response = arguments.connection.send_request(AdminRequest::GetStatus { include_digest: false })?;
-    if arguments.no_digest {
-        return Ok((response, ExitCode::SUCCESS));
+#[derive(Serialize)]
+struct Report<'a> {
+    /// That of the replica at `--address`, or of one in `--shard`.
+    #[serde(flatten)]
+    status: Option<&'a Status>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    shards: Vec<ShardReport<'a>>,
+}
+
+/// The status of one replica of a shard, or the reason why there is none.
+#[derive(Serialize)]
+struct ShardReport<'a> {
+    index: usize,
+    #[serde(flatten)]
+    definition: ShardDefinition,
+    status: Option<&'a Status>,
+    error: Option<String>,
+}
+
+/// Omits the digest if it outlasts the timeout, as that of a store with millions of cold tallies can, and then
+/// returns `true`.
+fn fetch_status(connection: &Connection, include_digest: bool) -> anyhow::Result<(Status, bool)> {
+    let (status, started_at) = (connection.get_status()?, Instant::now());
+    if !include_digest {
+        return Ok((status, false));
     }
-    let (connection, started_at) = (arguments.connection.open_connection()?, Instant::now());
-    match connection.retry_request(&AdminRequest::GetStatus { include_digest: true }) {
+    match connection.retry_request(&AdminRequest::GetStatus { include_digest }) {
         Err(_) if started_at.elapsed() >= connection.get_timeout() => {
             eprintln!("the digest was not ready in time: raise --timeout-seconds, or pass --no-digest");
-            Ok((response, ExitCode::FAILURE))
+            Ok((status, true))
         }
-        result => Ok((result?, ExitCode::SUCCESS)),
+        Err(error) => Err(error.into()),
+        Ok(AdminResponse::Status(status)) => Ok((*status, false)),
+        Ok(response) => Err(build_response_error(&response)),
     }
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (response, exit_code) = fetch_status(&arguments)?;
-    match response {
-        AdminResponse::Status(status) if arguments.json => println!("{}", serde_json::to_string_pretty(&status)?),
-        AdminResponse::Status(status) => print!("{}", format_status(&status)),
-        response => return Err(build_response_error(&response)),
+    let shards = Shards::discover(&arguments.connection)?;
+    let results = shards.run_on_all(|_, connection| fetch_status(connection, !arguments.no_digest));
+    let find_status = |index| results.values.iter().find(|value| value.0 == index).map(|(_, (status, _))| status);
+    let build_report = |(index, &definition)| {
+        let error = results.errors.iter().find(|error| error.0 == index).map(|(_, error)| format!("{error:#}"));
+        ShardReport { index, definition, status: find_status(index), error }
+    };
+    let map = shards.get_map().filter(|_| arguments.connection.shard.is_none());
+    let report = Report {
+        status: find_status(arguments.connection.shard.unwrap_or(shards.get_addressed_index())),
+        shards: map.into_iter().flat_map(ShardMap::get_shards).enumerate().map(build_report).collect(),
+    };
+    if !arguments.json {
+        print!("{}{}", report.status.map(format_status).unwrap_or_default(), format_shard_reports(&report.shards));
+    } else if !results.values.is_empty() {
+        println!("{}", serde_json::to_string_pretty(&report)?);
     }
-    Ok(exit_code)
+    let is_digest_missing = results.require_success()?.iter().any(|&(_, (_, is_timed_out))| is_timed_out);
+    Ok(if is_digest_missing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+fn format_shard_reports(reports: &[ShardReport<'_>]) -> String {
+    if reports.is_empty() {
+        return String::new();
+    }
+    let format_row = |ShardReport { index, definition, status, .. }: &ShardReport<'_>| {
+        let format_field = |format: fn(&Status) -> String| status.map_or_else(|| "-".to_owned(), format);
+        [
+            index.to_string(),
+            format!("{}-{}", definition.first_slot, definition.last_slot),
+            format_field(|status| status.name.clone()),
+            status.map_or_else(|| "failed".to_owned(), describe_state),
+            format_field(|status| status.key_count.to_string()),
+            format_field(|status| format_bytes(status.memory_bytes)),
+            format_field(|status| {
+                status.feed_backlogs.iter().map(|backlog| backlog.event_count).sum::<u64>().to_string()
+            }),
+            format_field(|status| status.digest.clone().unwrap_or_else(|| "-".to_owned())),
+        ]
+    };
+    let header = ["SHARD", "SLOTS", "REPLICA", "STATE", "KEYS", "MEMORY", "UNACKNOWLEDGED", "DIGEST"];
+    let mut text = format!("\n{}", format_table(header, reports.iter().map(format_row)));
+    for (index, status) in reports.iter().filter_map(|report| Some((report.index, report.status?))) {
+        let unreachable = status.members.iter().filter(|member| member.is_reachable == Some(false));
+        let names = Vec::from_iter(unreachable.map(|member| member.name.as_str())).join(", ");
+        text.extend((!names.is_empty()).then(|| format!("shard {index}: unreachable members: {names}\n")));
+        text.extend(status.alarms.iter().map(|alarm| format!("shard {index}: alarm: {alarm}\n")));
+    }
+    text
 }
 
 /// Says which keyspaces an outage affects.
@@ -63,13 +129,20 @@ fn describe_outage(status: &Status) -> String {
     )
 }
 
-fn format_status(status: &Status) -> String {
-    let format_bytes = |bytes: u64| indicatif::HumanBytes(bytes).to_string();
+fn format_bytes(bytes: u64) -> String {
+    indicatif::HumanBytes(bytes).to_string()
+}
+
+fn describe_state(status: &Status) -> String {
     let state = match (status.is_ready, status.is_serving) {
         (true, _) => "ready",
         (false, true) => "serving queries, not ready for all updates",
         (false, false) => "catching up",
     };
+    format!("{state}{}", if status.is_repairing { ", repairing" } else { "" })
+}
+
+fn format_status(status: &Status) -> String {
     let counters = &status.counters;
     let update_counts = format!(
         "{} acknowledged, {} refused, {} unknown, {} applied",
@@ -82,9 +155,10 @@ fn format_status(status: &Status) -> String {
         ("region", Some(status.region.clone())),
         ("failure_group", Some(status.failure_group.clone())),
         ("cluster_id", Some(status.cluster_id.clone())),
+        ("shard", status.shard.as_ref().map(|shard| shard.index.to_string())),
         ("release", Some(status.release.clone())),
         ("wire_version", Some(format!("{} (supports up to {})", status.wire_version, status.newest_wire_version))),
-        ("state", Some(format!("{state}{}", if status.is_repairing { ", repairing" } else { "" }))),
+        ("state", Some(describe_state(status))),
         ("role", Some(if status.is_origin { "origin" } else { "learner" }.to_owned())),
         ("routable", Some(if status.is_routable { "yes" } else { "no" }.to_owned())),
         ("impairment", status.impairment.as_ref().map(|impairment| impairment.reason.clone())),

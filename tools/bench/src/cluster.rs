@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
 
@@ -32,9 +32,12 @@ pub struct Replica {
     #[serde(default)]
     pub failure_group: String,
     pub resp_address: String,
+    #[serde(default)]
+    pub shard: usize,
 }
 
-/// Regions are in order of first appearance in the file, and replicas in file order within their region.
+/// Regions are in order of first appearance in the file, and replicas in file order within their region. A lane has the
+/// replica with its index in each shard.
 pub struct Cluster {
     regions: Vec<Vec<Replica>>,
 }
@@ -66,28 +69,51 @@ impl Cluster {
                 None => regions.push(vec![replica]),
             }
         }
-        Ok(Cluster { regions })
+        let cluster = Cluster { regions };
+        for (region, replicas) in cluster.regions.iter().enumerate() {
+            let is_missing = |&shard: &usize| cluster.list_shard_replicas(region, shard).is_empty();
+            if let Some(shard) = (0..cluster.count_shards()).find(is_missing) {
+                bail!("--cluster lists no replica of shard {shard} in region {:?}", replicas[0].region);
+            }
+        }
+        Ok(cluster)
     }
 
-    /// Returns the name and the replica count of each region.
+    pub fn count_shards(&self) -> usize {
+        self.regions.iter().flatten().map(|replica| replica.shard.saturating_add(1)).max().unwrap_or(1)
+    }
+
+    pub fn list_shard_replicas(&self, region: usize, shard: usize) -> Vec<&Replica> {
+        self.regions[region].iter().filter(|replica| replica.shard == shard).collect()
+    }
+
+    /// Returns the name and the lane count of each region, which is the replica count of its largest shard.
     pub fn list_regions(&self) -> Vec<(String, usize)> {
-        self.regions.iter().map(|replicas| (replicas[0].region.clone(), replicas.len())).collect()
+        let count_lanes = |region| {
+            (0..self.count_shards()).map(|shard| self.list_shard_replicas(region, shard).len()).max().unwrap_or(0)
+        };
+        self.regions
+            .iter()
+            .zip(0..)
+            .map(|(replicas, region)| (replicas[0].region.clone(), count_lanes(region)))
+            .collect()
     }
 
     pub fn list_lanes(&self) -> Vec<Lane> {
-        Lane::list_all(self.regions.iter().map(Vec::len))
+        Lane::list_all(self.list_regions().into_iter().map(|(_, lane_count)| lane_count))
     }
 
-    pub fn get_replica(&self, lane: Lane) -> &Replica {
-        &self.regions[lane.region][lane.index]
+    pub fn get_first_replica(&self) -> &Replica {
+        &self.regions[0][0]
     }
 
-    /// Returns the replica of `lane`, followed by others of its region, with the failure groups taking turns. Each group
-    /// starts at the lane's index in its own group, so that lanes fail over to different replicas.
-    pub fn list_failover_replicas(&self, lane: Lane) -> Vec<&Replica> {
-        let own = self.get_replica(lane);
+    /// Returns the replica of `lane` in `shard`, followed by others of its region and shard, with the failure groups
+    /// taking turns. Each group starts at the lane's index in its own group, so that lanes fail over to different replicas.
+    pub fn list_failover_replicas(&self, lane: Lane, shard: usize) -> Vec<&Replica> {
+        let shard_replicas = self.list_shard_replicas(lane.region, shard);
+        let own = shard_replicas[lane.index % shard_replicas.len()];
         let mut groups: BTreeMap<(bool, &str), Vec<&Replica>> = BTreeMap::new();
-        for replica in &self.regions[lane.region] {
+        for replica in shard_replicas {
             groups
                 .entry((replica.failure_group < own.failure_group, &replica.failure_group))
                 .or_default()
@@ -116,7 +142,7 @@ impl Cluster {
         let mut shares = Vec::new();
         for (index, region) in requested_regions.iter().enumerate() {
             let mut lanes = self.list_lanes();
-            lanes.retain(|&lane| region.as_ref().is_none_or(|region| *region == self.get_replica(lane).region));
+            lanes.retain(|&lane| region.as_ref().is_none_or(|region| *region == self.regions[lane.region][0].region));
             let count_peers = |generators: &[Option<String>]| generators.iter().filter(|peer| *peer == region).count();
             let (rank, peer_count) = (count_peers(&requested_regions[..index]), count_peers(requested_regions));
             let share = &lanes[lanes.len() * rank / peer_count..lanes.len() * (rank + 1) / peer_count];
@@ -144,10 +170,11 @@ mod tests {
             region: "eu".to_owned(),
             failure_group: failure_group.to_string(),
             resp_address: String::new(),
+            shard: 0,
         };
         let cluster = Cluster { regions: vec!["aabbcc".chars().enumerate().map(create_replica).collect()] };
         for (index, expected) in [(2, "240351"), (3, "351240")] {
-            let replicas = cluster.list_failover_replicas(cluster.list_lanes()[index]);
+            let replicas = cluster.list_failover_replicas(cluster.list_lanes()[index], 0);
             assert_eq!(String::from_iter(replicas.iter().map(|replica| replica.name.as_str())), expected);
         }
     }
@@ -156,7 +183,7 @@ mod tests {
     fn generators_must_cover_every_replica_once() {
         let create_region = |region: &str| {
             let [name, failure_group, resp_address] = Default::default();
-            vec![Replica { name, region: region.to_owned(), failure_group, resp_address }; 3]
+            vec![Replica { name, region: region.to_owned(), failure_group, resp_address, shard: 0 }; 3]
         };
         let cluster = Cluster { regions: vec![create_region("eu"), create_region("us")] };
         let count_lanes = |regions: &[Option<&str>]| {

@@ -57,6 +57,7 @@ impl Connection {
     ) -> anyhow::Result<Connection> {
         let options = ClientOptions {
             is_origin_routing_enabled,
+            is_shard_routing_enabled: false,
             ..ClientOptions::new(replicas.iter().map(|replica| &replica.resp_address))
         };
         Connection::connect_with_options(replicas[0], options, credentials).await

@@ -13,6 +13,7 @@ use crate::coordination::{Group, GroupOptions};
 use crate::history::{History, HistoryOptions};
 use crate::monitor::{Monitor, wait_for_convergence};
 use crate::report::Convergence;
+use crate::router::Router;
 use crate::workload::{Dataset, Lane};
 
 /// The lanes of a region all connect to its origins, whose TLS handshakes would otherwise delay their probes.
@@ -36,17 +37,20 @@ pub struct DeploymentOptions {
     pub history: HistoryOptions,
 }
 
-/// One replica that this generator drives and observes.
+/// The replica that receives the requests of one lane to one shard.
 pub struct Target {
     pub lane: Lane,
+    pub shard: usize,
     /// Prefers the replica, and hedges and fails over within its region.
     pub connection: Connection,
-    /// Its connection is pinned to the replica.
-    pub monitor: Arc<Monitor>,
+    /// Its connection is pinned to the replica. It is `None` if an earlier lane has the same replica.
+    pub monitor: Option<Arc<Monitor>>,
 }
 
 pub struct Deployment {
     pub group: Group,
+    pub router: Router,
+    /// Ordered by lane, and then by shard.
     pub targets: Vec<Arc<Target>>,
     pub history: Arc<History>,
     convergence_timeout: Duration,
@@ -56,20 +60,26 @@ impl Deployment {
     pub async fn connect(options: &DeploymentOptions, cluster: &Cluster) -> anyhow::Result<Deployment> {
         let mut group = Group::join(&options.group).await?;
         let lanes = cluster.assign_lanes(&mut group, options.group.region.as_deref()).await?;
-        let connect_target = async |lane| {
-            let replicas = cluster.list_failover_replicas(lane);
+        let router = Router::fetch(cluster, &options.cluster.credentials).await?;
+        let connect_target = async |(lane, shard): (Lane, usize)| {
+            let replicas = cluster.list_failover_replicas(lane, shard);
             let connection =
                 Connection::connect(&replicas, &options.cluster.credentials, !options.forward_updates).await?;
-            let pinned = Connection::connect_pinned(replicas[0], &options.cluster.credentials).await?;
-            let monitor = Monitor::new(pinned, group.clock.clone()).await;
-            anyhow::Ok(Arc::new(Target { lane, connection, monitor }))
+            let mut monitor = None;
+            if lane.index < cluster.list_shard_replicas(lane.region, shard).len() {
+                let pinned = Connection::connect_pinned(replicas[0], &options.cluster.credentials).await?;
+                monitor = Some(Monitor::new(pinned, shard, group.clock.clone()).await);
+            }
+            anyhow::Ok(Arc::new(Target { lane, shard, connection, monitor }))
         };
-        let connecting = stream::iter(Vec::from_iter(lanes.into_iter().map(connect_target)));
+        let list_shards = |lane| (0..router.get_shard_count()).map(move |shard| (lane, shard));
+        let connecting = stream::iter(Vec::from_iter(lanes.into_iter().flat_map(list_shards).map(connect_target)));
         let targets: Vec<Arc<Target>> = connecting.buffered(MAX_CONNECTING_LANE_COUNT).try_collect().await?;
         let schema = targets[0].connection.fetch_schema().await.context("cannot read the cluster's schema")?;
         let history = Arc::new(History::create(&options.history, schema, &group.clock)?);
         Ok(Deployment {
             group,
+            router,
             targets,
             history,
             convergence_timeout: Duration::from_secs(options.convergence_timeout_s),
@@ -89,15 +99,22 @@ impl Deployment {
         Ok(())
     }
 
+    /// Returns a connection to the shard of `key`.
+    pub fn find_connection(&self, key: &[u8]) -> &Connection {
+        &self.targets[self.router.find_shard(key)].connection
+    }
+
     pub fn list_monitors(&self) -> Vec<Arc<Monitor>> {
-        self.targets.iter().map(|target| target.monitor.clone()).collect()
+        self.targets.iter().filter_map(|target| target.monitor.clone()).collect()
     }
 
     /// See [`wait_for_convergence`].
     pub async fn wait_for_convergence(&mut self, writes_end_us: u64) -> anyhow::Result<Option<Convergence>> {
         let monitors = self.list_monitors();
-        let live_monitors = monitors.iter().filter(|monitor| !monitor.is_down());
-        self.history.record_quiescence(live_monitors.map(|monitor| monitor.connection.name.clone()).collect());
+        for shard in 0..self.router.get_shard_count() {
+            let live_monitors = monitors.iter().filter(|monitor| monitor.shard == shard && !monitor.is_down());
+            self.history.record_quiescence(live_monitors.map(|monitor| monitor.connection.name.clone()).collect());
+        }
         wait_for_convergence(&mut self.group, &monitors, &self.history, writes_end_us, self.convergence_timeout).await
     }
 }

@@ -19,6 +19,7 @@ mod registry;
 pub mod report;
 mod resp;
 mod round_trips;
+mod router;
 mod run;
 pub mod saturation;
 mod value_search;

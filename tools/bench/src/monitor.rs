@@ -1,6 +1,6 @@
 //! Polls the status of replicas, for their liveness, their resource usage and their convergence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -46,6 +46,7 @@ impl State {
 /// A replica is down while it does not serve, or does not answer a status request in time.
 pub struct Monitor {
     pub connection: Connection,
+    pub shard: usize,
     clock: Clock,
     state: Mutex<State>,
 }
@@ -53,6 +54,7 @@ pub struct Monitor {
 #[derive(Serialize, Deserialize)]
 struct Sample {
     name: String,
+    shard: usize,
     is_down: bool,
     is_quiet: bool,
     key_count: u64,
@@ -67,9 +69,10 @@ fn get_progress(status: &Status) -> (u64, u64, u64, bool) {
 
 impl Monitor {
     /// `connection` must be pinned to one replica.
-    pub async fn new(connection: Connection, clock: Clock) -> Arc<Monitor> {
-        let usage = ReplicaUsage { name: connection.name.clone(), ..ReplicaUsage::default() };
-        let monitor = Arc::new(Monitor { connection, clock, state: Mutex::new(State { usage, ..State::default() }) });
+    pub async fn new(connection: Connection, shard: usize, clock: Clock) -> Arc<Monitor> {
+        let usage = ReplicaUsage { name: connection.name.clone(), shard, ..ReplicaUsage::default() };
+        let monitor =
+            Arc::new(Monitor { connection, shard, clock, state: Mutex::new(State { usage, ..State::default() }) });
         monitor.poll_status().await;
         monitor
     }
@@ -143,6 +146,7 @@ impl Monitor {
         let quiet_period_us = QUIET_PERIOD_US.max(3 * state.get_quiescent_poll_interval().as_micros() as u64);
         Sample {
             name: self.connection.name.clone(),
+            shard: self.shard,
             is_down: state.is_down,
             is_quiet: !is_repairing && state.last_change_us + quiet_period_us <= self.clock.get_time_us(),
             key_count: state.usage.key_count,
@@ -167,10 +171,13 @@ fn add_usage(usage: &mut ReplicaUsage, previous: &Counters, current: &Counters) 
     usage.state_delta_count += subtract(|counters| counters.state_deltas);
 }
 
-/// Returns the only distinct value of `select` among the live replicas.
-fn find_common_value<'a, T: Ord>(samples: &'a [Sample], select: impl Fn(&'a Sample) -> T) -> Option<T> {
-    let mut values = BTreeSet::from_iter(samples.iter().filter(|sample| !sample.is_down).map(select));
-    values.pop_first().filter(|_| values.is_empty())
+/// Returns, for each shard, the only distinct value of `select` among its live replicas.
+fn find_common_values<'a, T: Ord>(samples: &'a [Sample], select: impl Fn(&'a Sample) -> Option<T>) -> Option<Vec<T>> {
+    let mut values_by_shard = BTreeMap::<_, BTreeSet<_>>::new();
+    for sample in samples {
+        values_by_shard.entry(sample.shard).or_default().extend((!sample.is_down).then(|| select(sample)));
+    }
+    values_by_shard.into_values().map(|mut values| values.pop_first().filter(|_| values.is_empty())?).collect()
 }
 
 /// Waits until the live replicas of all generators have equal digests. Every generator must call it, after its last
@@ -189,19 +196,21 @@ pub async fn wait_for_convergence(
         sleep(Duration::from_micros(QUIET_PERIOD_US / 3)).await;
         let samples = Vec::from_iter(monitors.iter().map(|monitor| monitor.take_sample()));
         let samples = Vec::from_iter(group.gather_values(samples).await?.into_iter().flatten());
-        if !matches!(find_common_value(&samples, |sample| (sample.is_quiet, sample.key_count)), Some((true, _))) {
+        if find_common_values(&samples, |sample| sample.is_quiet.then_some(sample.key_count)).is_none() {
             continue;
         }
         let samples = join_all(monitors.iter().map(|monitor| monitor.fetch_digest(history))).await;
         let replies = group.gather_values((samples, group.clock.get_time_us())).await?;
         let confirmation_us = replies.iter().map(|reply| reply.1).max().unwrap_or(0);
         let samples = Vec::from_iter(replies.into_iter().flat_map(|reply| reply.0));
-        if let Some((Some(digest), true)) = find_common_value(&samples, |sample| (&sample.digest, sample.is_quiet)) {
+        if let Some(digests) =
+            find_common_values(&samples, |sample| sample.digest.as_deref().filter(|_| sample.is_quiet))
+        {
             let (down, live): (Vec<_>, Vec<_>) = samples.iter().partition(|sample| sample.is_down);
             return Ok(Some(Convergence {
                 last_change_ms: count_ms_until(live.iter().map(|sample| sample.last_change_us).max().unwrap_or(0)),
                 confirmation_ms: count_ms_until(confirmation_us),
-                digest: digest.clone(),
+                digest: digests.join(","),
                 down_replicas: down.iter().map(|sample| sample.name.clone()).collect(),
             }));
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,6 +19,8 @@ use crate::history::History;
 use crate::model::{Outcome, Step};
 use crate::progress::create_progress_bar;
 use crate::registry::Registry;
+use crate::report::ReplicaUsage;
+use crate::router::Router;
 use crate::workload::{Cell, Dataset, Family, KeyNamer, Lane};
 
 const MAX_BATCH_LENGTH: u64 = 2_000;
@@ -38,7 +40,7 @@ pub struct PreloadOptions {
 #[derive(Debug, Serialize)]
 pub struct PreloadReport {
     duration_ms: u64,
-    /// At one replica, including the keys that existed before.
+    /// At one replica of each shard, including the keys that existed before.
     key_count: u64,
     memory_bytes: u64,
 }
@@ -54,10 +56,11 @@ impl fmt::Display for PreloadReport {
 struct Loader {
     dataset: Dataset,
     namer: KeyNamer,
+    router: Router,
     replica_counts: Vec<usize>,
     history: Arc<History>,
     start: Instant,
-    /// At most what one lane may create in a second.
+    /// At most what one lane may create in a second. A batch is divided into one request for each shard.
     batch_length: usize,
     batch_interval: Duration,
     progress: ProgressBar,
@@ -73,18 +76,21 @@ pub async fn preload_dataset(options: &PreloadOptions) -> anyhow::Result<Preload
 
     let lane_count = cluster.list_lanes().len() as u64;
     let cell_count: u64 = Family::ALL.iter().map(|&family| dataset.count_players(family)).sum();
-    let batch_length = (options.rate / lane_count).clamp(1, MAX_BATCH_LENGTH);
+    let shard_count = deployment.router.get_shard_count();
+    let lanes = deployment.targets.chunks(shard_count);
+    let batch_length = (options.rate / lane_count).clamp(1, MAX_BATCH_LENGTH * shard_count as u64);
     let loader = Arc::new(Loader {
         dataset: dataset.clone(),
         namer: KeyNamer::new(dataset, 0),
+        router: deployment.router.clone(),
         replica_counts: cluster.list_regions().into_iter().map(|region| region.1).collect(),
         history: deployment.history.clone(),
         start: Instant::now(),
         batch_length: batch_length as usize,
         batch_interval: Duration::from_secs_f64((batch_length * lane_count) as f64 / options.rate as f64),
-        progress: create_progress_bar("preload", cell_count * deployment.targets.len() as u64 / lane_count),
+        progress: create_progress_bar("preload", cell_count * lanes.len() as u64 / lane_count),
     });
-    let lanes = deployment.targets.iter().map(|target| tokio::spawn(loader.clone().load_lane(target.clone())));
+    let lanes = lanes.map(|targets| tokio::spawn(loader.clone().load_lane(targets.to_vec())));
     try_join_all(lanes.map(async |lane| lane.await?)).await?;
     loader.progress.finish_and_clear();
 
@@ -95,14 +101,19 @@ pub async fn preload_dataset(options: &PreloadOptions) -> anyhow::Result<Preload
     deployment.history.finish_file()?;
     convergence.context("the replicas did not converge within --convergence-timeout-s")?;
     register_step(&mut deployment, &dataset.name, Step::PreloadCompleted(dataset.clone())).await?;
-    let usage = deployment.targets[0].monitor.get_usage();
+    let usages = Vec::from_iter(deployment.list_monitors().iter().map(|monitor| monitor.get_usage()));
+    let usages = ReplicaUsage::select_largest_replicas(&usages);
     deployment.group.leave_group().await;
-    Ok(PreloadReport { duration_ms, key_count: usage.key_count, memory_bytes: usage.memory_bytes })
+    Ok(PreloadReport {
+        duration_ms,
+        key_count: usages.iter().map(|usage| usage.key_count).sum(),
+        memory_bytes: usages.iter().map(|usage| usage.memory_bytes).sum(),
+    })
 }
 
 async fn register_step(deployment: &mut Deployment, dataset_name: &str, step: Step) -> anyhow::Result<()> {
     if deployment.group.index == 0 {
-        Registry::read_steps(&deployment.targets[0].connection, dataset_name).await?.append_step(step).await?;
+        Registry::read_steps(deployment, dataset_name).await?.append_step(step).await?;
     }
     deployment.group.gather_values(()).await.map(drop)
 }
@@ -126,13 +137,17 @@ impl Loader {
         self.start + self.batch_interval.mul_f64(f64::from(number) + phase)
     }
 
-    async fn load_lane(self: Arc<Loader>, target: Arc<Target>) -> anyhow::Result<()> {
-        let (mut cells, batch_length) = (self.list_cells(target.lane), self.batch_length);
+    async fn load_lane(self: Arc<Loader>, targets: Vec<Arc<Target>>) -> anyhow::Result<()> {
+        let (mut cells, batch_length) = (self.list_cells(targets[0].lane), self.batch_length);
         let batches = std::iter::repeat_with(move || Vec::from_iter(cells.by_ref().take(batch_length)));
         let batches =
             stream::iter(batches.take_while(|batch: &Vec<Cell>| !batch.is_empty()).zip(0u32..)).map(Ok).boxed();
-        let load_batch =
-            |(batch, number)| self.load_batch(&target.connection, batch, self.get_send_time(target.lane, number));
+        let load_batch = |(batch, number)| {
+            let due_at = self.get_send_time(targets[0].lane, number);
+            let parts = self.router.divide_cells(&self.namer, batch, |&cell| cell).into_iter().enumerate();
+            try_join_all(parts.map(|(shard, cells)| self.load_batch(&targets[shard].connection, cells, due_at)))
+                .map_ok(drop)
+        };
         batches.try_for_each_concurrent(BATCHES_IN_FLIGHT, load_batch).await
     }
 

@@ -6,22 +6,24 @@ use anyhow::{Context, bail, ensure};
 use latchdb_command::{Answer, FinalValue, Operation, Path, Query, Update};
 
 use crate::connection::Connection;
+use crate::deployment::Deployment;
 use crate::model::Step;
 use crate::workload::{Cell, Plan, Workload};
 
 const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Registry<'a> {
-    connection: &'a Connection,
+    deployment: &'a Deployment,
     dataset_name: &'a str,
     pub steps: Vec<Step>,
 }
 
 impl<'a> Registry<'a> {
-    pub async fn read_steps(connection: &'a Connection, dataset_name: &'a str) -> anyhow::Result<Registry<'a>> {
-        let mut registry = Registry { connection, dataset_name, steps: Vec::new() };
+    pub async fn read_steps(deployment: &'a Deployment, dataset_name: &'a str) -> anyhow::Result<Registry<'a>> {
+        let mut registry = Registry { deployment, dataset_name, steps: Vec::new() };
         loop {
             let key = registry.format_next_key();
+            let connection = deployment.find_connection(key.as_bytes());
             let filled = connection.send_query(&Query::Filled { key: key.as_bytes() }, Duration::ZERO).await;
             let hint = || format!("cannot read {key}; the cluster needs the schema that `bench schema` prints");
             if filled.with_context(hint)? == Answer::Filled(Vec::new()) {
@@ -45,7 +47,8 @@ impl<'a> Registry<'a> {
         let (key, value) = (self.format_next_key(), serde_json::to_vec(&step)?);
         let operation = Operation::Fill { index: 0, value: &value };
         let update = Update { key: key.as_bytes(), path: Path::ROOT, operation };
-        if let Some(failure) = self.connection.send_updates(Connection::pack_updates(&[update])?).await.pop() {
+        let connection = self.deployment.find_connection(update.key);
+        if let Some(failure) = connection.send_updates(Connection::pack_updates(&[update])?).await.pop() {
             bail!("cannot write {key}: {}", failure.error);
         }
         ensure!(self.read_step(&key).await? == step, "another benchmark wrote {key}; use a different --dataset");
@@ -56,7 +59,7 @@ impl<'a> Registry<'a> {
     async fn read_step(&self, key: &str) -> anyhow::Result<Step> {
         let query = Query::Final { key: key.as_bytes(), path: Path::ROOT, cursor: None, count: None };
         let read = async {
-            match self.connection.send_query(&query, SEAL_TIMEOUT).await? {
+            match self.deployment.find_connection(key.as_bytes()).send_query(&query, SEAL_TIMEOUT).await? {
                 Answer::Final(FinalValue::List(values)) => Ok(serde_json::from_slice(&values.concat())?),
                 _ => bail!("it did not seal in {SEAL_TIMEOUT:?}; `latchdb explain` says why"),
             }

@@ -168,18 +168,7 @@ impl KeyClaim<'_> {
 pub(crate) fn get_single_key(event: &Event) -> Option<&str> {
     match event {
         Event::Update(update) => Some(&update.key),
-        Event::Query(query) => match &query.request {
-            Request::Condition(Condition::Threshold { key, .. })
-            | Request::Progress { key, .. }
-            | Request::Standings { key, .. }
-            | Request::Filled { key }
-            | Request::Disputed { key }
-            | Request::Outcome { key }
-            | Request::Final { key, .. }
-            | Request::Rank { key, .. }
-            | Request::Conflicts { key } => Some(key),
-            Request::Condition(_) | Request::Feed { .. } => None,
-        },
+        Event::Query(query) => query.request.get_single_key(),
         _ => None,
     }
 }

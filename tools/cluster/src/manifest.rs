@@ -18,6 +18,9 @@ pub struct Manifest {
     pub version: FormatVersion,
     /// The index of a replica among those of its shard is its `ReplicaId`.
     pub replicas: Vec<LocalReplica>,
+    /// By shard. It is empty in a cluster with one shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cluster_ids: Vec<String>,
     pub control_address: SocketAddr,
     /// Set in a cluster with TLS.
     pub ca_file: Option<PathBuf>,

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use latchdb_command::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,6 +24,8 @@ use crate::network::Route;
 
 /// The part of a peer connection's preamble that ends with the source's `ReplicaId`.
 const PREAMBLE_PREFIX_BYTES: usize = 8;
+/// The whole preamble, which ends with the source's `ClusterId`.
+const PREAMBLE_BYTES: usize = 24;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -98,7 +101,13 @@ async fn forward_connection(
     let mut first_bytes = vec![0; PREAMBLE_PREFIX_BYTES];
     timeout(PREAMBLE_TIMEOUT, dialer.read_exact(&mut first_bytes)).await??;
     let source_id = u16::from_le_bytes([first_bytes[6], first_bytes[7]]);
-    let source_shard = manifest.borrow().replicas[destination_index].shard;
+    let (cluster_ids, mut source_shard) = (manifest.borrow().cluster_ids.clone(), 0);
+    if !cluster_ids.is_empty() {
+        first_bytes.resize(PREAMBLE_BYTES, 0);
+        timeout(PREAMBLE_TIMEOUT, dialer.read_exact(&mut first_bytes[PREAMBLE_PREFIX_BYTES..])).await??;
+        let source_cluster_id = first_bytes.last_chunk().map(|&bytes| ClusterId(u64::from_le_bytes(bytes)).to_string());
+        source_shard = cluster_ids.into_iter().position(|id| Some(id) == source_cluster_id).unwrap_or(usize::MAX);
+    }
     let source_index = manifest.borrow().find_replica_index(source_shard, source_id).unwrap_or(usize::MAX);
     let mut watcher = RouteWatcher::new(manifest, source_index, destination_index);
 

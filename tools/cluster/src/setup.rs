@@ -170,16 +170,17 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
         topology,
         schema: options.schema.clone(),
         is_secure: options.is_secure,
-        backup_file: options.backup_file.clone(),
-        fallback_backup_file: None,
+        backup: options.backup_file.as_deref().map(Backup::open).transpose()?,
         shard_count: options.shard_count,
     };
     let deployment = initialize_cluster(&get_deployment_path(directory), init_options)?;
     assign_paths(&mut replicas, &deployment);
 
+    let shards = deployment.get_genesis().shard.iter().flat_map(|shard| shard.map.get_shards());
     let manifest = Manifest {
         version: FormatVersion,
         replicas,
+        cluster_ids: shards.map(|shard| shard.cluster_id.to_string()).collect(),
         control_address,
         ca_file: deployment.get_ca_path(),
         token_file: options.is_secure.then(|| deployment.get_token_path("admin")),

@@ -7,6 +7,7 @@ use latchdb_client::{
     AdminRequest, AdminResponse, Client, ClientOptions, CommandError, ErrorCode, QueryPacker, UpdateBatch,
 };
 use latchdb_command::admin::Status;
+use latchdb_command::shards::ShardAssignment;
 use redis::Cmd;
 
 use crate::convert::{convert_answer, convert_error_code, convert_outcome, with_query, with_update};
@@ -28,6 +29,8 @@ const FAILOVER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) struct Endpoint {
     pub name: String,
     pub region: String,
+    /// `None` if it serves every key, as a failover client does.
+    pub shard: Option<ShardAssignment>,
     address: String,
     client: Client,
     /// Replaces `client` for updates, and for queries other than `FEED`.
@@ -60,14 +63,20 @@ impl Endpoint {
         address: &str,
     ) -> Result<(Endpoint, Vec<String>), WorkloadError> {
         let client = connect_client(options, ClientOptions::new_pinned(address)).await?;
-        let mut endpoint =
-            Endpoint { name: String::new(), region: String::new(), address: address.to_owned(), client, plain: None };
+        let mut endpoint = Endpoint {
+            name: String::new(),
+            region: String::new(),
+            shard: None,
+            address: address.to_owned(),
+            client,
+            plain: None,
+        };
         let status = endpoint.fetch_status(false, DISCOVERY_TIMEOUT).await.map_err(|cause| WorkloadError::Cluster {
             action: "read a replica's status",
             cause: format!("{address}: {cause}"),
         })?;
         let regions = status.members.into_iter().map(|member| member.region).chain([status.region.clone()]).collect();
-        (endpoint.name, endpoint.region) = (status.name, status.region);
+        (endpoint.name, endpoint.region, endpoint.shard) = (status.name, status.region, status.shard);
         Ok((endpoint, regions))
     }
 
@@ -86,6 +95,7 @@ impl Endpoint {
         Ok(Endpoint {
             name: format!("client in {region}"),
             region: region.to_owned(),
+            shard: None,
             address: replicas[0].address.clone(),
             client,
             plain: None,
@@ -98,10 +108,24 @@ impl Endpoint {
         Endpoint {
             name: format!("{} (plain)", self.name),
             region: self.region.clone(),
+            shard: self.shard.clone(),
             address: self.address.clone(),
             client: self.client.clone(),
             plain: tls.is_none().then(|| PlainConnections::new(&self.address, auth_token.clone())),
         }
+    }
+
+    pub fn get_shard_index(&self) -> usize {
+        self.shard.as_ref().map_or(0, |shard| shard.index)
+    }
+
+    pub fn serves_key(&self, key: &str) -> bool {
+        self.shard.as_ref().is_none_or(|shard| shard.owns_key(key.as_bytes()))
+    }
+
+    /// `request` must have one key.
+    pub fn serves_request(&self, request: &Request) -> bool {
+        request.get_single_key().is_none_or(|key| self.serves_key(key))
     }
 
     /// Returns the outcomes, and a token that covers them. The client assigns a dot to an increment without one.

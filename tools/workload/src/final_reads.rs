@@ -1,5 +1,6 @@
 //! Times convergence, and then repeats every query at every replica.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
@@ -30,23 +31,20 @@ pub(crate) async fn read_converged_state(
     session_scans: &[ShardScan],
 ) -> Result<(), WorkloadError> {
     let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
-    let (requests, members) = (recorder.list_all_requests(), recorder.list_members());
+    let (requests, shards) = (recorder.list_all_requests(), recorder.list_shards());
     loop {
-        let (digest, obstacle) = wait_for_convergence(recorder, deadline).await;
-        let reads = members.iter().enumerate().map(|(index, endpoint)| {
-            let continued_scans = session_scans.iter().skip(index).step_by(members.len()).cloned();
-            let new_scans = FEEDS.iter().flat_map(|&feed| start_scan(recorder, feed, 1 + index as u32 % 2));
-            read_replica(recorder, endpoint, &requests, continued_scans.chain(new_scans).collect())
-        });
+        let (digests, obstacle) = wait_for_convergence(recorder, deadline).await;
+        let reads = shards.iter().flatten().zip(assign_scans(recorder, &shards, session_scans));
+        let reads = reads.map(|(endpoint, scans)| read_replica(recorder, endpoint, &requests, scans));
         let queries = tokio::select! {
             queries = try_join_all(reads) => queries,
             never = poll_digests(recorder) => match never {},
         };
         // An unknown update can take effect after the digests were first equal. The reads are then not final.
-        let is_stable = fetch_statuses(recorder)
-            .await
-            .iter()
-            .all(|status| status.as_ref().is_ok_and(|status| status.digest == digest));
+        let is_stable =
+            recorder.list_members().into_iter().zip(fetch_statuses(recorder).await).all(|(endpoint, status)| {
+                status.is_ok_and(|status| status.digest == digests[&endpoint.get_shard_index()])
+            });
         if is_stable && queries.is_ok() || Instant::now() >= deadline {
             let queries = queries.map_err(|cause| WorkloadError::Cluster { action: "read the final state", cause })?;
             for query in queries.into_iter().flatten() {
@@ -59,12 +57,30 @@ pub(crate) async fn read_converged_state(
     }
 }
 
-/// Returns the first replica's digest, and at the deadline also what kept the cluster from converging.
-async fn wait_for_convergence(recorder: &Recorder, deadline: Instant) -> (Option<String>, Option<String>) {
+/// Returns the feed parts that each member of `shards` reads: some of `session_scans`, and a new scan of every feed.
+fn assign_scans(recorder: &Recorder, shards: &[Vec<&Endpoint>], session_scans: &[ShardScan]) -> Vec<Vec<ShardScan>> {
+    let mut assignment = Vec::from_iter(shards.iter().map(|members| vec![Vec::new(); members.len()]));
+    let mut assign_scan = |index: usize, scan: ShardScan| {
+        assignment[scan.serving_shard][index % shards[scan.serving_shard].len()].push(scan)
+    };
+    session_scans.iter().enumerate().for_each(|(index, scan)| assign_scan(index, scan.clone()));
+    for index in 0..shards.iter().map(Vec::len).max().unwrap_or(0) {
+        let new_scans = FEEDS.iter().flat_map(|&feed| start_scan(recorder, feed, 1 + index as u32 % 2));
+        new_scans.for_each(|scan| assign_scan(index, scan));
+    }
+    assignment.concat()
+}
+
+/// Returns the digest of each shard's first replica, and at the deadline also what kept the cluster from converging.
+async fn wait_for_convergence(
+    recorder: &Recorder,
+    deadline: Instant,
+) -> (BTreeMap<usize, Option<String>>, Option<String>) {
     loop {
-        let statuses = fetch_statuses(recorder).await;
-        let digest = statuses[0].as_ref().ok().and_then(|status| status.digest.clone());
+        let (statuses, mut digests) = (fetch_statuses(recorder).await, BTreeMap::new());
         let describe_obstacle = |(endpoint, status): (&Endpoint, &Result<Status, String>)| {
+            let own_digest = status.as_ref().ok().and_then(|status| status.digest.clone());
+            let digest = digests.entry(endpoint.get_shard_index()).or_insert(own_digest).clone();
             let obstacle = match status {
                 Err(cause) => format!("reports no status: {cause}"),
                 Ok(status) if !status.is_ready => format!("is not ready: {:?}", status.refusal_reason),
@@ -79,7 +95,7 @@ async fn wait_for_convergence(recorder: &Recorder, deadline: Instant) -> (Option
         let obstacles: Vec<_> =
             recorder.list_members().into_iter().zip(&statuses).filter_map(describe_obstacle).collect();
         if obstacles.is_empty() || Instant::now() >= deadline {
-            return (digest, (!obstacles.is_empty()).then(|| obstacles.join("; ")));
+            return (digests, (!obstacles.is_empty()).then(|| obstacles.join("; ")));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -114,6 +130,7 @@ async fn read_replica(
     scans: Vec<ShardScan>,
 ) -> Result<Vec<Query>, String> {
     let mut queries = Vec::new();
+    let requests = Vec::from_iter(requests.iter().filter(|request| endpoint.serves_request(request)).cloned());
     for requests in requests.chunks(QUERIES_PER_REQUEST) {
         send_final_queries(recorder, endpoint, requests, &[], &mut queries).await?;
     }
@@ -124,7 +141,7 @@ async fn read_replica(
 
 /// Returns the pages of `scan`, from its cursor up to the first empty one.
 async fn read_shard(recorder: &Recorder, endpoint: &Endpoint, scan: ShardScan) -> Result<Vec<Query>, String> {
-    let ShardScan { request, mut cursor } = scan;
+    let ShardScan { request, mut cursor, .. } = scan;
     let mut pages = Vec::new();
     while pages.len() < MAX_FEED_PAGES {
         let next_cursor =

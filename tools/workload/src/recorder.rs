@@ -50,6 +50,17 @@ impl Recorder {
         self.endpoints.iter().filter(|endpoint| !removed_replicas.contains(&endpoint.name)).collect()
     }
 
+    /// Returns `list_members` by shard.
+    pub fn list_shards(&self) -> Vec<Vec<&Endpoint>> {
+        let mut shards = vec![Vec::new(); self.get_shard_count()];
+        self.list_members().into_iter().for_each(|endpoint| shards[endpoint.get_shard_index()].push(endpoint));
+        shards
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.endpoints[0].shard.as_ref().map_or(1, |shard| shard.map.get_shard_count())
+    }
+
     pub fn new(
         options: WorkloadOptions,
         endpoints: Vec<Endpoint>,

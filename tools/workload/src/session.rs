@@ -23,6 +23,8 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 const LONG_TIMEOUT: Duration = Duration::from_secs(6);
 /// The number of its own recent queries that a session repeats, and of updates that it may send again.
 const MEMORY_LENGTH: usize = 24;
+/// How often an update is sent although its key belongs to another shard, which must refuse it.
+const MISROUTING_PROBABILITY: f64 = 0.01;
 
 pub(crate) struct Session<'a> {
     recorder: &'a Recorder,
@@ -34,8 +36,8 @@ pub(crate) struct Session<'a> {
     step: u64,
     token: String,
     endpoint_index: usize,
-    /// The next dot of this session's writer in each region.
-    next_dots: HashMap<String, Dot>,
+    /// The next dot of this session's writer in each region and shard.
+    next_dots: HashMap<(String, usize), Dot>,
     /// Queries about this session's updates, and queries that it has asked.
     own_requests: VecDeque<Request>,
     /// Earlier requests that may have taken effect, each with the replica that received it.
@@ -93,9 +95,16 @@ impl<'a> Session<'a> {
         let mut updates = Vec::new();
         for _ in 0..self.rng.random_range(1..=6) {
             let (run_name, time_us) = (&recorder.options.run_name, recorder.log.get_time_us());
-            let mut plan =
-                Generator { rng: &mut self.rng, run_name, region: &endpoint.region, time_us, permanent_name }
-                    .generate_plan();
+            let mut generator =
+                Generator { rng: &mut self.rng, run_name, region: &endpoint.region, time_us, permanent_name };
+            let mut plan = generator.generate_plan();
+            // An increment with a dot of the wrong shard could never be settled.
+            while !endpoint.serves_key(&plan.update.key)
+                && (matches!(plan.update.operation, Operation::Increment { .. })
+                    || !generator.rng.random_bool(MISROUTING_PROBABILITY))
+            {
+                plan = generator.generate_plan();
+            }
             if let Operation::Increment { dot, .. } = &mut plan.update.operation
                 && !self.is_failover
             {
@@ -144,7 +153,7 @@ impl<'a> Session<'a> {
             updates.retain(|_| are_settled.next() == Some(false));
             if updates.iter().any(|update| matches!(update.operation, Operation::Increment { .. })) {
                 // The replica that owns the writer may have failed.
-                self.next_dots.remove(&self.endpoints[first_index].region);
+                self.next_dots.remove(&get_writer_scope(&self.endpoints[first_index]));
             }
             if updates.is_empty() || self.rng.random_bool(0.5) || self.recorder.is_stopping.load(Ordering::Relaxed) {
                 return;
@@ -168,7 +177,11 @@ impl<'a> Session<'a> {
     }
 
     async fn send_queries(&mut self) {
-        let mut requests: Vec<_> = (0..self.rng.random_range(1..=8)).filter_map(|_| self.choose_request()).collect();
+        let endpoint = &self.endpoints[self.endpoint_index];
+        let draw_count = self.rng.random_range(1..=8)
+            * endpoint.shard.as_ref().map_or(1, |shard| shard.map.get_shard_count() as i32);
+        let mut requests: Vec<_> = (0..draw_count).filter_map(|_| self.choose_request()).collect();
+        requests.retain(|request| endpoint.serves_request(request));
         if requests.is_empty() {
             return;
         }
@@ -188,7 +201,10 @@ impl<'a> Session<'a> {
 
     async fn consume_feed(&mut self) {
         let shard_index = self.rng.random_range(0..self.scan.len());
-        let ShardScan { request, cursor } = self.scan[shard_index].clone();
+        let ShardScan { request, serving_shard, cursor } = self.scan[shard_index].clone();
+        while self.endpoints[self.endpoint_index].shard.as_ref().is_some_and(|shard| shard.index != serving_shard) {
+            self.endpoint_index = self.choose_endpoint();
+        }
         let mut reply = self.send_query_batch(&[request], &cursor, Duration::ZERO).await;
         let (
             Some(Query { request: Request::Feed { trigger, group, .. }, answer: Answer::Feed(events), .. }),
@@ -229,12 +245,13 @@ impl<'a> Session<'a> {
     }
 
     async fn allocate_dot(&mut self, endpoint: &Endpoint) -> Option<Dot> {
-        if !self.next_dots.contains_key(&endpoint.region) || self.rng.random_bool(0.001) {
+        let scope = get_writer_scope(endpoint);
+        if !self.next_dots.contains_key(&scope) || self.rng.random_bool(0.001) {
             let reply = endpoint.send_admin(AdminRequest::CreateWriter, SHORT_TIMEOUT).await;
             let Ok(AdminResponse::Writer { writer_id, .. }) = reply else { return None };
-            self.next_dots.insert(endpoint.region.clone(), Dot { writer_id: writer_id.parse().ok()?, sequence: 1 });
+            self.next_dots.insert(scope.clone(), Dot { writer_id: writer_id.parse().ok()?, sequence: 1 });
         }
-        let next_dot = self.next_dots.get_mut(&endpoint.region)?;
+        let next_dot = self.next_dots.get_mut(&scope)?;
         let dot = *next_dot;
         next_dot.sequence += 1;
         Some(dot)
@@ -264,14 +281,22 @@ impl<'a> Session<'a> {
         self.rng.random_range(0..self.endpoints.len())
     }
 
-    /// Mostly a replica in the region of the first attempt. Another region must not count an increment again.
+    /// A replica in the shard of the first attempt, and mostly in its region. Another region must not count an increment again.
     fn choose_retry_endpoint(&mut self, first_index: usize) -> usize {
         let endpoints = self.endpoints;
         let is_any_region = self.rng.random_bool(0.25);
-        let is_candidate = |index: &usize| is_any_region || endpoints[*index].region == endpoints[first_index].region;
+        let is_candidate = |index: &usize| {
+            let (candidate, first) = (&endpoints[*index], &endpoints[first_index]);
+            candidate.get_shard_index() == first.get_shard_index()
+                && (is_any_region || candidate.region == first.region)
+        };
         let candidates: Vec<usize> = (0..endpoints.len()).filter(is_candidate).collect();
         candidates[self.rng.random_range(0..candidates.len())]
     }
+}
+
+fn get_writer_scope(endpoint: &Endpoint) -> (String, usize) {
+    (endpoint.region.clone(), endpoint.get_shard_index())
 }
 
 /// Combines two or more thresholds into a tree of all-of and any-of.

@@ -23,10 +23,19 @@ async fn retry_at_each_replica<'a, T, F: Future<Output = Result<T, String>>>(
     action: &'static str,
     attempt: impl Fn(&'a Endpoint) -> F,
 ) -> Result<T, WorkloadError> {
+    retry_at_replicas(recorder, recorder.endpoints.iter().collect(), action, attempt).await
+}
+
+async fn retry_at_replicas<'a, T, F: Future<Output = Result<T, String>>>(
+    recorder: &Recorder,
+    endpoints: Vec<&'a Endpoint>,
+    action: &'static str,
+    attempt: impl Fn(&'a Endpoint) -> F,
+) -> Result<T, WorkloadError> {
     let deadline = Instant::now() + STEP_TIMEOUT;
     let mut index = recorder.options.recorder_index as usize;
     loop {
-        match attempt(&recorder.endpoints[index % recorder.endpoints.len()]).await {
+        match attempt(endpoints[index % endpoints.len()]).await {
             Ok(value) => return Ok(value),
             Err(cause) if Instant::now() >= deadline => return Err(WorkloadError::Cluster { action, cause }),
             Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -56,9 +65,12 @@ pub(crate) async fn install_schema(recorder: &Recorder, schema: &str) -> Result<
         }
     };
     let action = "apply the schema";
-    retry_at_each_replica(recorder, action, apply_schema)
-        .await?
-        .map_err(|cause| WorkloadError::Cluster { action, cause })?;
+    for shard_index in 0..recorder.get_shard_count() {
+        let endpoints = recorder.endpoints.iter().filter(|endpoint| endpoint.get_shard_index() == shard_index);
+        retry_at_replicas(recorder, endpoints.collect(), action, apply_schema)
+            .await?
+            .map_err(|cause| WorkloadError::Cluster { action, cause })?;
+    }
     for endpoint in &recorder.endpoints {
         let check_schema = async |_| {
             has_schema(endpoint).await.then_some(()).ok_or_else(|| format!("replica {} lacks it", endpoint.name))
@@ -99,7 +111,8 @@ pub(crate) async fn settle_updates(
 ) -> Result<(), WorkloadError> {
     let unsettled_updates = Mutex::new(updates);
     let send_unsettled = async |endpoint: &Endpoint| {
-        let updates = std::mem::take(&mut *lock_mutex(&unsettled_updates));
+        let updates =
+            Vec::from_iter(lock_mutex(&unsettled_updates).extract_if(.., |update| endpoint.serves_key(&update.key)));
         for updates in updates.chunks(UPDATES_PER_REQUEST) {
             let (are_settled, _) = recorder.send_updates(endpoint, None, updates, REQUEST_TIMEOUT).await;
             let failed_updates = updates.iter().zip(are_settled).filter(|(_, is_settled)| !is_settled);

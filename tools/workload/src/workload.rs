@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use latchdb_checker::history::{Event, Header, Operation, Outcome, Request, Retirement};
 use latchdb_client::AdminRequest;
 use latchdb_command::SPANNING_REGION_NAME;
@@ -32,6 +32,18 @@ pub struct Workload {
     session_scans: Vec<ShardScan>,
 }
 
+/// Fails unless `endpoints` cover every shard of one cluster.
+fn validate_shards(endpoints: &[Endpoint]) -> Result<(), WorkloadError> {
+    let maps = Vec::from_iter(endpoints.iter().map(|endpoint| endpoint.shard.as_ref().map(|shard| &shard.map)));
+    let indexes = BTreeSet::from_iter(endpoints.iter().map(Endpoint::get_shard_index));
+    let shard_count = maps[0].map_or(1, |map| map.get_shard_count());
+    if maps.iter().all(|map| *map == maps[0]) && indexes.len() == shard_count {
+        return Ok(());
+    }
+    let message = format!("addresses lead to shards {indexes:?}: expected all {shard_count} shards of one cluster");
+    Err(WorkloadError::InvalidOption(message))
+}
+
 impl Workload {
     /// Creates the run's keyspaces and the history file, waits for the other recorders, and starts the sessions.
     pub async fn start_recording(options: WorkloadOptions) -> Result<Workload, WorkloadError> {
@@ -39,6 +51,7 @@ impl Workload {
         let connections =
             options.client_options.addresses.iter().map(|address| Endpoint::connect_replica(&options, address));
         let (endpoints, region_lists): (Vec<_>, Vec<_>) = try_join_all(connections).await?.into_iter().unzip();
+        validate_shards(&endpoints)?;
         let regions: BTreeSet<_> = endpoints.iter().map(|endpoint| &endpoint.region).collect();
         let connections = regions.into_iter().map(|region| Endpoint::connect_failover(&options, region, &endpoints));
         let failover_endpoints = try_join_all(connections).await?;
@@ -93,9 +106,15 @@ impl Workload {
         let (keyspace, log) = (self.recorder.qualify_name("season"), &self.recorder.log);
         let invoke_us = log.get_time_us();
         let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone(), discard_events: true };
-        let reply = self.recorder.endpoints[0].send_admin(request, ATTEMPT_TIMEOUT).await;
-        let is_acknowledged = reply.is_ok();
-        let outcome = reply.map_or_else(|error| convert_error_code(error.code.as_str()), |_| Outcome::Acknowledged);
+        let shards = self.recorder.list_shards();
+        let replies =
+            join_all(shards.iter().map(|members| members[0].send_admin(request.clone(), ATTEMPT_TIMEOUT))).await;
+        let mut outcomes = Vec::from_iter(replies.into_iter().map(|reply| {
+            reply.map_or_else(|error| convert_error_code(error.code.as_str()), |_| Outcome::Acknowledged)
+        }));
+        outcomes.dedup();
+        let outcome = if outcomes.len() == 1 { outcomes.remove(0) } else { convert_error_code("UNKNOWN") };
+        let is_acknowledged = outcome == Outcome::Acknowledged;
         log.append_event(&Event::Retirement(Retirement {
             preserves_events: false,
             keyspace,
@@ -111,8 +130,10 @@ impl Workload {
         let recorder = &self.recorder;
         let key = recorder.qualify_name("best:unused");
         recorder.add_requests(&[Request::Final { key: key.clone(), path: Vec::new() }]);
+        let endpoint =
+            recorder.endpoints.iter().find(|endpoint| endpoint.serves_key(&key)).expect("every shard has an endpoint");
         let seal = PlannedUpdate { key, path: Vec::new(), operation: Operation::Seal };
-        recorder.send_updates(&recorder.endpoints[0], None, &[seal], ATTEMPT_TIMEOUT).await.0[0]
+        recorder.send_updates(endpoint, None, &[seal], ATTEMPT_TIMEOUT).await.0[0]
     }
 
     /// Stops the sessions, and waits for their requests. Call it during a fault to time convergence from the heal.
@@ -150,8 +171,10 @@ impl Workload {
         quiesce_us: u64,
         scans: &[ShardScan],
     ) -> Result<(), WorkloadError> {
-        let replicas = self.recorder.list_members().iter().map(|endpoint| endpoint.name.clone()).collect();
-        self.recorder.log.append_event(&Event::Quiesce { time_us: quiesce_us, replicas });
+        for members in self.recorder.list_shards() {
+            let replicas = members.iter().map(|endpoint| endpoint.name.clone()).collect();
+            self.recorder.log.append_event(&Event::Quiesce { time_us: quiesce_us, replicas });
+        }
         self.pass_barrier(phase).await?;
         read_converged_state(&self.recorder, scans).await
     }

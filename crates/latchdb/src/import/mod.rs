@@ -8,26 +8,32 @@ mod input;
 mod joint_events;
 mod json_rows;
 mod mapping;
+mod routing;
 mod rulings;
 mod truncation;
 mod upload;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use latchdb_command::Update;
+use latchdb_schema::Schema;
 
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
 use self::input::Input;
 use self::joint_events::{JOINT_EVENT_WIRE_VERSION, JointEvents};
 use self::mapping::Mapping;
+use self::routing::ShardedUpload;
 use self::rulings::Rulings;
 use self::upload::{Upload, UploadMode};
 use crate::connection::ConnectionArguments;
 use crate::row::{Format, RULING_STATE};
+use crate::schema_change::require_equal_schemas;
+use crate::shards::Shards;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -70,9 +76,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { input_file, interpretation, mapping, .. } = &arguments;
     mapping.validate_options()?;
     let mut input = Input::open(input_file, arguments.format)?;
-    let connection = arguments.connection.open_connection()?;
-    ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
-    let schema = connection.fetch_schema()?;
+    ensure!(arguments.connection.shard.is_none(), "--shard does not apply to an import: each key selects its shard");
+    let shards = Shards::discover(&arguments.connection)?;
+    let mut schemas = shards.run_on_all(|_, connection| {
+        ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
+        connection.fetch_schema_text()
+    });
+    let is_failure_deferred = !schemas.values.is_empty() && !arguments.dry_run;
+    let mut shard_errors = BTreeMap::from_iter(schemas.errors.extract_if(.., |_| is_failure_deferred));
+    let schemas = schemas.require_success()?;
+    require_equal_schemas(&schemas)?;
+    let (connection, schema) = (shards.get_connection(schemas[0].0)?, Schema::parse_formatted(&schemas[0].1)?);
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
@@ -130,7 +144,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (false, 1..) => UploadMode::Admin,
         (false, 0) => UploadMode::Client,
     };
-    let mut upload = Upload::new(&connection, mode, &joint_events, progress);
+    let create_upload = |index| match shard_errors.remove(&index) {
+        Some(error) => Err(error),
+        None => Ok(Upload::new(shards.get_connection(index)?, mode, &joint_events, progress.clone())),
+    };
+    let mut upload =
+        ShardedUpload { shards: &shards, uploads: shards.list_selected().into_iter().map(create_upload).collect() };
     converter = Converter::new(&schema, interpretation);
     let rejected_count = input
         .visit_rows(mapping, |line_number, row| {

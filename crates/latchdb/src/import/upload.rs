@@ -24,11 +24,19 @@ const MAX_PRINTED_REJECTIONS: u64 = 20;
 pub struct RowBatch {
     packer: UpdatePacker,
     line_numbers: Vec<u64>,
+    first_key: Vec<u8>,
 }
 
 impl RowBatch {
     pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> Result<(), CommandError> {
+        if self.line_numbers.is_empty() {
+            self.first_key = update.key.to_vec();
+        }
         self.packer.push(update).map(|()| self.line_numbers.push(line_number))
+    }
+
+    pub fn get_first_key(&self) -> &[u8] {
+        &self.first_key
     }
 
     /// Whether another row might not fit a request that has only these rows and their key's acknowledgements.
@@ -45,6 +53,7 @@ fn is_batch_full(packer: &UpdatePacker) -> bool {
     packer.get_count() as usize >= BATCH_ROW_COUNT || packer.get_byte_count() >= BATCH_BYTES
 }
 
+#[derive(Clone, Copy)]
 pub enum UploadMode {
     /// Ordinary updates, which need only the write right.
     Client,
@@ -168,7 +177,7 @@ impl<'a> Upload<'a> {
     }
 
     fn flush_batch(&mut self) -> anyhow::Result<()> {
-        let RowBatch { mut packer, line_numbers } = std::mem::take(&mut self.batch);
+        let RowBatch { mut packer, line_numbers, .. } = std::mem::take(&mut self.batch);
         let acknowledged_keys = std::mem::take(&mut self.acknowledged_keys);
         let packed = packer.finish();
         let mut rejections = (self.retry_updates(&self.mode, &packed))

@@ -8,13 +8,15 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, TimeDelta, Utc};
-use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::admin::AdminRequest;
 use latchdb_schema::Schema;
 
 use self::clocks::fetch_earliest_time;
 use self::period::{PeriodLength, YEARS};
-use crate::connection::{Connection, ConnectionArguments, build_response_error};
+use crate::connection::ConnectionArguments;
 use crate::schema::read_schema_file;
+use crate::schema_change::change_schema;
+use crate::shards::Shards;
 
 const PLACEHOLDER: &str = "{period}";
 
@@ -64,11 +66,8 @@ fn parse_name_templates(text: &str) -> anyhow::Result<Vec<NameTemplate>> {
     schema.get_keyspaces().iter().map(|keyspace| split_name(&keyspace.name)).collect()
 }
 
-fn print_changes(connection: &Connection, request: &AdminRequest) -> anyhow::Result<usize> {
-    match connection.retry_request(request)? {
-        AdminResponse::Done(changes) => Ok(changes.iter().inspect(|change| println!("{change}")).count()),
-        response => Err(build_response_error(&response)),
-    }
+fn print_changes(shards: &Shards<'_>, indexes: Vec<usize>, request: &AdminRequest) -> anyhow::Result<usize> {
+    change_schema(shards, indexes, request, |report| report.changes.iter().for_each(|change| println!("{change}")))
 }
 
 /// Returns each keyspace of `schema` that one of `templates` names, with the first day of its period.
@@ -88,14 +87,18 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     let templates = parse_name_templates(&text).with_context(|| format!("{file:?} is invalid"))?;
     let now = time.unwrap_or_else(Utc::now);
     ensure!(YEARS.contains(&now.year()), "the time is {now}: expected a year in {YEARS:?}");
-    let connection = connection_arguments.open_connection()?;
+    let shards = Shards::discover(connection_arguments)?;
     let witness =
         witness_address.map(|address| connection_arguments.open_connection_to_address(&address)).transpose()?;
-    let replica_time = fetch_earliest_time(&connection, witness.as_ref())?;
+    let replica_time = fetch_earliest_time(shards.get_connection(shards.get_addressed_index())?, witness.as_ref())?;
     let retirement_limit = now.min(Utc::now()).min(replica_time) - TimeDelta::hours(grace_hours.into());
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
 
-    let keyspaces = list_periods(&connection.fetch_schema()?, &templates, period);
+    let periods = shards.run_on_all(|_, connection| Ok(list_periods(&connection.fetch_schema()?, &templates, period)));
+    let mut keyspaces = Vec::new();
+    for keyspace in periods.values.iter().flat_map(|(_, keyspaces)| keyspaces) {
+        keyspaces.extend((!keyspaces.contains(keyspace)).then(|| keyspace.clone()));
+    }
     // The last run was before the newest period. Either the timer has failed, or the clock has jumped ahead.
     if let Some(newest_date) = keyspaces.iter().map(|&(_, start_date)| start_date).max() {
         ensure!(
@@ -109,29 +112,34 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     for date in [now.date_naive(), period.compute_end_date(now.date_naive())] {
         let label = period.format_label(date);
         // A period that exists keeps its definitions, so an edit of the file applies to the periods that are created later.
-        if keyspaces.iter().any(|&(_, start_date)| period.format_label(start_date) == label) {
-            continue;
-        }
+        let lacks_period = |keyspaces: &[(String, NaiveDate)]| {
+            keyspaces.iter().all(|&(_, start_date)| period.format_label(start_date) != label)
+        };
+        let indexes = periods.values.iter().filter(|(_, keyspaces)| lacks_period(keyspaces)).map(|&(index, _)| index);
         let (schema, backfill) = (text.replace(PLACEHOLDER, &label), None);
         let request = match dry_run {
             true => AdminRequest::PlanSchema { schema, backfill },
             false => AdminRequest::ApplySchema { schema, backfill },
         };
-        change_count +=
-            print_changes(&connection, &request).with_context(|| format!("cannot create period {label}"))?;
+        change_count += print_changes(&shards, indexes.collect(), &request)
+            .with_context(|| format!("cannot create period {label}"))?;
     }
 
-    let mut failure_count = 0;
-    for (name, _) in keyspaces.iter().filter(|&&(_, start_date)| is_past_grace(period.compute_end_date(start_date))) {
+    // A failed shard may have unacknowledged events.
+    let (periods, mut failure_count) = (periods.require_success()?, 0);
+    for keyspace @ (name, _) in
+        keyspaces.iter().filter(|&&(_, start_date)| is_past_grace(period.compute_end_date(start_date)))
+    {
         ensure!(
             witness.is_some(),
             "the new periods exist, but keyspace {name:?} is not retired: pass --witness-address to confirm the time"
         );
         change_count += 1;
         let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
+        let indexes = periods.iter().filter(|(_, keyspaces)| keyspaces.contains(keyspace)).map(|&(index, _)| index);
         if dry_run {
             println!("would have retired keyspace {name}, if its events are acknowledged");
-        } else if let Err(error) = print_changes(&connection, &request) {
+        } else if let Err(error) = print_changes(&shards, indexes.collect(), &request) {
             eprintln!("warning: keyspace {name:?} is not retired yet: {error:#}");
             failure_count += 1;
         }

@@ -15,9 +15,9 @@ use std::path::{Path, PathBuf};
 
 use latchdb_replica::{Genesis, Settings, initialize_data_directory, merge_join_catalogs};
 
-use super::restore::{open_complete_backup, restore_checkpoint};
+use super::restore::restore_checkpoint;
 use super::shard_plan::{ShardPlan, plan_shards};
-use super::{BackupSnapshot, Permit, Topology, TopologyReplica, authority};
+use super::{Backup, BackupSnapshot, Permit, Topology, TopologyReplica, authority};
 use crate::cluster_files::{GenesisFile, create_genesis_file, encode_join_catalog, read_genesis};
 use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
@@ -28,6 +28,8 @@ const GENESIS_FILE: &str = "genesis.json";
 /// The configuration of a replica directory that is not complete, and has therefore never been served.
 const PARTIAL_CONFIG_FILE: &str = "latchdb.toml.partial";
 const MEMBERS_FILE: &str = "members.toml";
+/// The copy of `MEMBERS_FILE` from which a replica learns its own addresses, and finds the other shards.
+const SHARD_MEMBERS_FILE: &str = "shard-members.toml";
 const CERTIFICATES_DIRECTORY: &str = "certificates";
 const CA_FILE: &str = "ca.pem";
 const TOKENS_FILE: &str = "tokens.toml";
@@ -51,7 +53,7 @@ fn list_initial_tokens() -> [(&'static str, Vec<Right>); 4] {
     ]
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Default)]
 pub struct InitOptions {
     pub topology: Topology,
     /// The initial schema as TOML. A backup brings its own.
@@ -59,9 +61,7 @@ pub struct InitOptions {
     /// Whether to generate a certificate authority, certificates and access tokens.
     pub is_secure: bool,
     /// The backup whose data every replica starts with.
-    pub backup_file: Option<PathBuf>,
-    /// Supplies the shards that `backup_file` lacks.
-    pub fallback_backup_file: Option<PathBuf>,
+    pub backup: Option<Backup>,
     /// 0 stands for the number of shards in the backup, or else for 1.
     pub shard_count: usize,
 }
@@ -86,9 +86,8 @@ pub struct ClusterDirectory {
 
 /// Creates a cluster with a random identity in `output_directory`, which must be empty or absent. Returns its first shard.
 pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Result<ClusterDirectory, ServerError> {
-    let InitOptions { mut topology, schema, is_secure, backup_file, fallback_backup_file, shard_count } = options;
+    let InitOptions { mut topology, schema, is_secure, backup, shard_count } = options;
     topology.validate()?;
-    let backup = backup_file.map(|path| open_complete_backup(&path, fallback_backup_file.as_deref())).transpose()?;
     let plans = plan_shards(&mut topology, shard_count, &schema, backup.as_ref())?;
     let open_shard =
         |plan: &ShardPlan<'_>| ClusterDirectory { path: output_directory.to_owned(), genesis: plan.genesis.clone() };
@@ -185,9 +184,13 @@ impl ClusterDirectory {
         self.path.join(SECRETS_DIRECTORY).join(format!("{token_name}.token"))
     }
 
+    pub fn get_members_path(&self) -> PathBuf {
+        self.path.join(MEMBERS_FILE)
+    }
+
     /// Returns the recorded topology, which is empty in a directory of version 0.1.0.
     pub fn load_members(&self) -> Result<Topology, ServerError> {
-        let path = self.path.join(MEMBERS_FILE);
+        let path = self.get_members_path();
         if path.exists() { Topology::load(&path) } else { Ok(Topology::default()) }
     }
 
@@ -285,6 +288,13 @@ impl ClusterDirectory {
             self.create_credentials(replica, &path)?;
         }
         create_genesis_file(&path.join(GENESIS_FILE), &self.genesis)?;
+        if self.genesis.shard.is_some() {
+            files::create_file(
+                &path.join(SHARD_MEMBERS_FILE),
+                files::read_bytes(&self.get_members_path())?,
+                PUBLIC_MODE,
+            )?;
+        }
         if has_join_catalog {
             let contents = encode_join_catalog(&self.genesis, &options.join_catalog);
             files::create_file(&path.join(JOIN_CATALOG_FILE), contents, PUBLIC_MODE)?;

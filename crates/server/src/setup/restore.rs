@@ -1,25 +1,13 @@
 //! Turns the snapshot of a backup into the first checkpoint of a replica.
 
 use std::error::Error;
-use std::path::Path;
 use std::sync::Arc;
 
 use latchdb_disk::{CheckpointWriter, FileSystem};
 use latchdb_replica::Genesis;
 
-use super::{Backup, BackupSnapshot};
+use super::BackupSnapshot;
 use crate::ServerError;
-
-/// Takes each shard that the backup at `path` lacks from the one at `fallback_path`, and fails if any is still missing.
-pub(super) fn open_complete_backup(path: &Path, fallback_path: Option<&Path>) -> Result<Backup, ServerError> {
-    let mut backup = Backup::open(path)?;
-    if let Some(fallback_path) = fallback_path {
-        backup.fill_missing_shards(Backup::open(fallback_path)?)?;
-    }
-    let Some(index) = backup.list_missing_shards().into_iter().next() else { return Ok(backup) };
-    let reason = format!("it lacks shard {index}: give `latchdb restore` an earlier backup as --fallback-backup");
-    Err(ServerError::from_file(path, reason))
-}
 
 /// Fails if dividing `snapshot` among several shards could change an answer.
 pub(super) fn validate_division(snapshot: &BackupSnapshot) -> Result<(), ServerError> {

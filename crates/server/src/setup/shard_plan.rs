@@ -16,7 +16,7 @@ pub(super) struct ShardPlan<'a> {
     pub snapshot: Option<&'a BackupSnapshot>,
 }
 
-/// Gives each replica of `topology` a shard. `backup` must lack no shard, and replaces `schema`. A `shard_count` of 0 stands
+/// Gives each replica of `topology` a shard. `backup` replaces `schema`. A `shard_count` of 0 stands
 /// for that of `backup`, or else for 1.
 pub(super) fn plan_shards<'a>(
     topology: &mut Topology,
@@ -24,6 +24,11 @@ pub(super) fn plan_shards<'a>(
     schema: &str,
     backup: Option<&'a Backup>,
 ) -> Result<Vec<ShardPlan<'a>>, ServerError> {
+    if let Some(index) = backup.into_iter().flat_map(Backup::list_missing_shards).next() {
+        let message =
+            format!("the backup lacks shard {index}: give `latchdb restore` an earlier one as --fallback-backup");
+        return Err(ServerError::InvalidConfiguration(message));
+    }
     let old_sizes = match backup.and_then(|backup| backup.map.as_ref()) {
         Some(map) => map.get_shards().iter().map(|shard| shard.last_slot - shard.first_slot + 1).collect(),
         None => vec![SLOT_COUNT],

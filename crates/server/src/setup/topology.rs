@@ -63,7 +63,11 @@ impl Topology {
             let reject_index = || replica.build_error(format!("shard is {index}: expected less than {shard_count}"));
             members_by_shard.get_mut(index).ok_or_else(reject_index)?.push(replica.to_member());
         }
-        for replica in self.replicas.iter_mut().filter(|replica| replica.shard.is_none() && shard_count > 1) {
+        if shard_count == 1 {
+            self.replicas.iter_mut().for_each(|replica| replica.shard = None);
+            return Ok(());
+        }
+        for replica in self.replicas.iter_mut().filter(|replica| replica.shard.is_none()) {
             let added = replica.to_member();
             let rank_shard = |members: &[MemberDefinition]| {
                 let in_region = members.iter().filter(|member| member.region == added.region);

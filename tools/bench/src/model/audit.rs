@@ -17,8 +17,9 @@ const FILTER_LENGTH: usize = 1 << 16;
 pub struct ReadBack {
     /// One for each of [`ReadBack::list_cells`].
     pub values_before: Vec<u64>,
-    /// Each distinct list of values that a replica returned after convergence, and one replica that returned it.
-    pub values_after: Vec<(String, Vec<u64>)>,
+    /// Each distinct list of values that a replica returned after convergence, and one replica that returned it. A
+    /// cell of another shard has no value.
+    pub values_after: Vec<(String, Vec<Option<u64>>)>,
 }
 
 impl ReadBack {
@@ -26,7 +27,8 @@ impl ReadBack {
         schedule.sample_cells(4_000)
     }
 
-    pub fn add_values(&mut self, replica: String, values: Vec<u64>) {
+    pub fn add_values(&mut self, replica: String, values: Vec<impl Into<Option<u64>>>) {
+        let values = Vec::from_iter(values.into_iter().map(Into::into));
         if self.values_after.iter().all(|known| known.1 != values) {
             self.values_after.push((replica, values));
         }
@@ -163,12 +165,18 @@ fn sum_updates(schedule: &Schedule, ledger: &Ledger, cells: &[Cell], range_us: R
 
 fn audit_read_back(schedule: &Schedule, namer: &KeyNamer, ledger: &Ledger, read_back: &ReadBack, audit: &mut Audit) {
     let cells = ReadBack::list_cells(schedule);
-    let mut lists = read_back.values_after.iter().map(|list| &list.1).chain([&read_back.values_before]);
-    if let Some(values) = lists.find(|values| values.len() != cells.len()) {
-        let problem = format!("the read-back has {} values: expected {}", values.len(), cells.len());
+    let mut lengths = read_back.values_after.iter().map(|list| list.1.len()).chain([read_back.values_before.len()]);
+    if let Some(length) = lengths.find(|&length| length != cells.len()) {
+        let problem = format!("the read-back has {length} values: expected {}", cells.len());
         return audit.wrong_answers.record_answer(problem);
     }
-    if let [(first, _), (second, _), ..] = read_back.values_after.as_slice() {
+    let list_values = |index: usize| {
+        read_back.values_after.iter().filter_map(move |(replica, values)| Some((replica, values[index]?)))
+    };
+    // The lists are distinct, so two that have the same cell are those of diverged replicas of one shard.
+    if let Some(((first, _), (second, _))) =
+        (0..cells.len()).find_map(|index| list_values(index).next().zip(list_values(index).nth(1)))
+    {
         audit.wrong_answers.record_answer(format!("replicas {first} and {second} return different values at rest"));
     }
     let parts = replay_in_parallel(schedule, |range_us| sum_updates(schedule, ledger, &cells, range_us));
@@ -180,9 +188,9 @@ fn audit_read_back(schedule: &Schedule, namer: &KeyNamer, ledger: &Ledger, read_
         });
         audit.read_back_count += 1;
         audit.exact_read_back_count += u64::from(lower == upper);
-        for (replica, values) in &read_back.values_after {
-            if !(lower..=upper).contains(&values[index]) {
-                let (key, value) = (namer.describe_cell(cell), values[index]);
+        for (replica, value) in list_values(index) {
+            if !(lower..=upper).contains(&value) {
+                let key = namer.describe_cell(cell);
                 audit.wrong_answers.record_answer(format!("{key} is {value} at {replica}: expected {lower}..={upper}"));
             }
         }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{Count, Metric, Report, UpdateKind};
+use super::{Count, Metric, ReplicaUsage, Report, UpdateKind};
 use crate::latency::LatencySummary;
 
 fn get_metric_label(metric: Metric) -> &'static str {
@@ -83,9 +83,13 @@ impl Report {
 
     fn write_load(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let workload = &self.workload;
+        let shards = match ReplicaUsage::select_largest_replicas(&self.replicas).len() {
+            0 | 1 => String::new(),
+            shard_count => format!(", shards {shard_count}"),
+        };
         writeln!(
             formatter,
-            "setup        replicas {}, regions {}, generators {}, keys {}, duration {} s, send interval {} ms",
+            "setup        replicas {}{shards}, regions {}, generators {}, keys {}, duration {} s, send interval {} ms",
             self.replicas.len(),
             workload.regions.len(),
             self.generator_count,
@@ -132,7 +136,8 @@ impl Report {
             "traffic      {:.1} bytes an update into each replica, {:.1} into each region from the others",
             self.replica_bytes_per_update, self.region_bytes_per_update,
         )?;
-        let key_count = HumanCount(self.replicas.iter().map(|usage| usage.key_count).max().unwrap_or(0));
+        let key_count =
+            HumanCount(ReplicaUsage::select_largest_replicas(&self.replicas).iter().map(|usage| usage.key_count).sum());
         writeln!(formatter, "memory       {:.1} bytes a key, {key_count} keys", self.memory_bytes_per_key)?;
         if self.generator_count > 1 {
             writeln!(

@@ -1,5 +1,6 @@
 //! The result file of one generator.
 
+use std::cmp::Reverse;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -43,6 +44,7 @@ pub struct Convergence {
     pub last_change_ms: u64,
     /// When the last digest arrived.
     pub confirmation_ms: u64,
+    /// The digest of each shard, separated by commas.
     pub digest: String,
     /// Replicas that were down, and whose digests are therefore not compared.
     pub down_replicas: Vec<String>,
@@ -52,6 +54,8 @@ pub struct Convergence {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaUsage {
     pub name: String,
+    #[serde(default)]
+    pub shard: usize,
     pub peer_bytes_received: u64,
     pub cross_region_bytes_received: u64,
     pub log_bytes_written: u64,
@@ -59,6 +63,16 @@ pub struct ReplicaUsage {
     pub state_delta_count: u64,
     pub key_count: u64,
     pub memory_bytes: u64,
+}
+
+impl ReplicaUsage {
+    /// Returns the replica with the most keys of each shard.
+    pub fn select_largest_replicas(replicas: &[ReplicaUsage]) -> Vec<&ReplicaUsage> {
+        let mut largest = Vec::from_iter(replicas);
+        largest.sort_by_key(|usage| (usage.shard, Reverse(usage.key_count)));
+        largest.dedup_by_key(|usage| usage.shard);
+        largest
+    }
 }
 
 impl GeneratorResult {

@@ -29,7 +29,7 @@ pub struct Report {
     pub excess_by_replica: BTreeMap<String, LatencySummary>,
     pub counts: BTreeMap<Count, u64>,
     pub errors: BTreeMap<String, ErrorCount>,
-    /// Peer bytes into one replica, on average, for each acknowledged update of the cluster.
+    /// Peer bytes into one replica, on average, for each acknowledged update of its shard.
     pub replica_bytes_per_update: f64,
     /// Bytes from other regions into one region, on average, for each acknowledged update of the cluster.
     pub region_bytes_per_update: f64,
@@ -152,7 +152,8 @@ fn summarize_result(result: GeneratorResult) -> Report {
         counts: measurements.counts,
         errors: measurements.errors,
         replica_bytes_per_update: divide(
-            sum_usage(|usage| usage.peer_bytes_received),
+            sum_usage(|usage| usage.peer_bytes_received)
+                * ReplicaUsage::select_largest_replicas(&replicas).len() as u64,
             update_count * replicas.len() as u64,
         ),
         region_bytes_per_update: divide(

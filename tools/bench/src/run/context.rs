@@ -9,11 +9,14 @@ use crate::coordination::Clock;
 use crate::history::History;
 use crate::model::{Bounds, Finding, Ledger, Observations, WrongAnswers};
 use crate::report::Measurements;
+use crate::router::Router;
 use crate::workload::{Cell, KeyNamer, Schedule, SeriesKind, Workload};
 
 /// How far the upper bounds run ahead of the clock. A smaller lead makes them tighter.
 const MODEL_LEAD_US: u64 = 200_000;
 const MODEL_STEP_US: u64 = 20_000;
+/// The updates per second that one thread adds to the bounds.
+const MODEL_THREAD_RATE: u64 = 8_000_000;
 /// Added to the estimated clock errors before an answer is judged to precede its cause.
 const CLOCK_MARGIN_US: u64 = 25_000;
 
@@ -34,6 +37,7 @@ impl Records {
 pub(super) struct Context {
     pub schedule: Schedule,
     pub namer: KeyNamer,
+    pub router: Router,
     pub bounds: Bounds,
     /// `bounds` includes every update that is scheduled before this time.
     pub modelled_until_us: watch::Sender<u64>,
@@ -83,9 +87,16 @@ impl Context {
 
     /// Adds every generator's updates to the bounds shortly before they are due. Blocks until the run ends.
     pub fn advance_model(&self) {
+        let thread_count = 1 + self.schedule.plan.workload.family_rates.iter().sum::<u64>() / MODEL_THREAD_RATE;
         for start_us in (0..self.get_end_us()).step_by(MODEL_STEP_US as usize) {
             std::thread::sleep(self.get_duration_until(start_us, MODEL_LEAD_US));
-            self.bounds.add_updates(&self.schedule, start_us..start_us + MODEL_STEP_US);
+            let get_boundary_us = |part: u64| start_us + MODEL_STEP_US * part / thread_count;
+            let add_part =
+                |part| self.bounds.add_updates(&self.schedule, get_boundary_us(part)..get_boundary_us(part + 1));
+            std::thread::scope(|scope| {
+                (1..thread_count).for_each(|part| drop(scope.spawn(move || add_part(part))));
+                add_part(0);
+            });
             self.modelled_until_us.send_replace(start_us + MODEL_STEP_US);
         }
     }

@@ -1,4 +1,4 @@
-//! Consumes, verifies and acknowledges the events of one shard of a feed.
+//! Consumes, verifies and acknowledges the events of one part of a feed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,18 +22,21 @@ pub(super) struct Consumer {
     context: Arc<Context>,
     target: Arc<Target>,
     feed: Feed,
-    shard_index: u32,
+    part_index: u32,
+    part_count: u32,
 }
 
-/// Deals the shards of all feeds to the generators, and this generator's shards to its replicas.
+/// Deals the parts of all feeds to the generators, and this generator's parts to its lanes.
 pub(super) fn assign_consumers(context: &Arc<Context>, deployment: &Deployment) -> Vec<Arc<Consumer>> {
-    let shard_count = context.schedule.plan.workload.feed_consumers;
-    let shards = FEEDS.into_iter().flat_map(|feed| (0..shard_count).map(move |shard_index| (feed, shard_index)));
-    let own_shards = shards.skip(deployment.group.index).step_by(deployment.group.count);
-    let create_consumer = |((feed, shard_index), target): (_, &Arc<Target>)| {
-        Arc::new(Consumer { context: context.clone(), target: target.clone(), feed, shard_index })
+    let shard_count = context.router.get_shard_count();
+    let part_count = context.schedule.plan.workload.feed_consumers * shard_count as u32;
+    let parts = FEEDS.into_iter().flat_map(|feed| (0..part_count).map(move |part_index| (feed, part_index)));
+    let own_parts = parts.skip(deployment.group.index).step_by(deployment.group.count);
+    let create_consumer = |((feed, part_index), targets): ((_, u32), &[Arc<Target>])| {
+        let target = targets[part_index as usize % shard_count].clone();
+        Arc::new(Consumer { context: context.clone(), target, feed, part_index, part_count })
     };
-    own_shards.zip(deployment.targets.iter().cycle()).map(create_consumer).collect()
+    own_parts.zip(deployment.targets.chunks(shard_count).cycle()).map(create_consumer).collect()
 }
 
 impl Consumer {
@@ -74,9 +77,8 @@ impl Consumer {
     /// Returns the next events, and advances `cursor`.
     async fn read_page(&self, cursor: &mut Vec<u8>, wait: Duration) -> Result<Vec<FeedEvent>, CommandError> {
         let (connection, Feed { trigger, group, .. }) = (&self.target.connection, self.feed);
-        let shard_count = self.context.schedule.plan.workload.feed_consumers;
-        let query =
-            Query::Feed { trigger, group, shard_index: self.shard_index, shard_count, cursor, count: PAGE_LENGTH };
+        let (shard_index, shard_count) = (self.part_index, self.part_count);
+        let query = Query::Feed { trigger, group, shard_index, shard_count, cursor, count: PAGE_LENGTH };
         let (mut answer, call) = self.context.history.time_call(connection, connection.send_query(&query, wait)).await;
         let Ok(Answer::Feed { cursor: next_cursor, events }) = &mut answer else {
             return Err(answer.err().unwrap_or(CommandError::new_malformed("FEED returned no page")));

@@ -73,7 +73,7 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
     let mut read_back = ReadBack::default();
     if deployment.group.index == 0 {
         let cells = ReadBack::list_cells(&schedule);
-        read_back.values_before = read_back::read_values(&deployment.targets[0].connection, &namer, &cells).await?;
+        read_back.values_before = read_back::read_initial_values(&deployment, &namer, &cells).await?;
     }
     let ready_times_us = deployment.group.gather_values(deployment.group.clock.get_time_us()).await?;
     let ready_us = ready_times_us.into_iter().max().unwrap_or(0) + START_DELAY_US;
@@ -85,6 +85,7 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
             .then(|| schedule.plan.workload.get_end_us() + options.retry_timeout_s * 1_000_000),
         schedule,
         namer,
+        router: deployment.router.clone(),
         bounds,
         modelled_until_us: Default::default(),
         clock: deployment.group.clock.clone(),
@@ -146,7 +147,7 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
 async fn register_run(deployment: &mut Deployment, workload: Workload) -> anyhow::Result<(Plan, Vec<Step>)> {
     let mut registration = None;
     if deployment.group.index == 0 {
-        let mut registry = Registry::read_steps(&deployment.targets[0].connection, &workload.dataset.name).await?;
+        let mut registry = Registry::read_steps(deployment, &workload.dataset.name).await?;
         let (plan, earlier_steps) = (registry.plan_run(workload.clone()), registry.steps.clone());
         registry.append_step(Step::Run(Box::new(plan.clone()))).await?;
         registration = Some((plan, earlier_steps));
@@ -170,8 +171,8 @@ async fn generate_load(
 ) -> anyhow::Result<Vec<JoinHandle<()>>> {
     let model_context = context.clone();
     let model = spawn_blocking(move || model_context.advance_model());
-    let drive_lane = |target: &Arc<Target>| tokio::spawn(sender::drive_lane(context.clone(), target.clone()));
-    let lanes = try_join_all(deployment.targets.iter().map(drive_lane));
+    let drive_lane = |targets: &[Arc<Target>]| tokio::spawn(sender::drive_lane(context.clone(), targets.to_vec()));
+    let lanes = try_join_all(deployment.targets.chunks(context.router.get_shard_count()).map(drive_lane));
     let feeds = try_join_all(consumers.iter().map(|consumer| tokio::spawn(consumer.clone().consume_feed())));
     let (mut checks, _) = tokio::try_join!(lanes, feeds).context("a generator task panicked")?;
     checks.push(model);

@@ -9,33 +9,35 @@ use tokio_util::task::TaskTracker;
 use super::context::Context;
 use crate::deployment::Target;
 use crate::model::{Finding, Observation, classify_answer};
+use crate::monitor::Monitor;
 use crate::report::{Count, Metric};
-use crate::workload::{SeriesKind, UpdateBuffer};
+use crate::workload::{Lane, SeriesKind, UpdateBuffer};
 
 /// How long before the deciding update its query is posted. An answer within this time is detected as premature.
 const POSTING_LEAD_US: u64 = 200_000;
 
 pub(super) async fn observe_series(context: Arc<Context>, target: Arc<Target>, kind: SeriesKind) {
     let series = context.schedule.get_series(kind);
-    if !series.has_lane(target.lane) {
-        return;
-    }
-    let tasks = TaskTracker::new();
+    let Some(monitor) = target.monitor.as_ref().filter(|_| series.has_lane(target.lane)) else { return };
+    let (tasks, mut buffer) = (TaskTracker::new(), UpdateBuffer::default());
     for number in series.list_observed_numbers(context.get_end_us()) {
+        if context.router.find_shard(context.namer.format_series_key(kind, number, &mut buffer)) != target.shard {
+            continue;
+        }
         let delay = context.get_duration_until(series.locate_deciding_update(number).0, POSTING_LEAD_US);
         // Even a zero delay takes a timer tick, with which a busy generator would never catch up with its schedule.
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        tasks.spawn(observe_key(context.clone(), target.clone(), kind, number));
+        tasks.spawn(observe_key(context.clone(), target.lane, monitor.clone(), kind, number));
     }
     tasks.close();
     tasks.wait().await;
 }
 
-async fn observe_key(context: Arc<Context>, target: Arc<Target>, kind: SeriesKind, number: u64) {
+async fn observe_key(context: Arc<Context>, lane: Lane, monitor: Arc<Monitor>, kind: SeriesKind, number: u64) {
     let (scheduled_us, origin) = context.schedule.get_series(kind).locate_deciding_update(number);
-    let (connection, posted_us) = (&target.monitor.connection, context.clock.get_time_us());
+    let (connection, posted_us) = (&monitor.connection, context.clock.get_time_us());
     let deadline_us = scheduled_us + context.answer_timeout.as_micros() as u64;
     let mut buffer = UpdateBuffer::default();
     let query = context.namer.build_series_query(kind, number, &mut buffer);
@@ -54,7 +56,7 @@ async fn observe_key(context: Arc<Context>, target: Arc<Target>, kind: SeriesKin
         None => sleep(context.get_duration_until(deadline_us, 0)).await,
     }
 
-    let is_down = target.monitor.was_down_since(posted_us);
+    let is_down = monitor.was_down_since(posted_us);
     let records = &mut *context.lock_records();
     if let Some(finding) = finding {
         records.measurements.add_count(Count::VerifiedAnswers, 1);
@@ -69,7 +71,7 @@ async fn observe_key(context: Arc<Context>, target: Arc<Target>, kind: SeriesKin
         records.measurements.record_error(error);
     }
     let latency_us = context.convert_clock_time(call.get_complete_us()).saturating_sub(scheduled_us);
-    let excess_us = latency_us.saturating_sub(context.one_way_delays_us[origin.region][target.lane.region]);
+    let excess_us = latency_us.saturating_sub(context.one_way_delays_us[origin.region][lane.region]);
     // A replica starts its wait only when it reads the query, so an answer can arrive after the deadline.
     let finding = finding.filter(|_| scheduled_us + latency_us <= deadline_us);
     let observation = Observation::new(finding.unwrap_or(Finding::Missed)).with_latency(latency_us, excess_us);

@@ -23,10 +23,12 @@ struct ScheduledQuery {
 pub(super) struct QueryBatch(Vec<ScheduledQuery>);
 
 impl QueryBatch {
+    /// Returns one batch for each of the `senders` of a lane.
+    ///
     /// Half of the thresholds are just above the upper bound, a quarter are at the lower bound, and the rest are at
     /// most the upper bound. In every other batch, one query reads the session's last acknowledged score.
-    pub fn new(sender: &Sender, indexes: &[u64]) -> QueryBatch {
-        let (context, region) = (&sender.context, sender.target.lane.region);
+    pub fn build_batches(senders: &[Arc<Sender>], indexes: &[u64]) -> Vec<QueryBatch> {
+        let (context, region) = (&senders[0].context, senders[0].target.lane.region);
         let arrivals = context.schedule.get_query_arrivals(region);
         let create_query = |&index: &u64| {
             let (cell, mut random) = context.schedule.compute_query(region, index);
@@ -40,13 +42,27 @@ impl QueryBatch {
             let threshold = threshold.clamp(1, cell.family.get_cap());
             ScheduledQuery { time_us: arrivals.get_time_us(index), cell, threshold, is_reached: threshold <= lower }
         };
-        let mut queries = Vec::from_iter(indexes.iter().map(create_query));
-        if indexes[0].is_multiple_of(2)
-            && let Some((cell, threshold)) = sender.acknowledged_score.lock().expect("a sender panicked").take()
-        {
-            queries[0] = ScheduledQuery { cell, threshold, is_reached: true, ..queries[0] };
-        }
-        QueryBatch(queries)
+        let queries = Vec::from_iter(indexes.iter().map(create_query));
+        let build_batch = |(mut queries, sender): (Vec<ScheduledQuery>, &Arc<Sender>)| {
+            if indexes[0].is_multiple_of(2)
+                && let Some(first) = queries.first_mut()
+                && let Some((cell, threshold)) = sender.acknowledged_score.lock().expect("a sender panicked").take()
+            {
+                *first = ScheduledQuery { cell, threshold, is_reached: true, ..*first };
+            }
+            QueryBatch(queries)
+        };
+        context
+            .router
+            .divide_cells(&context.namer, queries, |query| query.cell)
+            .into_iter()
+            .zip(senders)
+            .map(build_batch)
+            .collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn drop_queries(self, context: &Context) {

@@ -29,6 +29,7 @@ const MAX_COMBINED_INTERVALS: u64 = 16;
 /// The items of a request are timed in this many groups, each from the scheduled time of its earliest item.
 const LATENCY_GROUP_COUNT: usize = 16;
 
+/// Sends the requests of one lane to one shard. Each has its own backlog.
 pub(super) struct Sender {
     pub context: Arc<Context>,
     pub target: Arc<Target>,
@@ -39,30 +40,87 @@ pub(super) struct Sender {
 }
 
 /// Returns once every update has completed. The result waits for the queries, whose check can wait for the model.
-pub(super) async fn drive_lane(context: Arc<Context>, target: Arc<Target>) -> JoinHandle<()> {
+/// `targets` are those of one lane, by shard.
+pub(super) async fn drive_lane(context: Arc<Context>, targets: Vec<Arc<Target>>) -> JoinHandle<()> {
     let is_retrying = context.retry_deadline_us.is_some();
     let query_permit_count = (MAX_BACKLOG_US / context.send_interval_us) as u32;
     let update_permit_count = if is_retrying { MAX_RETRIED_UPDATE_COUNT } else { query_permit_count };
-    let [update_permits, query_permits] =
-        [update_permit_count, query_permit_count].map(|count| Arc::new(Semaphore::new(count as usize)));
-    let sender = Arc::new(Sender { context, target, acknowledged_score: None.into(), update_permits, query_permits });
+    let create_sender = |target| {
+        let [update_permits, query_permits] =
+            [update_permit_count, query_permit_count].map(|count| Arc::new(Semaphore::new(count as usize)));
+        let (context, acknowledged_score) = (context.clone(), None.into());
+        Arc::new(Sender { context, target, acknowledged_score, update_permits, query_permits })
+    };
+    let senders = Vec::from_iter(targets.into_iter().map(create_sender));
     // With `--retry`, the updates can fall behind the schedule, which must not delay the queries.
     let pacers: &[&[Submit]] = match is_retrying {
-        true => &[&[Sender::submit_updates], &[Sender::submit_queries]],
-        false => &[&[Sender::submit_updates, Sender::submit_queries]],
+        true => &[&[submit_updates], &[submit_queries]],
+        false => &[&[submit_updates, submit_queries]],
     };
     // The runtime's timers have a resolution of 1 ms, which would add to every latency.
     let start_pacer = |&functions| {
-        let sender = sender.clone();
-        tokio::task::spawn_blocking(move || sender.pace_requests(functions))
+        let senders = senders.clone();
+        tokio::task::spawn_blocking(move || pace_requests(&senders, functions))
     };
     try_join_all(pacers.iter().map(start_pacer)).await.expect("a sender panicked");
-    drop(sender.update_permits.acquire_many(update_permit_count).await);
-    tokio::spawn(async move { drop(sender.query_permits.acquire_many(query_permit_count).await) })
+    for sender in &senders {
+        drop(sender.update_permits.acquire_many(update_permit_count).await);
+    }
+    tokio::spawn(async move {
+        for sender in senders {
+            drop(sender.query_permits.acquire_many(query_permit_count).await);
+        }
+    })
 }
 
-/// Starts the requests of one window of the schedule.
-type Submit = fn(&Arc<Sender>, &Window);
+fn pace_requests(senders: &[Arc<Sender>], functions: &[Submit]) {
+    let (context, lane) = (&senders[0].context, senders[0].target.lane);
+    let interval_us = context.send_interval_us;
+    // Each lane has its own phase, so that the replicas do not all receive their requests at once.
+    let mut due_us = 1 + SplitMix::new(lane.region as u64, lane.index as u64).draw_below(interval_us);
+    let mut start_us = 0;
+    while start_us < context.get_end_us() {
+        std::thread::sleep(context.get_duration_until(due_us, 0));
+        let missed_count =
+            (context.get_elapsed_us().saturating_sub(due_us) / interval_us).min(MAX_COMBINED_INTERVALS - 1);
+        let end_us = (due_us + missed_count * interval_us).min(context.get_end_us());
+        functions.iter().for_each(|submit| submit(senders, &Window { range_us: start_us..end_us, due_us }));
+        (start_us, due_us) = (end_us, end_us + interval_us);
+    }
+}
+
+fn submit_updates(senders: &[Arc<Sender>], window: &Window) {
+    let (context, mut updates) = (&senders[0].context, Vec::new());
+    context.schedule.append_updates(senders[0].target.lane, window.range_us.clone(), &mut updates);
+    for (sender, updates) in senders.iter().zip(context.router.divide_updates(&context.namer, updates)) {
+        for chunk in updates.chunks(MAX_REQUEST_LENGTH) {
+            match sender.acquire_update_permit(chunk.len()) {
+                Some(permit) => {
+                    drop(tokio::spawn(sender.clone().deliver_updates(chunk.to_vec(), window.due_us, permit)))
+                }
+                None => sender.drop_updates(chunk),
+            }
+        }
+    }
+}
+
+fn submit_queries(senders: &[Arc<Sender>], window: &Window) {
+    let (context, lane) = (&senders[0].context, senders[0].target.lane);
+    let arrivals = context.schedule.get_query_arrivals(lane.region);
+    let indexes = arrivals.list_arrivals(lane.index, window.range_us.clone()).map(|(_, index)| index);
+    for chunk in Vec::from_iter(indexes).chunks(MAX_REQUEST_LENGTH) {
+        let batches = senders.iter().zip(QueryBatch::build_batches(senders, chunk));
+        for (sender, batch) in batches.filter(|(_, batch)| !batch.is_empty()) {
+            match sender.query_permits.clone().try_acquire_owned() {
+                Ok(permit) => drop(tokio::spawn(batch.send_queries(sender.clone(), permit))),
+                Err(_) => batch.drop_queries(context),
+            }
+        }
+    }
+}
+
+/// Starts the requests of one window of a lane's schedule.
+type Submit = fn(&[Arc<Sender>], &Window);
 
 struct Window {
     range_us: Range<u64>,
@@ -121,33 +179,6 @@ impl LatencyGroups {
 }
 
 impl Sender {
-    fn pace_requests(self: Arc<Sender>, functions: &[Submit]) {
-        let (context, lane) = (&self.context, self.target.lane);
-        let interval_us = context.send_interval_us;
-        // Each lane has its own phase, so that the replicas do not all receive their requests at once.
-        let mut due_us = 1 + SplitMix::new(lane.region as u64, lane.index as u64).draw_below(interval_us);
-        let mut start_us = 0;
-        while start_us < context.get_end_us() {
-            std::thread::sleep(context.get_duration_until(due_us, 0));
-            let missed_count =
-                (context.get_elapsed_us().saturating_sub(due_us) / interval_us).min(MAX_COMBINED_INTERVALS - 1);
-            let end_us = (due_us + missed_count * interval_us).min(context.get_end_us());
-            functions.iter().for_each(|submit| submit(&self, &Window { range_us: start_us..end_us, due_us }));
-            (start_us, due_us) = (end_us, end_us + interval_us);
-        }
-    }
-
-    fn submit_updates(self: &Arc<Sender>, window: &Window) {
-        let mut updates = Vec::new();
-        self.context.schedule.append_updates(self.target.lane, window.range_us.clone(), &mut updates);
-        for chunk in updates.chunks(MAX_REQUEST_LENGTH) {
-            match self.acquire_update_permit(chunk.len()) {
-                Some(permit) => drop(tokio::spawn(self.clone().deliver_updates(chunk.to_vec(), window.due_us, permit))),
-                None => self.drop_updates(chunk),
-            }
-        }
-    }
-
     /// With `--retry`, it blocks until it has one permit for each update. Otherwise a request takes one, if there is one.
     fn acquire_update_permit(&self, update_count: usize) -> Option<OwnedSemaphorePermit> {
         let permits = self.update_permits.clone();
@@ -157,19 +188,6 @@ impl Sender {
             Handle::current().block_on(permits.acquire_many_owned(update_count as u32)).ok()
         } else {
             permits.try_acquire_many_owned(update_count as u32).ok()
-        }
-    }
-
-    fn submit_queries(self: &Arc<Sender>, window: &Window) {
-        let lane = self.target.lane;
-        let arrivals = self.context.schedule.get_query_arrivals(lane.region);
-        let indexes = arrivals.list_arrivals(lane.index, window.range_us.clone()).map(|(_, index)| index);
-        for chunk in Vec::from_iter(indexes).chunks(MAX_REQUEST_LENGTH) {
-            let batch = QueryBatch::new(self, chunk);
-            match self.query_permits.clone().try_acquire_owned() {
-                Ok(permit) => drop(tokio::spawn(batch.send_queries(self.clone(), permit))),
-                Err(_) => batch.drop_queries(&self.context),
-            }
         }
     }
 

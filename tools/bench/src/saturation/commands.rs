@@ -18,6 +18,7 @@ use crate::latency::{Latencies, LatencySummary};
 use crate::model::WrongAnswers;
 use crate::progress::create_progress_bar;
 use crate::resp::RespConnection;
+use crate::router::Router;
 
 /// Each command and its expected reply, in which a final `..` matches anything. A command may read what earlier ones
 /// wrote. `#` stands for a name that is different for each repetition, and `@` for a new dot.
@@ -91,12 +92,13 @@ enum Interface {
 
 pub async fn time_commands(options: &CommandsOptions) -> anyhow::Result<CommandsReport> {
     let cluster = Cluster::read_file(&options.cluster.cluster_file)?;
-    let (replica, credentials) = (cluster.get_replica(cluster.list_lanes()[0]), &options.cluster.credentials);
+    let (replica, credentials) = (cluster.get_first_replica(), &options.cluster.credentials);
     let (resp_connection, writer_id) = RespConnection::start_session(&replica.resp_address, credentials).await?;
     let client_connection = Connection::connect(&[replica], credentials, false).await?;
+    let router = Router::fetch(&cluster, credentials).await?;
     let mut interfaces = [
-        ("resp", generate_dataset_name(), Interface::Resp(resp_connection)),
-        ("client", generate_dataset_name(), Interface::Client(client_connection)),
+        ("resp", generate_dataset_name(&router, replica.shard), Interface::Resp(resp_connection)),
+        ("client", generate_dataset_name(&router, replica.shard), Interface::Client(client_connection)),
     ];
     let (mut report, mut sequences) = (CommandsReport::default(), 1u64..);
     for &(command, expected) in create_progress_bar("commands", CASES.len() as u64).wrap_iter(CASES.iter()) {
@@ -104,7 +106,10 @@ pub async fn time_commands(options: &CommandsOptions) -> anyhow::Result<Commands
             let (mut latencies, mut total) = (<Latencies>::default(), Duration::ZERO);
             for request in 0..options.requests {
                 let lines = Vec::from_iter((0..options.pipeline).map(|position| {
-                    let line = command.replace('#', &format!("{prefix}:{request}:{position}"));
+                    let mut line = command.replace('#', &format!("{prefix}:{request}:{position}"));
+                    if line.starts_with("FEED ") {
+                        line += &format!(" SHARD {} {}", replica.shard, router.get_shard_count());
+                    }
                     let dot = line.contains('@').then(|| format!("{writer_id} {}", sequences.next().unwrap_or(0)));
                     line.replace('@', &dot.unwrap_or_default())
                 }));

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::driver::Driver;
+use crate::router::Router;
 use crate::workload::{Cell, Dataset, Family, KeyNamer, NameStyle};
 
 const CHUNK_LENGTH: u64 = 2_000;
@@ -15,9 +16,16 @@ const MAX_LOADING_DRIVER_COUNT: usize = 8;
 pub(super) const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns a random key prefix of the same length as the default dataset's.
-pub(super) fn generate_dataset_name() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), 6)
+/// Returns a random key prefix of the same length as the default dataset's. With several shards, it is a hash tag of
+/// `shard`.
+pub(super) fn generate_dataset_name(router: &Router, shard: usize) -> String {
+    let generate_name = || match router.get_shard_count() {
+        1 => Alphanumeric.sample_string(&mut rand::rng(), 6),
+        _ => format!("{{{}}}", Alphanumeric.sample_string(&mut rand::rng(), 4)),
+    };
+    std::iter::repeat_with(generate_name)
+        .find(|name| router.find_shard(name.as_bytes()) == shard)
+        .expect("it is endless")
 }
 
 pub(super) struct Counters {
@@ -26,8 +34,8 @@ pub(super) struct Counters {
 }
 
 impl Counters {
-    pub fn new(count: u64, names: NameStyle) -> Counters {
-        Counters { namer: KeyNamer::new(&Dataset { name: generate_dataset_name(), key_count: count, names }, 0), count }
+    pub fn new(dataset_name: String, count: u64, names: NameStyle) -> Counters {
+        Counters { namer: KeyNamer::new(&Dataset { name: dataset_name, key_count: count, names }, 0), count }
     }
 
     /// Returns the counter of `player` and its value after [`Counters::load_values`].

@@ -14,7 +14,7 @@ use indicatif::HumanCount;
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::counters::{Counters, VISIBILITY_POLL_INTERVAL, VISIBILITY_TIMEOUT};
+use super::counters::{Counters, VISIBILITY_POLL_INTERVAL, VISIBILITY_TIMEOUT, generate_dataset_name};
 use super::driver::{Driver, request_valkey_acknowledgements};
 use crate::cluster::Cluster;
 use crate::connection::{Connection, Credentials};
@@ -22,6 +22,7 @@ use crate::latency::{Latencies, LatencySummary};
 use crate::model::{Outcome, WrongAnswers};
 use crate::progress::create_progress_bar;
 use crate::resp::RespConnection;
+use crate::router::Router;
 use crate::workload::{Cell, Distribution, NameStyle, Popularity, SplitMix};
 
 const CONCURRENT_CONNECT_COUNT: usize = 64;
@@ -108,13 +109,14 @@ struct Totals {
     latencies: Latencies,
     verified_count: u64,
     wrong_answers: WrongAnswers,
-    /// For each sampled player, the sums of its acknowledged increments and of those that were not refused.
-    sums: BTreeMap<u64, [u64; 2]>,
+    /// For each shard and sampled player, the sums of its acknowledged increments and of those that were not refused.
+    sums: BTreeMap<(usize, u64), [u64; 2]>,
 }
 
 struct Load {
     options: SaturationOptions,
-    counters: Counters,
+    /// By shard.
+    counters: Vec<Counters>,
     popularity: Popularity,
     window: std::ops::Range<Instant>,
     totals: Mutex<Totals>,
@@ -124,36 +126,58 @@ pub async fn saturate_cluster(options: &SaturationOptions) -> anyhow::Result<Sat
     let cluster = options.cluster_file.as_deref().map(Cluster::read_file).transpose()?;
     let server_count = cluster.as_ref().map_or(options.valkey.len(), |cluster| cluster.list_lanes().len());
     ensure!(server_count > 0, "--cluster or --valkey is required");
-    let connect_drivers = |count: usize, is_writing: bool| {
+    let router = match &cluster {
+        Some(cluster) => Router::fetch(cluster, &options.credentials).await?,
+        None => Router::default(),
+    };
+    let connect_drivers = |shard: usize, count: usize, is_writing: bool| {
         let cluster = cluster.as_ref();
-        let drivers = stream::iter(0..count).map(move |index| connect_driver(options, cluster, index, is_writing));
+        let drivers =
+            stream::iter(0..count).map(move |index| connect_driver(options, cluster, shard, index, is_writing));
         drivers.buffered(CONCURRENT_CONNECT_COUNT).try_collect::<Vec<Driver>>()
     };
     let spawn_acknowledger =
         |primary: &String| AbortOnDropHandle::new(tokio::spawn(request_valkey_acknowledgements(primary.clone())));
     let acknowledger = options.valkey.first().map(spawn_acknowledger);
-    let counters = Counters::new(options.keys, options.names);
-    let mut readers = connect_drivers(server_count, false).await?;
-    counters.load_values(&mut connect_drivers(server_count, true).await?, &mut readers).await?;
+    let shard_count = router.get_shard_count();
+    let key_count = options.keys.div_ceil(shard_count as u64);
+    let (mut counters, mut readers, mut drivers) = (Vec::new(), Vec::new(), Vec::new());
+    for shard in 0..shard_count {
+        counters.push(Counters::new(generate_dataset_name(&router, shard), key_count, options.names));
+        readers.push(connect_drivers(shard, server_count, false).await?);
+        counters[shard]
+            .load_values(&mut connect_drivers(shard, server_count, true).await?, &mut readers[shard])
+            .await?;
+    }
     let _acknowledger = acknowledger.filter(|_| !options.queries);
 
-    let drivers = connect_drivers(options.connections as usize, !options.queries).await?;
+    for shard in 0..shard_count {
+        let loop_count = (options.connections as usize).div_ceil(shard_count);
+        drivers.extend(
+            connect_drivers(shard, loop_count, !options.queries).await?.into_iter().map(|driver| (shard, driver)),
+        );
+    }
     let start = Instant::now() + Duration::from_secs(options.warmup_s);
     let load = Arc::new(Load {
         options: options.clone(),
         counters,
-        popularity: Popularity::new(options.distribution, options.keys),
+        popularity: Popularity::new(options.distribution, key_count),
         window: start..start + Duration::from_secs(options.duration_s),
         totals: Mutex::default(),
     });
-    let loops = drivers.into_iter().zip(0..).map(|(driver, index)| tokio::spawn(load.clone().run_loop(driver, index)));
+    let loops = drivers
+        .into_iter()
+        .zip(0..)
+        .map(|((shard, driver), index)| tokio::spawn(load.clone().run_loop(shard, driver, index)));
     let _progress = AbortOnDropHandle::new(tokio::spawn(show_progress(options.warmup_s + options.duration_s)));
     try_join_all(loops.map(async |task| task.await?)).await?;
 
     let mut totals = std::mem::take(&mut *load.lock_totals());
     let end = Instant::now();
-    for reader in &mut readers {
-        read_back_sums(&load.counters, reader, &mut totals).await?;
+    for (shard, readers) in readers.iter_mut().enumerate() {
+        for reader in readers {
+            read_back_sums(&load.counters[shard], shard, reader, &mut totals).await?;
+        }
     }
     let latency = totals.latencies.compute_summary();
     let items_per_s = (latency.sample_count - latency.miss_count) / options.duration_s;
@@ -169,6 +193,7 @@ pub async fn saturate_cluster(options: &SaturationOptions) -> anyhow::Result<Sat
 async fn connect_driver(
     options: &SaturationOptions,
     cluster: Option<&Cluster>,
+    shard: usize,
     index: usize,
     is_writing: bool,
 ) -> anyhow::Result<Driver> {
@@ -177,7 +202,7 @@ async fn connect_driver(
         return Ok(Driver::Valkey(RespConnection::connect(address).await?));
     };
     let lanes = cluster.list_lanes();
-    let replicas = cluster.list_failover_replicas(lanes[index % lanes.len()]);
+    let replicas = cluster.list_failover_replicas(lanes[index % lanes.len()], shard);
     Ok(match options.interface {
         Interface::Resp => {
             let (connection, writer_id) =
@@ -198,12 +223,18 @@ async fn show_progress(duration_s: u64) {
 }
 
 /// Checks that each sampled counter reaches its acknowledged sum in time, and does not exceed its possible sum.
-async fn read_back_sums(counters: &Counters, reader: &mut Driver, totals: &mut Totals) -> anyhow::Result<()> {
-    let list_thresholds = |(&player, &[acknowledged, possible]): (&u64, &[u64; 2])| {
+async fn read_back_sums(
+    counters: &Counters,
+    shard: usize,
+    reader: &mut Driver,
+    totals: &mut Totals,
+) -> anyhow::Result<()> {
+    let list_thresholds = |(&(_, player), &[acknowledged, possible]): (&(usize, u64), &[u64; 2])| {
         let (cell, loaded) = Counters::get_counter(player);
         [(cell, loaded + acknowledged), (cell, loaded + possible + 1)]
     };
-    let thresholds = Vec::from_iter(totals.sums.iter().take(READ_BACK_LENGTH).flat_map(list_thresholds));
+    let thresholds =
+        Vec::from_iter(totals.sums.range((shard, 0)..(shard + 1, 0)).take(READ_BACK_LENGTH).flat_map(list_thresholds));
     let start = Instant::now();
     loop {
         let answers = reader.check_thresholds(&counters.namer, &thresholds).await??;
@@ -228,7 +259,7 @@ impl Totals {
 }
 
 impl Load {
-    async fn run_loop(self: Arc<Load>, mut driver: Driver, index: u64) -> anyhow::Result<()> {
+    async fn run_loop(self: Arc<Load>, shard: usize, mut driver: Driver, index: u64) -> anyhow::Result<()> {
         let mut random = SplitMix::new(self.options.seed, index);
         let mut items = Vec::new();
         while Instant::now() < self.window.end {
@@ -239,8 +270,8 @@ impl Load {
             }));
             let start = Instant::now();
             let failure_count = match self.options.queries {
-                true => self.send_queries(&mut driver, &items).await?,
-                false => self.send_increments(&mut driver, &items).await?,
+                true => self.send_queries(shard, &mut driver, &items).await?,
+                false => self.send_increments(shard, &mut driver, &items).await?,
             };
             if self.window.contains(&Instant::now()) {
                 let (latency_us, latencies) = (start.elapsed().as_micros() as u64, &mut self.lock_totals().latencies);
@@ -252,24 +283,34 @@ impl Load {
     }
 
     /// Returns the number of failed items.
-    async fn send_queries(&self, driver: &mut Driver, thresholds: &[(Cell, u64)]) -> anyhow::Result<usize> {
-        let Ok(answers) = driver.check_thresholds(&self.counters.namer, thresholds).await? else {
+    async fn send_queries(
+        &self,
+        shard: usize,
+        driver: &mut Driver,
+        thresholds: &[(Cell, u64)],
+    ) -> anyhow::Result<usize> {
+        let Ok(answers) = driver.check_thresholds(&self.counters[shard].namer, thresholds).await? else {
             return Ok(thresholds.len());
         };
-        self.lock_totals().verify_answers(&self.counters, thresholds, &answers);
+        self.lock_totals().verify_answers(&self.counters[shard], thresholds, &answers);
         Ok(0)
     }
 
     /// Returns the number of failed items.
-    async fn send_increments(&self, driver: &mut Driver, amounts: &[(Cell, u64)]) -> anyhow::Result<usize> {
-        let failures = driver.increment_counters(&self.counters.namer, amounts).await?;
+    async fn send_increments(
+        &self,
+        shard: usize,
+        driver: &mut Driver,
+        amounts: &[(Cell, u64)],
+    ) -> anyhow::Result<usize> {
+        let failures = driver.increment_counters(&self.counters[shard].namer, amounts).await?;
         let sampled = amounts.iter().enumerate().filter(|(_, (cell, _))| cell.player.is_multiple_of(SAMPLE_STRIDE));
         let sampled = Vec::from_iter(sampled);
         let totals = &mut *self.lock_totals();
         for (index, &(cell, amount)) in sampled {
             let failure = failures.binary_search_by_key(&index, |failure| failure.index);
             let outcome = failure.map_or(Outcome::Acknowledged, |position| failures[position].outcome);
-            totals.sums.entry(cell.player).or_default()[outcome.get_affected_bounds()]
+            totals.sums.entry((shard, cell.player)).or_default()[outcome.get_affected_bounds()]
                 .iter_mut()
                 .for_each(|sum| *sum += amount);
         }

@@ -10,12 +10,13 @@ use futures::future::try_join_all;
 use indicatif::HumanCount;
 use serde::Serialize;
 
-use super::counters::{Counters, VISIBILITY_POLL_INTERVAL};
+use super::counters::{Counters, VISIBILITY_POLL_INTERVAL, generate_dataset_name};
 use super::driver::Driver;
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::connection::Connection;
 use crate::latency::{Latencies, LatencySummary};
 use crate::model::WrongAnswers;
+use crate::router::Router;
 use crate::workload::NameStyle;
 
 const POSTING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -57,9 +58,10 @@ impl fmt::Display for WaitingReport {
 
 pub async fn measure_waiting_queries(options: &WaitingOptions) -> anyhow::Result<WaitingReport> {
     let cluster = Cluster::read_file(&options.cluster.cluster_file)?;
-    let replica = cluster.get_replica(cluster.list_lanes()[0]);
+    let (replica, router) = (cluster.get_first_replica(), Router::fetch(&cluster, &options.cluster.credentials).await?);
     let connect = || Connection::connect_pinned(replica, &options.cluster.credentials);
-    let counters = Arc::new(Counters::new(options.queries, NameStyle::Numeric));
+    let counters =
+        Arc::new(Counters::new(generate_dataset_name(&router, replica.shard), options.queries, NameStyle::Numeric));
     let mut writer = [Driver::Batches(connect().await?)];
     counters.load_values(&mut writer, &mut []).await?;
     let connections = try_join_all((0..options.connections).map(async |_| connect().await.map(Arc::new))).await?;

@@ -174,6 +174,11 @@ impl KeyNamer {
         self.name_cell(cell, buffer).0
     }
 
+    pub fn format_series_key<'a>(&self, kind: SeriesKind, number: u64, buffer: &'a mut UpdateBuffer) -> &'a [u8] {
+        self.write_series_key(kind, number, &mut buffer.key);
+        &buffer.key
+    }
+
     /// Returns the key of `cell`, followed by its member if it is in the leaderboard.
     pub fn describe_cell(&self, cell: Cell) -> String {
         let mut buffer = UpdateBuffer::default();

@@ -40,7 +40,7 @@ pub struct Dataset {
     #[arg(long = "dataset", default_value = "player", value_parser = parse_dataset_name)]
     pub name: String,
     /// The number of keys: 10/30 are tallies, 14/30 counters and 6/30 maxes. The leaderboard has 1/30 as many members
-    #[arg(long = "keys", default_value_t = 300_000, value_parser = clap::value_parser!(u64).range(1_000..=200_000_000))]
+    #[arg(long = "keys", default_value_t = 300_000, value_parser = clap::value_parser!(u64).range(1_000..=1_000_000_000))]
     pub key_count: u64,
     /// The form of a player's name
     #[arg(long, value_enum, default_value = "numeric")]
@@ -110,7 +110,7 @@ pub struct WorkloadOptions {
     /// Thresholds, and at most as many rounds, to observe per second at every replica [default: 100, less in long runs]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000))]
     pub probe_rate: Option<u64>,
-    /// Consumers of each feed, one per shard
+    /// Consumers of each feed in each shard
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(..=256))]
     pub feed_consumers: u32,
 }

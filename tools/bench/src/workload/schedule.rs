@@ -15,11 +15,11 @@ const MAX_INCREMENT: u64 = 4;
 /// A score is the elapsed time in milliseconds plus a random part below this, so most scores raise their key.
 const SCORE_SPREAD: u64 = 1_000;
 
-/// The updates and queries that are submitted to one replica.
+/// The updates and queries that are submitted to one replica of each shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lane {
     pub region: usize,
-    /// The index of the replica within its region.
+    /// The index of the replica within its region and shard.
     pub index: usize,
 }
 

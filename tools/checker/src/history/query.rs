@@ -162,3 +162,21 @@ pub struct FeedEvent {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<u32>,
 }
+
+impl Request {
+    /// Returns `None` for a compound condition and for a feed.
+    pub fn get_single_key(&self) -> Option<&str> {
+        match self {
+            Request::Condition(Condition::Threshold { key, .. })
+            | Request::Progress { key, .. }
+            | Request::Standings { key, .. }
+            | Request::Filled { key }
+            | Request::Disputed { key }
+            | Request::Outcome { key }
+            | Request::Final { key, .. }
+            | Request::Rank { key, .. }
+            | Request::Conflicts { key } => Some(key),
+            Request::Condition(_) | Request::Feed { .. } => None,
+        }
+    }
+}

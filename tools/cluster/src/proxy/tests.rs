@@ -37,6 +37,7 @@ impl Fixture {
         let manifest = watch::Sender::new(Arc::new(Manifest {
             version: FormatVersion,
             replicas: replicas.into(),
+            cluster_ids: Vec::new(),
             control_address: address,
             ca_file: None,
             token_file: None,

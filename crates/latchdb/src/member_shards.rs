@@ -1,0 +1,70 @@
+//! Finds the shard of each replica that a `latchdb replica` action names.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use latchdb_command::admin::{MemberDefinition, MemberStatus};
+use latchdb_command::shards::ShardMap;
+use latchdb_server::Topology;
+
+use crate::shards::{ShardResults, Shards};
+
+fn fetch_members(shards: &Shards<'_>) -> ShardResults<Vec<MemberStatus>> {
+    shards.run_on_all(|_, connection| Ok(connection.get_status()?.members))
+}
+
+/// Groups `names` by their shard. That is `None` for a name that no shard lists, such as that of a removed replica.
+pub fn divide_names(shards: &Shards<'_>, names: &[String]) -> BTreeMap<Option<usize>, Vec<String>> {
+    if let [index] = shards.list_selected()[..] {
+        return BTreeMap::from([(Some(index), names.to_vec())]);
+    }
+    let mut indexes =
+        BTreeMap::from_iter(shards.get_replicas().iter().map(|replica| (replica.name.clone(), replica.shard)));
+    // A replica that has never run may have announced no address.
+    if !names.iter().all(|name| indexes.contains_key(name)) {
+        for (index, members) in fetch_members(shards).values {
+            indexes.extend(members.into_iter().map(|member| (member.name, index)));
+        }
+    }
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    names.iter().for_each(|name| groups.entry(indexes.get(name).copied()).or_default().push(name.clone()));
+    groups
+}
+
+/// Returns the part of `topology` that belongs to each shard. A replica without `shard` gets `default_index`, that of
+/// `--shard`, or else the choice of `Topology::assign_shards`.
+pub fn divide_topology(
+    shards: &Shards<'_>,
+    mut topology: Topology,
+    default_index: Option<usize>,
+) -> anyhow::Result<BTreeMap<usize, Topology>> {
+    let mut members_by_shard = vec![Vec::new(); shards.get_map().map_or(1, ShardMap::get_shard_count)];
+    if members_by_shard.len() > 1 {
+        topology.validate()?;
+        topology
+            .replicas
+            .iter_mut()
+            .for_each(|replica| replica.shard = replica.shard.or(default_index).or(shards.arguments.shard));
+        if topology.replicas.iter().any(|replica| replica.shard.is_none()) {
+            let convert_member = |MemberStatus { name, region, failure_group, .. }| MemberDefinition {
+                name,
+                region,
+                failure_group,
+                peer_address: String::new(),
+            };
+            for (index, members) in
+                fetch_members(shards).require_success().context("give each replica in --topology its `shard`")?
+            {
+                members_by_shard[index] = members.into_iter().map(convert_member).collect();
+            }
+        }
+    }
+    topology.assign_shards(members_by_shard)?;
+    let mut parts = BTreeMap::new();
+    for replica in std::mem::take(&mut topology.replicas) {
+        let (name, index) = (&replica.name, replica.shard.unwrap_or(0));
+        ensure!(shards.list_selected().contains(&index), "replica {name:?} has shard = {index}, which is not --shard");
+        parts.entry(index).or_insert_with(|| topology.clone()).replicas.push(replica);
+    }
+    Ok(parts)
+}
