@@ -21,6 +21,8 @@ The question of when the longer check must fail led to this bug, which no schedu
 - **Cause:** its empty log passed the second check. No member had seen the two unreachable while both were members, so none had an exposed pair.
 - **Fix:** a witness that loses its log before its second report gets a loss record. Its report counts only once it has answered for its earlier processes.
 - **Test:** `repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check`.
+- **Cost:** the alarm also follows if the removed replica had really stopped, which no member can know. Four `Removal` rounds among about 30,000 seeds lost a disk in that interval.
+  The simulator now accepts this one kind of loss record, if it names the removed replica and a disk that the round has lost.
 
 ## Seed 60012369: a mirror took an old report for proof of its own rollback
 

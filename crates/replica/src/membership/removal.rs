@@ -168,7 +168,9 @@ impl Removals {
                 continue;
             }
             if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
-                if removal.can_confirm && !self.loss_tracker.has_reported_losses(state, source) {
+                if (removal.can_confirm || removal.phase == Phase::FirstCheck)
+                    && !self.loss_tracker.has_reported_losses(state, source)
+                {
                     continue;
                 }
                 let member_count = state.get_catalog().get_members().len();

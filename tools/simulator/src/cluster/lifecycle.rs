@@ -64,6 +64,7 @@ impl Cluster {
                 process: None,
                 recent_messages: VecDeque::new(),
                 is_host_up: false,
+                last_disk_loss_time: None,
                 is_lost: false,
                 is_removal_requested: false,
                 is_removed: false,
