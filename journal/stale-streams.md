@@ -38,5 +38,4 @@ loss, and is refused for good. A join keeps it, as it keeps any lost position.
 
 - A batch from before the activation of wire version 6 marks nothing.
 - A session that saw the lost `Close` is refused even if the lossy one has kept every batch.
-- A stream has one mark. If a second pair of disks is lost before any checkpoint has the first lossy `Close`, a token from between the two losses
-  can imply updates that only the second one lost.
+- One bit could not show a second loss. A [fingerprint](bugs/second_loss_hides_behind_retirement.md) has since replaced it.

@@ -1,11 +1,12 @@
-# A session names a recovery dependency that never arrives
+# A session named a recovery dependency that never arrived
 
-**Open.** At `cb56c9b6`, `latchdb-simulator --seed 1000016098` fails with `session_not_served`. No answer is wrong, but one session is still
-not covered by replica 0 after 130 s.
-
-The schedule destroys two failure groups of an ordinary region, later wipes two disks, and then damages cold files amid other faults. Early in
-that last round, replica 6 issues tokens that name a recovery dependency of the region with the destroyed groups. That position is the only one of the
-session's token that replica 0 does not cover, and its table has no such stream.
-
-**Unverified guess.** Replica 6 added the dependency, and lost it with its checkpoint before any peer had adopted it. No replica can supply a
-recovery dependency by replay, so nothing would bring it back. No fix has been tried, and the bug has no script yet.
+- **Found by** the simulator, as seed 1000016098 at `cb56c9b6` (`session_not_served`).
+- **Sequence:** long after a loss in another region, a replica lost its checkpoint. It took the keys from a state delta, and replayed the streams of that region. On their lossy
+  `Close` records it added a recovery dependency, and issued tokens that named it. It lost its checkpoint again before a peer had adopted that.
+- **Cause:** a frontier omits retired streams, so the replica could not tell whether the source of its keys had preceded the loss. It assumed so for every `Close` on which its log had a vote.
+  The first guess, that the dependency was lost with a checkpoint, was right, but missed that it should never have existed.
+- **Fix (version 6):** a source from before the loss names a lost or a [stale](../stale-streams.md) position, and only that adds a dependency. If one is then lost, so are the updates that
+  its sessions may have read, and they must end anyway.
+- **Test:** `replayed_loss_adds_a_recovery_dependency_only_if_the_state_delta_precedes_it`. The seed no longer replays. Five attempts at a scripted sequence failed, because the replica
+  adopted that region from a state delta instead of replaying it, or took no state delta.
+- **Limit:** a retirement from before the activation of version 6 shows no loss. Only the dependency that a forced promise names covers that case.

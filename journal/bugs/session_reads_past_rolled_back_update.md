@@ -27,5 +27,5 @@ Two holders that have not restarted know every committed batch. Any other quorum
 
 The first idea was to mark the stream, as in the third option. Marking the `Close` leaves the tokens of all other streams as they were, and also says which lengths to keep.
 
-**Limit.** A token can imply the lost batch through a retirement, if the retiring batch survives on a third disk while every record of the first `Close` is lost.
+**Since [fixed](second_loss_hides_behind_retirement.md):** a token could imply the lost batch through a retirement, if the retiring batch survives on a third disk while every record of the first `Close` is lost.
 That takes a retiring stream with a holder that has applied that `Close` and has not stored it. The same condition allows a [second `Close`](second_close_after_three_disk_losses.md).

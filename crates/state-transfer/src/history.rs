@@ -68,6 +68,10 @@ impl EpochHistory {
             let is_lost = |&(stream, sequence): &_| table.is_lost_position(stream, sequence);
             self.samples.retain(|sample| !sample.visible.get_positions().iter().any(is_lost));
         }
+        // A merge of two other states can cover an earlier sample of this one, and yet have lower counter columns.
+        for dependency in table.list_active_streams().filter(|state| state.is_merge_dependency()) {
+            self.samples.retain(|sample| sample.visible.get_sequence(dependency.descriptor.stream) > 0);
+        }
         let is_due = self.samples.last().is_none_or(|last| last.get_age(host.get_time()) >= SAMPLE_INTERVAL);
         if is_due && self.sampled_version != host.get_table().get_version() {
             self.take_sample(host);

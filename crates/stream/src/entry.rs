@@ -107,8 +107,19 @@ pub struct Control {
     /// Streams that count from this batch on, and inherit its timestamp and watermarks.
     pub admitted: Vec<Descriptor>,
     /// Closed streams of the same region that must be applied before this batch. A frontier that includes this batch
-    /// implies them, so it omits them. Since wire version 6, a stream that is intact at the origin appears twice in a row.
+    /// implies them, so it omits them. Since wire version 6, each appears twice in a row, and its fingerprint follows.
     pub retired: Vec<StreamId>,
+}
+
+impl Control {
+    /// Returns each stream of `retired`, with the fingerprint that it had at the origin.
+    pub fn list_retirements(&self) -> impl Iterator<Item = (StreamId, Option<u64>)> {
+        let mut items = self.retired.iter().copied().peekable();
+        std::iter::from_fn(move || {
+            let stream = items.next()?;
+            Some((stream, items.next_if_eq(&stream).and_then(|_| Some(items.next()?.0))))
+        })
+    }
 }
 
 /// The last entry of a stream, at sequence `length + 1`.

@@ -21,6 +21,7 @@ pub use self::forgotten::StreamIdSet;
 pub(crate) use self::frontiers::FORGOTTEN_SEQUENCE;
 pub use self::frontiers::{get_close_alias, get_urgent_alias};
 pub use self::merging::{RegionReport, RegionState, RegionSurvey};
+pub use self::retirement::RETIREMENT_FINGERPRINT_WIRE_VERSION;
 pub use self::state::{StreamState, are_valid_streams};
 use crate::counted::CountedStreams;
 use crate::entry::{Batch, Close, Descriptor, Entry};
@@ -143,7 +144,7 @@ impl StreamTable {
     /// Returns a stream that must be applied through its `Close` before `entry`.
     pub fn find_missing_dependency(&self, entry: &Entry) -> Option<StreamId> {
         let Entry::Batch(Batch { control: Some(control), .. }) = entry else { return None };
-        control.retired.iter().copied().find(|&stream| !self.is_closed(stream))
+        control.list_retirements().map(|(stream, _)| stream).find(|&stream| !self.is_closed(stream))
     }
 
     /// Applies the next entry of its stream. Call `refresh_watermarks` after a run of entries.
@@ -188,7 +189,7 @@ impl StreamTable {
                     self.streams[index].admissions.push((admitted.stream, bounds));
                 }
             }
-            self.apply_retirements(index, batch.sequence, &control.retired);
+            self.apply_retirements(index, batch.sequence, control);
         }
         let state = &mut self.streams[index];
         assert!(state.close.is_none(), "batch {} follows the close of {:?}", batch.sequence, state.descriptor);

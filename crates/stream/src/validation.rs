@@ -42,7 +42,7 @@ impl Membership {
             && descriptor.map(|descriptor| descriptor.stream) == (batch.sequence == 1).then_some(batch.stream)
             && batch.control.iter().all(|control| {
                 descriptor.iter().chain(&control.admitted).all(|descriptor| self.is_valid_descriptor(descriptor))
-                    && control.retired.iter().all(|&stream| self.is_valid_stream(stream))
+                    && control.list_retirements().all(|(stream, _)| self.is_valid_stream(stream))
             })
     }
 

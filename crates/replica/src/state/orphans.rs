@@ -3,7 +3,7 @@
 //! No key can be taken back, so this replica adds a recovery dependency to its table, and every peer joins those keys.
 
 use latchdb_command::{Frontier, RegionSet};
-use latchdb_stream::Close;
+use latchdb_stream::{Close, RETIREMENT_FINGERPRINT_WIRE_VERSION};
 
 use super::ReplicatedState;
 
@@ -32,12 +32,16 @@ impl ReplicatedState {
         let table = self.replicator.get_table();
         let previous_count = std::mem::replace(&mut self.orphans.lossy_close_count, table.list_lossy_closes().count());
         let positions = self.unapplied_positions.get_positions().iter().copied();
-        let lost = positions.filter(|&(stream, sequence)| table.is_lost_position(stream, sequence));
-        // A replica that replays a `Close` on which it has not voted has only keys from after that loss.
+        let lost = positions.filter(|&(stream, sequence)| {
+            table.is_lost_position(stream, sequence) || table.is_stale_position(stream, sequence)
+        });
+        // Without fingerprints, no position shows the loss of a stream that it implies. A replica that replays a `Close` on which
+        // it has not voted has only keys from after that loss.
+        let may_imply_loss = !is_adopted && self.get_wire_version() < RETIREMENT_FINGERPRINT_WIRE_VERSION;
         let is_new = |close: &&Close| {
             close.descriptor.is_placeholder() || self.replicator.get_held_streams().is_fenced(close.descriptor.stream)
         };
-        let closed = table.list_lossy_closes().skip(previous_count).filter(|close| !is_adopted && is_new(close));
+        let closed = table.list_lossy_closes().skip(previous_count).filter(|close| may_imply_loss && is_new(close));
         let streams = lost.map(|(stream, _)| stream).chain(closed.map(|close| close.descriptor.stream));
         let regions: RegionSet = streams.map(|stream| self.get_membership().get_stream_region(stream)).collect();
         self.orphans.orphaned_regions =
@@ -69,5 +73,75 @@ impl ReplicatedState {
         }
         let frontiers = self.catalog.list_deferred_frontiers().chain([&self.unapplied_positions]);
         self.replicator.set_awaited_streams(frontiers.flat_map(Frontier::list_streams).collect());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::admin::MemberDefinition;
+    use latchdb_command::{ClusterId, ReplicaId, StreamId};
+    use latchdb_replication::ReplicatorOptions;
+    use latchdb_stream::{BatchContent, Descriptor, Entry, LogId, OwnStream, StreamState, StreamTable};
+
+    use super::*;
+    use crate::catalog::{Catalog, CatalogChange};
+    use crate::{Genesis, WireVersions};
+
+    fn build_state() -> ReplicatedState {
+        let define_member = |index| MemberDefinition {
+            name: format!("eu-{index}"),
+            region: "eu".to_owned(),
+            failure_group: format!("group-{index}"),
+            peer_address: format!("eu-{index}.invalid:1"),
+        };
+        let members = Vec::from_iter((0..3).map(define_member));
+        let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema: String::new(), shard: None };
+        let (mut catalog, membership, mut store) = Catalog::load_genesis(&genesis).unwrap();
+        catalog.apply_change(CatalogChange::ActivateWireVersion(RETIREMENT_FINGERPRINT_WIRE_VERSION), &mut store);
+        let options = ReplicatorOptions {
+            replica: ReplicaId(2),
+            membership,
+            initial_region_count: 1,
+            may_vote_on_genesis: false,
+            log_id: LogId::UNKNOWN,
+            settings: Default::default(),
+            seed: [0; 32],
+            wall_clock: 0,
+        };
+        ReplicatedState::new(options, catalog, store, genesis, WireVersions::SUPPORTED, 1, 0)
+    }
+
+    /// Installs the keys of a source that has retired a stream with `source_close`. Then replays the loss of that stream, and
+    /// the batch that has retired it. Returns whether that adds a recovery dependency.
+    fn replay_loss_after_state_delta(source_close: Close) -> bool {
+        let (mut state, lost) = (build_state(), source_close.descriptor.stream);
+        let membership = state.get_membership().clone();
+        let mut source = StreamTable::new(&membership, 1);
+        source.apply_entry(&Entry::Close(source_close.into()), &membership);
+        let genesis = membership.get_genesis_descriptor(state.get_region());
+        let mut own = OwnStream::new(
+            Descriptor { stream: StreamId::new(ReplicaId(0), 8), generation: 2, ..genesis },
+            &membership,
+        );
+        own.retire_closed_streams(&source, RETIREMENT_FINGERPRINT_WIRE_VERSION);
+        let retirement = Entry::Batch(own.append_batch(&source, BatchContent::default()).clone());
+        source.apply_entry(&retirement, &membership);
+
+        state.cover_positions(&source.get_session_frontier());
+        for entry in [Entry::Close(Close::new_lost_stream(lost).into()), retirement] {
+            state.load_remote_entry(entry);
+            state.apply_entries(false);
+            state.run_loss_timers();
+        }
+        assert!(state.get_table().dominates(&source.get_frontier()));
+        state.get_table().get_streams().iter().any(StreamState::is_recovery_dependency)
+    }
+
+    /// The first case is that of seed 1000016098 at `cb56c9b6`.
+    #[test]
+    fn replayed_loss_adds_a_recovery_dependency_only_if_the_state_delta_precedes_it() {
+        let close = Close::new_lost_stream(StreamId::new(ReplicaId(0), 7));
+        assert!(!replay_loss_after_state_delta(close.clone()));
+        assert!(replay_loss_after_state_delta(Close { loss: None, ..close }));
     }
 }

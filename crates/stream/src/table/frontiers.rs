@@ -69,11 +69,10 @@ impl StreamTable {
 
     /// Whether `sequence`, from a session frontier, precedes a loss and implies a retired stream that this loss has affected.
     pub fn is_stale_position(&self, stream: StreamId, sequence: u64) -> bool {
-        !self.lossy_indexes.is_empty()
-            && self.resolve_stream(stream).is_some_and(|state| {
-                state.first_stale_sequence.is_some_and(|first| sequence >= first)
-                    && stream != get_stale_alias(state.descriptor.stream)
-            })
+        self.resolve_stream(stream).is_some_and(|state| {
+            state.first_stale_sequence.is_some_and(|first| sequence >= first)
+                && stream != get_stale_alias(state.descriptor.stream)
+        })
     }
 
     /// Whether `sequence`, from a session frontier, is that of a batch beyond an unverified `Close`, which only an undetected
@@ -107,19 +106,19 @@ impl StreamTable {
 
     /// Returns the frontier for a session token. A lossy or unverified `Close` may have the sequence of a lost batch that
     /// some session has seen, so it appears under an alias instead. So does a stale stream.
+    ///
+    /// A stale stream cannot become stale again, so the streams that it has retired appear too.
     pub fn get_session_frontier(&self) -> Frontier {
-        let get_position = |state: &StreamState| match &state.close {
-            Some(close) if close.loss.is_some() => (get_close_alias(state.descriptor.stream), 1),
-            _ if state.first_stale_sequence.is_some() => (get_stale_alias(state.descriptor.stream), state.sequence),
-            _ => (state.descriptor.stream, state.sequence),
-        };
         let list_positions = |state: &StreamState| {
-            let (id, sequence) = get_position(state);
-            let unverified = state.close.as_ref().filter(|close| close.is_unverified);
-            let close_position = unverified.map(|close| (get_close_alias(close.descriptor.stream), 1));
-            close_position.into_iter().chain([(id, unverified.map_or(sequence, |close| close.length))])
+            let stream = state.descriptor.stream;
+            let id = if state.first_stale_sequence.is_some() { get_stale_alias(stream) } else { stream };
+            let aliased = state.close.as_ref().filter(|close| close.is_unverified || close.loss.is_some());
+            let close_position = aliased.map(|_| (get_close_alias(stream), 1));
+            close_position.into_iter().chain([(id, aliased.map_or(state.sequence, |close| close.length))])
         };
-        self.list_active_streams().flat_map(list_positions).collect()
+        let affected = self.collect_affected_streams(self.list_active_streams().filter(|state| !state.is_intact()));
+        let intact = self.list_active_streams().filter(|state| state.is_intact());
+        intact.chain(affected.into_values()).flat_map(list_positions).collect()
     }
 
     /// Returns the position of every stream that is not forgotten.

@@ -106,13 +106,10 @@ impl RegionState {
             })
     }
 
-    /// Lowers the positions of `frontier` that this state has not applied. A state with a merge dependency may have
-    /// greater columns than another with the same batches, so all positions of its region are then dropped.
+    /// Lowers the positions of `frontier` that this state has not applied.
     pub fn limit_frontier(&self, frontier: &Frontier, is_in_region: impl Fn(StreamId) -> bool) -> Frontier {
-        let has_merge_dependency = self.states.iter().any(StreamState::is_merge_dependency);
         let limit_position = |&(stream, sequence): &Position| {
-            let limit = if has_merge_dependency { 0 } else { self.get_sequence(stream) };
-            (stream, if is_in_region(stream) { sequence.min(limit) } else { sequence })
+            (stream, if is_in_region(stream) { sequence.min(self.get_sequence(stream)) } else { sequence })
         };
         frontier.get_positions().iter().map(limit_position).collect()
     }

@@ -5,13 +5,21 @@
 //! loss than they do now. A batch from before the loss that retires a stale stream makes its own stream stale too.
 //!
 //! Later tokens name a stale stream under an alias, so a stale position under the stream's own ID is never covered.
+//!
+//! The batch records a **fingerprint** of each stream that it retires. That also reveals a second loss in the same streams, and
+//! a shorter `Close` after an undetected rollback.
+
+use std::collections::BTreeMap;
 
 use latchdb_command::{RegionId, StreamId};
 
 use super::{StreamState, StreamTable};
+use crate::entry::Control;
 
-/// The wire version since which `Control::retired` repeats an intact stream.
-const REPEATED_RETIREMENT_WIRE_VERSION: u16 = 6;
+/// The wire version since which `Control::retired` has fingerprints.
+pub const RETIREMENT_FINGERPRINT_WIRE_VERSION: u16 = 6;
+/// The low bits of a fingerprint are the length of its stream, and the others are `compute_loss_hash`.
+const FINGERPRINT_LENGTH_BITS: u32 = 40;
 
 impl StreamState {
     /// Whether this stream has no lossy `Close`, and is not stale.
@@ -24,23 +32,58 @@ impl StreamTable {
     /// Returns `Control::retired` for the next batch of a stream of `region`.
     pub(crate) fn list_due_retirements(&self, region: RegionId, wire_version: u16) -> Vec<StreamId> {
         let closed = self.list_active_streams().filter(|state| state.region == region && state.close.is_some());
-        let can_repeat_streams = wire_version >= REPEATED_RETIREMENT_WIRE_VERSION;
-        let repeat_stream = |state: &StreamState| {
-            std::iter::repeat_n(state.descriptor.stream, if can_repeat_streams && state.is_intact() { 2 } else { 1 })
+        let item_count = if wire_version >= RETIREMENT_FINGERPRINT_WIRE_VERSION { 3 } else { 1 };
+        let encode_retirement = |state: &StreamState| {
+            let fingerprint = self.compute_loss_hash(state) << FINGERPRINT_LENGTH_BITS | state.get_batch_count();
+            [state.descriptor.stream, state.descriptor.stream, StreamId(fingerprint)].into_iter().take(item_count)
         };
         // Two replicas with different recovery dependencies must be able to apply each other's batches.
-        closed.filter(|state| !state.is_recovery_dependency()).flat_map(repeat_stream).collect()
+        closed.filter(|state| !state.is_recovery_dependency()).flat_map(encode_retirement).collect()
+    }
+
+    /// Returns `roots`, and every stream that a stale one of the result has retired.
+    pub(super) fn collect_affected_streams<'a>(
+        &'a self,
+        roots: impl IntoIterator<Item = &'a StreamState>,
+    ) -> BTreeMap<StreamId, &'a StreamState> {
+        let (mut visited, mut pending) = (BTreeMap::new(), Vec::from_iter(roots));
+        while let Some(state) = pending.pop() {
+            if visited.insert(state.descriptor.stream, state).is_none() && state.first_stale_sequence.is_some() {
+                pending.extend(state.retirements.iter().filter_map(|&(_, retired)| self.get_stream(retired)));
+            }
+        }
+        visited
+    }
+
+    /// Returns 0 for an intact stream. Otherwise the result changes with any further loss in the streams that it implies.
+    fn compute_loss_hash(&self, state: &StreamState) -> u64 {
+        if state.is_intact() {
+            return 0;
+        }
+        let mut hasher = crc32fast::Hasher::new();
+        // An intact stream may be forgotten at another replica.
+        for (stream, state) in self.collect_affected_streams([state]).iter().filter(|(_, state)| !state.is_intact()) {
+            hasher.update([stream.0, state.sequence].map(u64::to_le_bytes).as_flattened());
+        }
+        (u64::from(hasher.finalize()) % (1 << (u64::BITS - FINGERPRINT_LENGTH_BITS))).max(1)
+    }
+
+    /// Whether the closed `stream` implies less here than it did where it had `fingerprint`.
+    fn has_loss_since(&self, stream: StreamId, fingerprint: u64) -> bool {
+        let state = self.get_stream(stream);
+        let length = state.map(StreamState::get_batch_count).or_else(|| self.find_unverified_length(stream));
+        let loss_hash = state.map_or(0, |state| self.compute_loss_hash(state));
+        length.is_some_and(|length| length < fingerprint % (1 << FINGERPRINT_LENGTH_BITS))
+            || (loss_hash != 0 && loss_hash != fingerprint >> FINGERPRINT_LENGTH_BITS)
     }
 
     /// Applies `Control::retired` of the batch at `sequence` of the stream at `index`.
-    pub(super) fn apply_retirements(&mut self, index: usize, sequence: u64, retired_streams: &[StreamId]) {
-        for occurrences in retired_streams.chunk_by(StreamId::eq) {
-            let (retired, was_intact) = (occurrences[0], occurrences.len() > 1);
-            // A forgotten stream is intact.
-            let Some(&retired_index) = self.indexes.get(&retired) else { continue };
-            if was_intact && !self.streams[retired_index].is_intact() {
+    pub(super) fn apply_retirements(&mut self, index: usize, sequence: u64, control: &Control) {
+        for (retired, fingerprint) in control.list_retirements() {
+            if fingerprint.is_some_and(|fingerprint| self.has_loss_since(retired, fingerprint)) {
                 self.streams[index].first_stale_sequence.get_or_insert(sequence);
             }
+            let Some(&retired_index) = self.indexes.get(&retired) else { continue };
             self.streams[index].retirements.push((sequence, retired));
             self.retirement_counts[retired_index] += 1;
             self.active.remove(&retired);
@@ -51,7 +94,7 @@ impl StreamTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entry::{Close, Descriptor, Entry, Loss};
+    use crate::entry::{Batch, Close, Descriptor, Entry, Loss};
     use crate::membership::Membership;
     use crate::origin::{BatchContent, OwnStream};
     use crate::table::get_urgent_alias;
@@ -123,6 +166,58 @@ mod tests {
         let adopter = survivor.build_peer_table(&membership, survivor.get_streams());
         assert!(covers_token(&adopter, &survivor) && covers_token(&adopter, &earlier_survivor));
         assert!(!covers_token(&adopter, &original));
+    }
+
+    /// Returns a table that has `batch_count` batches of the first stream, and then its `Close`.
+    fn build_shortened_table(batch_count: u64, loss: Option<Loss>) -> StreamTable {
+        let (membership, descriptor) = (build_membership(), build_descriptor(1));
+        let (mut table, mut own) = (StreamTable::new(&membership, 1), OwnStream::new(descriptor, &membership));
+        let first = own.append_batch(&table, BatchContent::default()).clone();
+        for sequence in 1..=batch_count {
+            let control = first.control.clone().filter(|_| sequence == 1);
+            table.apply_entry(&Entry::Batch(Batch { sequence, control, ..first.clone() }), &membership);
+        }
+        let Entry::Close(mut close) = build_close(descriptor, batch_count, loss) else { unreachable!() };
+        close.is_unverified = loss.is_none();
+        table.apply_entry(&Entry::Close(close), &membership);
+        table
+    }
+
+    /// Appends a stream of one batch, which retires the closed streams of `tables[0]`, to each of `tables`.
+    fn append_stream(tables: &mut [StreamTable], generation: u64) {
+        let descriptor = build_descriptor(generation);
+        for entry in [build_batch(&tables[0], descriptor, 6), build_close(descriptor, 1, None)] {
+            tables.iter_mut().for_each(|table| _ = table.apply_entry(&entry, &build_membership()));
+        }
+    }
+
+    /// Asserts that only `tables[0]` covers its own token, before and after each of two further retirements.
+    fn assert_token_is_refused(tables: &mut [StreamTable]) {
+        for generation in 5..8 {
+            assert!(tables.iter().all(|table| covers_token(table, table)), "before generation {generation}");
+            assert!(!covers_token(&tables[1], &tables[0]), "before generation {generation}");
+            append_stream(tables, generation);
+        }
+    }
+
+    #[test]
+    fn token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_it_implies() {
+        assert_token_is_refused(&mut [2, 1].map(|batch_count| build_shortened_table(batch_count, None)));
+    }
+
+    #[test]
+    fn token_from_between_two_losses_is_refused_if_the_second_shortens_a_lossy_stream() {
+        assert_token_is_refused(
+            &mut [2, 1].map(|batch_count| build_shortened_table(batch_count, Some(Loss::Detected))),
+        );
+    }
+
+    #[test]
+    fn token_from_between_two_losses_is_refused_although_the_first_has_made_its_stream_stale() {
+        let histories = [(3, None), (2, Some(Loss::Detected)), (1, Some(Loss::Detected))];
+        let mut tables = histories.map(|(batch_count, loss)| build_shortened_table(batch_count, loss));
+        (2..4).for_each(|generation| append_stream(&mut tables, generation));
+        assert_token_is_refused(&mut tables[1..]);
     }
 
     /// Such a batch does not tell whether it was written before or after the loss.

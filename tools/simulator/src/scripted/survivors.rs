@@ -27,6 +27,10 @@ fn has_lost_stream(script: &Script, node: NodeIndex) -> bool {
     get_table(script, node).list_lossy_closes().any(|close| close.descriptor.is_placeholder())
 }
 
+fn has_merge_dependency(script: &Script, node: NodeIndex) -> bool {
+    get_table(script, node).get_streams().iter().any(StreamState::is_merge_dependency)
+}
+
 fn lose_disks(script: &mut Script, nodes: &[NodeIndex]) {
     stop_nodes(script, nodes);
     script.cluster.suspend_region_checks(script.cluster.get_region(nodes[0]), true);
@@ -113,7 +117,9 @@ fn has_unknown_dependency(script: &Script, node: NodeIndex) -> bool {
     held.list_streams().any(|stream| {
         let logged =
             held.list_batches(stream, 1..=u64::MAX).zip(1..).take_while(|(batch, index)| batch.sequence == *index);
-        logged.filter_map(|(batch, _)| batch.control.as_ref()).any(|control| control.retired.iter().any(is_unknown))
+        logged
+            .filter_map(|(batch, _)| batch.control.as_ref())
+            .any(|control| control.list_retirements().any(|(retired, _)| is_unknown(&retired)))
     })
 }
 
@@ -447,10 +453,22 @@ fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
 }
 
 #[test]
+fn adopter_of_the_first_merge_gets_the_greater_column_from_the_third_survivor() {
+    check_merge_of_three_states(500, |script| {
+        let has_merged = (0..30_000).any(|_| {
+            script.run_for(MILLISECOND);
+            has_merge_dependency(script, 0)
+        });
+        assert!(has_merged, "node 0 has not merged both other states within 30 s");
+        script.cut(&[0], &[1]);
+        script.wait_until(|script| has_merge_dependency(script, 1));
+        script.heal(&[0], &[1]);
+    });
+}
+
+#[test]
 fn merge_dependency_outlasts_a_crash_during_the_merge_that_relies_on_it() {
     check_merge_of_three_states(8_000, |script| {
-        let has_merge_dependency =
-            |script: &Script, node| get_table(script, node).get_streams().iter().any(StreamState::is_merge_dependency);
         script.wait_until(|script| has_merge_dependency(script, 2));
         let has_merged = (0..3_000).any(|_| {
             script.run_for(10 * MILLISECOND);
