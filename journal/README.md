@@ -127,6 +127,7 @@ A file in this directory records one design decision: the problem, each option w
 - [merge_never_starts_after_addition](bugs/merge_never_starts_after_addition.md)
 - [merge_surveys_nonexistent_region](bugs/merge_surveys_nonexistent_region.md)
 - [merge_waits_for_unpaused_members](bugs/merge_waits_for_unpaused_members.md)
+- [merged_state_misses_greater_column](bugs/merged_state_misses_greater_column.md)
 - [missed_removal_raises_logs_lost](bugs/missed_removal_raises_logs_lost.md)
 - [moving_keyspace_accepts_no_replay](bugs/moving_keyspace_accepts_no_replay.md)
 - [old_disk_raises_logs_lost_for_repaired_disks](bugs/old_disk_raises_logs_lost_for_repaired_disks.md)
@@ -142,6 +143,7 @@ A file in this directory records one design decision: the problem, each option w
 - [restarted_learner_hides_rollback](bugs/restarted_learner_hides_rollback.md)
 - [resumed_removed_replica_raises_logs_lost](bugs/resumed_removed_replica_raises_logs_lost.md)
 - [retired_stream_hides_session_loss](bugs/retired_stream_hides_session_loss.md)
+- [second_loss_hides_behind_retirement](bugs/second_loss_hides_behind_retirement.md)
 - [rollback_after_shutdown_record_seals_round_again](bugs/rollback_after_shutdown_record_seals_round_again.md)
 - [rollback_repeats_accepted_loss_alarm](bugs/rollback_repeats_accepted_loss_alarm.md)
 - [rolled_back_pair_raises_no_alarm](bugs/rolled_back_pair_raises_no_alarm.md)
@@ -356,6 +358,7 @@ A file in this directory records one design decision: the problem, each option w
 - [restart_during_delta_reorders_finishers](bugs/restart_during_delta_reorders_finishers.md)
 - [restarts_advance_race_clock](bugs/restarts_advance_race_clock.md)
 - [dark_region_reorders_finishers_of_new_race](bugs/dark_region_reorders_finishers_of_new_race.md)
+- [cut_during_race_addition_reorders_finishers](bugs/cut_during_race_addition_reorders_finishers.md)
 
 </details>
 

@@ -321,6 +321,11 @@ impl Store {
         self.keyspaces.is_schema_current
     }
 
+    /// Defers the new updates of those `keyspace_names` that are spanning. Another replica may already have their new races.
+    pub fn set_proposed_races(&mut self, keyspace_names: Vec<String>) {
+        self.keyspaces.proposed_races = keyspace_names;
+    }
+
     pub fn set_schema_current(&mut self, is_current: bool) {
         self.keyspaces.is_schema_current = is_current;
     }

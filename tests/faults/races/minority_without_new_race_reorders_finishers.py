@@ -13,7 +13,7 @@ import itertools
 import time
 
 from fault_steps import IS_CONTROL, PAIR_NAMES, SIX_NAMES, isolate_pair
-from harness import Cluster, Verdict, run_checks
+from harness import Cluster, Verdict, require_equal, run_checks
 from race_order import check_order, send_after
 from resp import Error
 
@@ -22,7 +22,9 @@ NEW_SCHEMA = OLD_SCHEMA + 'triggers.race = { at_least = 2, first = 100, groups =
 
 
 def add_race(cluster: Cluster) -> None:
-    cluster.run_latchdb("schema", "apply", cluster.write_file("new.toml", NEW_SCHEMA), "--backfill", at="eu-2")
+    arguments = "schema", "apply", cluster.write_file("new.toml", NEW_SCHEMA), "--backfill", "--timeout-seconds", 8
+    is_confirmed, output = cluster.try_latchdb(*arguments, at="eu-2")
+    require_equal(is_confirmed or (not IS_CONTROL and "the race is added" in output), True, f"the addition: {output}")
     time.sleep(3)
 
 

@@ -9,6 +9,7 @@ mod first_k;
 mod keyspace_seal;
 mod loss_hold;
 mod mirror_commit;
+mod new_race;
 mod repetitions;
 mod rulings;
 mod spanning_outage;
@@ -40,6 +41,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("spanning_scopes", spanning_scopes::list_scenarios()),
         ("spanning_sessions", spanning_sessions::list_scenarios()),
         ("catalog_home", catalog_home::list_scenarios()),
+        ("new_race", new_race::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios

@@ -22,8 +22,9 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::catalog::genesis::{Genesis, StartError};
-use crate::catalog::proposals::{iter_race_keyspaces, list_proposals};
+use crate::catalog::proposals::{iter_ordinary_race_keyspaces, list_proposals};
 use crate::membership::region_departure::Departure;
+use crate::wire::RACE_ORDER_WIRE_VERSION;
 use crate::wire::encoding::encode_value;
 use crate::wire::version::WireVersions;
 
@@ -83,20 +84,20 @@ pub(crate) enum CatalogChange {
     },
     /// The spanning region decides the later versions. Its members exist only from wire version 6 on.
     SetCatalogHome,
+    /// Every member has synced the races of the earlier changes. Needs `RACE_ORDER_WIRE_VERSION`.
+    ConfirmRaces,
 }
 
 impl CatalogChange {
     /// Whether the change finishes a barrier or needs every member, so that it must not overtake a loss in any region.
     /// A race on an existing keyspace needs every origin of that keyspace, since one that lacks it does not order its finishers.
     pub fn needs_global_finality(&self, schema: &Schema) -> bool {
-        let is_ordinary =
-            |name: &String| schema.find_keyspace(name.as_bytes()).is_some_and(|keyspace| !keyspace.is_spanning());
         let deletes_keys = |change: &SchemaChange| {
             matches!(change, SchemaChange::FinishMove { .. } | SchemaChange::RetireKeyspace { .. })
         };
         match self {
             CatalogChange::Schema(changes) => {
-                changes.iter().any(deletes_keys) || iter_race_keyspaces(changes).any(is_ordinary)
+                changes.iter().any(deletes_keys) || iter_ordinary_race_keyspaces(changes, schema).next().is_some()
             }
             CatalogChange::Void
             | CatalogChange::Activate { .. }
@@ -172,6 +173,8 @@ pub(crate) struct Catalog {
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
     is_restored: bool,
     has_spanning_home: bool,
+    /// The keyspaces with a race that a member may lack, and whose finishers it would then accept in no order.
+    unconfirmed_race_keyspaces: BTreeSet<String>,
     /// 0 until the first `ActivateWireVersion`.
     activated_wire_version: u16,
 }
@@ -259,6 +262,10 @@ impl Catalog {
     /// Whether the changes include `SetCatalogHome`.
     pub fn has_spanning_home(&self) -> bool {
         self.has_spanning_home
+    }
+
+    pub fn get_unconfirmed_race_keyspaces(&self) -> &BTreeSet<String> {
+        &self.unconfirmed_race_keyspaces
     }
 
     /// Returns the encoded size of all changes.
@@ -467,7 +474,14 @@ impl Catalog {
             if change.is_voter_change() { self.trailing_voter_change_count + 1 } else { 0 };
         match &change {
             CatalogChange::Void | CatalogChange::HoldSeals => {}
-            CatalogChange::Schema(changes) => apply_schema_changes(changes, store),
+            CatalogChange::Schema(changes) => {
+                if self.activated_wire_version >= RACE_ORDER_WIRE_VERSION {
+                    let keyspaces = iter_ordinary_race_keyspaces(changes, store.get_schema());
+                    self.unconfirmed_race_keyspaces.extend(keyspaces.cloned());
+                }
+                apply_schema_changes(changes, store)
+            }
+            CatalogChange::ConfirmRaces => self.unconfirmed_race_keyspaces.clear(),
             CatalogChange::Activate { changes, frontier } => {
                 for change in changes {
                     if let SchemaChange::ActivateGroup { trigger, group } = change {

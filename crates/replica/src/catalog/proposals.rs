@@ -1,6 +1,6 @@
 //! The keys that decide catalog versions. The earlier changes select one of a version's two keys, and the other stays empty.
 
-use latchdb_schema::SchemaChange;
+use latchdb_schema::{Schema, SchemaChange};
 use latchdb_store::{CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, Store};
 use latchdb_stream::Scope;
 
@@ -28,11 +28,20 @@ pub(crate) fn resolve_proposals(proposals: &[Vec<u8>]) -> CatalogChange {
 }
 
 /// Yields the keyspace of each race that `changes` add.
-pub(super) fn iter_race_keyspaces(changes: &[SchemaChange]) -> impl Iterator<Item = &String> {
+fn iter_race_keyspaces(changes: &[SchemaChange]) -> impl Iterator<Item = &String> {
     changes.windows(2).filter_map(|pair| match pair {
         [SchemaChange::AddTrigger { keyspace, .. }, SchemaChange::LimitTrigger { .. }] => Some(keyspace),
         _ => None,
     })
+}
+
+/// Yields those keyspaces of `schema` to which `changes` add a race, and whose origins need no admitted stream.
+pub(super) fn iter_ordinary_race_keyspaces<'a>(
+    changes: &'a [SchemaChange],
+    schema: &Schema,
+) -> impl Iterator<Item = &'a String> {
+    iter_race_keyspaces(changes)
+        .filter(|name| schema.find_keyspace(name.as_bytes()).is_some_and(|keyspace| !keyspace.is_spanning()))
 }
 
 /// Returns the version and the keyspace of each race that a proposal for a catalog after `version` adds. The last

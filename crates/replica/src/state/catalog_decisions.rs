@@ -5,7 +5,7 @@ use latchdb_store::find_unknown_name_error;
 use latchdb_stream::Scope;
 
 use super::ReplicatedState;
-use crate::catalog::proposals::{format_version_key, list_proposals, resolve_proposals};
+use crate::catalog::proposals::{format_version_key, list_possible_races, list_proposals, resolve_proposals};
 
 impl ReplicatedState {
     /// Returns the spanning region, if it decides the next catalog version. Once all its streams have ended, and any loss of
@@ -45,6 +45,11 @@ impl ReplicatedState {
         self.find_proposal_timestamp().is_some()
     }
 
+    /// Whether this is a spanning member, and another replica may know the next catalog version as final.
+    pub fn is_deciding_spanning_proposal(&self) -> bool {
+        self.get_membership().is_spanning(self.id) && self.has_catalog_proposal()
+    }
+
     /// Applies the catalog changes that have become final here.
     pub fn learn_final_changes(&mut self) {
         while self
@@ -77,5 +82,8 @@ impl ReplicatedState {
             && !self.has_catalog_proposal();
         self.store.set_schema_current(is_current);
         self.replicator.set_schema_current(is_current);
+        let races =
+            self.is_deciding_spanning_proposal().then(|| list_possible_races(&self.store, self.catalog.get_version()));
+        self.store.set_proposed_races(races.into_iter().flatten().filter_map(|(_, keyspace)| keyspace).collect());
     }
 }

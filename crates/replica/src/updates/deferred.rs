@@ -27,8 +27,8 @@ struct PolledSubRequest {
 
 #[derive(Default)]
 pub(super) struct DeferredSubRequests {
-    /// The sub-requests that wait for admission, for their sender's frontier, for the backfill of a race or for a cold
-    /// key.
+    /// The sub-requests that wait for admission, for their sender's frontier, for the decision or the backfill of
+    /// a race, or for a cold key.
     polled: Vec<PolledSubRequest>,
     /// By scope, the updates to closed keys with their latest close timestamp, oldest sub-request first.
     late: [VecDeque<(SubRequest, Timestamp)>; 2],
@@ -44,7 +44,8 @@ impl DeferredSubRequests {
     pub fn insert_unadmitted_sub_request(&mut self, state: &ReplicatedState, sub_request: SubRequest) {
         let is_behind_sender = sub_request.after.as_ref().is_some_and(|after| !state.get_table().dominates(after));
         let is_incomplete = |admission: &Admission| admission.iter().any(|&(is_admitted, _)| !is_admitted);
-        let may_await_other_change = is_behind_sender || state.get_store().has_race_backfills();
+        let may_await_other_change =
+            is_behind_sender || state.get_store().has_race_backfills() || state.is_deciding_spanning_proposal();
         let blocking_admission =
             Some(get_admission(state)).filter(|admission| is_incomplete(admission) && !may_await_other_change);
         self.polled.push(PolledSubRequest { sub_request, blocking_admission });

@@ -65,6 +65,8 @@ pub struct Keyspaces {
     hasher: NameHasher,
     /// Whether no replica can have a newer schema.
     pub is_schema_current: bool,
+    /// See `Store::set_proposed_races`.
+    pub proposed_races: Vec<String>,
     /// The names of the keyspaces with `is_seal_requested`.
     pub requested_seals: Vec<String>,
 }
@@ -84,6 +86,7 @@ impl Keyspaces {
             resident_indexes: Vec::new(),
             hasher: NameHasher::new(hash_seed),
             is_schema_current: true,
+            proposed_races: Vec::new(),
             requested_seals: Vec::new(),
         };
         keyspaces.add_keyspace(Definition {

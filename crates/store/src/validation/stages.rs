@@ -85,6 +85,11 @@ impl<'a> Preparation<'a> {
                 let message = "key may finish a new race, and this replica is behind the session token: retry, or try another replica";
                 return Err(refuse_update(ReasonCode::Lagging, message));
             }
+            if self.store.keyspaces.proposed_races.contains(&keyspace.definition.name)
+                && keyspace.definition.is_spanning()
+            {
+                return Err(ValidationOutcome::Deferred);
+            }
             if !keyspace.triggers.is_empty() {
                 self.check_race_order(update, &lattice_update, keyspace, target)?;
             }

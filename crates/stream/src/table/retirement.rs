@@ -187,7 +187,7 @@ mod tests {
     fn append_stream(tables: &mut [StreamTable], generation: u64) {
         let descriptor = build_descriptor(generation);
         for entry in [build_batch(&tables[0], descriptor, 6), build_close(descriptor, 1, None)] {
-            tables.iter_mut().for_each(|table| _ = table.apply_entry(&entry, &build_membership()));
+            tables.iter_mut().for_each(|table| table.apply_entry(&entry, &build_membership()));
         }
     }
 

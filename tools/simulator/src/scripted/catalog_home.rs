@@ -4,7 +4,7 @@ use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, Path, ResponseBody, Update, UpdatePacker, UpdateTokens};
 use latchdb_replica::{Settings, encode_initial_catalog};
 
-use super::script::Script;
+use super::script::{Script, TIMEOUT};
 use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_members;
 use crate::spanning_scenario::define_spanning_member;
@@ -14,6 +14,7 @@ const DARK_NODE: NodeIndex = 0;
 const SURVIVING_NODE: NodeIndex = 3;
 const SPANNING_NODES: [NodeIndex; 3] = [9, 10, 11];
 const SCHEMA: &str = "[keyspaces.best]\ntype = 'max'\n";
+const RACE: &str = "triggers.podium = { at_least = 1, first = 3, groups = ['payer'] }";
 const MAX: Operation<'_> = Operation::Max(1);
 
 fn start_cluster() -> Script {
@@ -96,7 +97,7 @@ fn retirement_waits_for_the_cut_site_and_blocks_no_addition() {
 #[test]
 fn race_on_an_ordinary_keyspace_waits_and_the_cut_site_refuses_a_token_of_an_unknown_version() {
     let script = &mut start_outage();
-    let race = build_addition("triggers.podium = { at_least = 1, first = 3, groups = ['payer'] }");
+    let race = build_addition(RACE);
     assert_eq!(script.run_admin_request(SURVIVING_NODE, race).unwrap_err().code, ErrorCode::Unknown);
     script.run_admin_request(SURVIVING_NODE, build_addition("[keyspaces.added]\ntype = 'max'")).unwrap();
     let id = script.submit_update(SURVIVING_NODE, "best:ada", MAX);
@@ -107,4 +108,67 @@ fn race_on_an_ordinary_keyspace_waits_and_the_cut_site_refuses_a_token_of_an_unk
     let ResponseBody::Updates { failures } = script.wait_for_response(id).body else { panic!("the request failed") };
     assert_eq!(failures.first().map(|(_, error)| error.code), Some(ErrorCode::Refused));
     assert_eq!(script.run_update(DARK_NODE, "best:eve", MAX), None);
+}
+
+fn has_race(script: &Script, node: NodeIndex) -> bool {
+    script.cluster.get_replica(node).unwrap().get_schema().find_trigger("podium").is_some()
+}
+
+/// Submits `request` at `SURVIVING_NODE`, and returns as soon as `condition` holds.
+fn submit_and_run_until(script: &mut Script, request: &AdminRequest, condition: impl Fn(&Script) -> bool) {
+    script.cluster.submit_admin_request(SURVIVING_NODE, request.clone());
+    let deadline = script.cluster.get_time() + TIMEOUT;
+    while !condition(script) {
+        assert!(script.cluster.get_time() < deadline, "the condition did not hold within {TIMEOUT} us");
+        script.run_for(50);
+    }
+}
+
+#[test]
+fn race_on_an_ordinary_keyspace_is_confirmed_only_once_a_site_that_was_cut_off_at_its_decision_has_it() {
+    let script = &mut start_cluster();
+    let race = build_addition(RACE);
+    submit_and_run_until(script, &race, |script| script.cluster.list_nodes().any(|node| has_race(script, node)));
+    let sides = [0, 1, 2].map(|cut_site| script.cluster.split_by_site(|site| site == cut_site));
+    let is_uninformed = |[victims, _]: &[Vec<NodeIndex>; 2]| !victims.iter().any(|&node| has_race(script, node));
+    let [victims, survivors] = sides.into_iter().find(is_uninformed).unwrap();
+    script.cut(&victims, &survivors);
+    script.run_for(2 * SECOND);
+    let node = survivors[0];
+    assert!(has_race(script, node) && !has_race(script, victims[0]));
+    let error = script.run_admin_request(node, race.clone()).unwrap_err();
+    assert!(error.code == ErrorCode::Unknown && error.message.contains(script.cluster.get_name(victims[0])), "{error}");
+    script.run_admin_request(node, build_addition("[keyspaces.added]\ntype = 'max'")).unwrap();
+
+    script.heal(&victims, &survivors);
+    script.wait_until(|script| script.run_admin_request(node, race.clone()).is_ok());
+    assert!(victims.iter().all(|&node| has_race(script, node)));
+    script.cut(&victims, &survivors);
+    script.run_admin_request(node, race).unwrap();
+}
+
+#[test]
+fn two_cut_sites_with_only_the_proposal_of_a_race_acknowledge_no_update_of_its_spanning_keyspace() {
+    let spanning_nodes = [15, 16, 17, 18, 19];
+    let mut members = define_members(&[3; 5]);
+    members.extend((0..5).map(|site| define_spanning_member(spanning_nodes[site], &format!("r{site}"))));
+    let script = &mut Script::new(0, members, SCHEMA.to_owned(), &Settings::default());
+    script.start_processes();
+    let keyspaces =
+        ["other", "laps"].map(|name| format!("[keyspaces.{name}]\ntype = 'max'\nsurvives = 'region'\n")).concat();
+    script.run_admin_request(SURVIVING_NODE, build_addition(&keyspaces)).unwrap();
+    script.run_for(2 * SECOND);
+    let replicator = script.cluster.get_replica(spanning_nodes[0]).unwrap().get_replicator();
+    let stream = replicator.get_table().get_stream(replicator.get_own_stream().unwrap()).unwrap();
+    let pair = [0, 1].map(|index| usize::from(stream.descriptor.holders[index].replica.0));
+    submit_and_run_until(script, &build_addition(&format!("{keyspaces}{RACE}")), |script| {
+        pair.iter().all(|&node| !script.cluster.get_replica(node).unwrap().is_schema_current())
+    });
+    let others = Vec::from_iter(script.cluster.list_nodes().filter(|node| !pair.contains(node)));
+    script.cut(&pair, &others);
+    assert_eq!(script.run_update(pair[0], "other:ada", MAX), None);
+    assert_eq!(script.run_update(pair[0], "laps:ada", MAX), Some(ErrorCode::Unknown));
+    assert!(!has_race(script, pair[0]));
+    script.heal(&pair, &others);
+    script.wait_until(|script| script.run_update(pair[0], "laps:ada", MAX).is_none());
 }

@@ -36,6 +36,10 @@ fn run_races(region_sizes: &[usize], test: impl Fn(&mut Script)) {
     });
 }
 
+fn build_race_addition() -> AdminRequest {
+    AdminRequest::ApplySchema { schema: SCHEMA.to_owned(), backfill: Some(true) }
+}
+
 fn submit_updates(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<'_>]) -> RequestId {
     let (mut packer, mut tokens) = (UpdatePacker::default(), UpdateTokens::default());
     for &(key, operation, token) in updates {
@@ -204,7 +208,9 @@ fn minority_without_the_proposal_of_a_race_refuses_only_the_sessions_that_know_i
         let (pair, others) = ([4, 5], [0, 1, 2, 3, 6, 7, 8]);
         script.isolate_pair(pair, &others);
         let earlier_token = finish_key(script, "speed:ada");
-        apply_schema(script, SCHEMA);
+        let error = script.run_admin_request(0, build_race_addition()).unwrap_err();
+        assert!(error.code == ErrorCode::Unknown && error.message.contains("n4, n5"), "{error}");
+        assert!(script.cluster.get_replica(0).unwrap().get_schema().find_trigger("speed").is_some());
         let token = finish_key(script, "speed:bob");
         let updates =
             [("speed:cy", Operation::Max(2), Some(&token)), ("speed:dan", Operation::Max(1), Some(&earlier_token))];

@@ -62,10 +62,19 @@ impl Completion<'_> {
             return None;
         }
         if group_indexes.is_empty() {
-            self.plan_requested_seal().or_else(|| self.plan_seals()).or_else(|| self.plan_retirements())
+            self.plan_requested_seal()
+                .or_else(|| self.plan_seals())
+                .or_else(|| self.plan_retirements())
+                .or_else(|| self.plan_race_confirmation())
         } else {
             self.plan_activation(group_indexes)
         }
+    }
+
+    fn plan_race_confirmation(&mut self) -> Option<CatalogChange> {
+        (!self.state.get_catalog().get_unconfirmed_race_keyspaces().is_empty()
+            && self.task.poll_barrier(self.state, self.outbox, None).is_none())
+        .then_some(CatalogChange::ConfirmRaces)
     }
 
     /// Activates groups without backfill once no member knows of an old event that is not acknowledged. This replica

@@ -73,6 +73,8 @@ struct CatalogOperation {
     task: Task,
     /// The changes that `Completion` must make before the request succeeds.
     awaited_changes: Vec<SchemaChange>,
+    /// The keyspaces whose races `Completion` must confirm before the request succeeds.
+    awaited_race_keyspaces: Vec<String>,
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
     collector: Option<ReportCollector>,
     move_cursor: MoveCursor,
@@ -142,6 +144,7 @@ impl Operations {
             timeout_error: NOT_FINAL,
             task,
             awaited_changes: Vec::new(),
+            awaited_race_keyspaces: Vec::new(),
             collector: None,
             move_cursor: MoveCursor::default(),
             version_activation,
@@ -233,13 +236,21 @@ impl Operations {
     }
 }
 
-/// Returns the activation of each group of the TOML `text` that is inactive in `schema`.
-fn list_activations(schema: &Schema, text: &str, regions: &[String]) -> Result<Vec<SchemaChange>, CommandError> {
-    let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
-    Ok((schema.list_inactive_groups().into_iter())
+/// Returns the activation of each group of `requested` that is inactive in `schema`.
+fn list_activations(schema: &Schema, requested: &Schema) -> Vec<SchemaChange> {
+    (schema.list_inactive_groups().into_iter())
         .filter(|(trigger, group)| requested.find_group(trigger, group).is_some())
         .map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group })
-        .collect())
+        .collect()
+}
+
+/// Returns the keyspaces that have a race in `requested`, and await `CatalogChange::ConfirmRaces`.
+fn list_unconfirmed_race_keyspaces(state: &ReplicatedState, requested: &Schema) -> Vec<String> {
+    let has_race = |name: &&String| {
+        (requested.find_keyspace(name.as_bytes()))
+            .is_some_and(|keyspace| requested.iter_triggers(keyspace).any(|trigger| trigger.winner_count.is_some()))
+    };
+    state.get_catalog().get_unconfirmed_race_keyspaces().iter().filter(has_race).cloned().collect()
 }
 
 impl CatalogOperation {
@@ -319,7 +330,9 @@ impl CatalogOperation {
                 Ok(step)
             }
             AdminRequest::DrainRegion { region } => self.plan_drain(state, outbox, &region.clone()),
-            AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {
+            AdminRequest::ApplySchema { schema: text, backfill }
+                if self.awaited_changes.is_empty() && self.awaited_race_keyspaces.is_empty() =>
+            {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 // A keyspace of `text` can be retired or moved after the changes of this request have taken effect.
                 let code = if self.task.report.is_empty() { ErrorCode::Malformed } else { ErrorCode::Unknown };
@@ -328,7 +341,9 @@ impl CatalogOperation {
                 if !changes.is_empty() {
                     return Ok(propose_schema_changes(changes));
                 }
-                self.awaited_changes = list_activations(schema, text, regions)?;
+                let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
+                self.awaited_changes = list_activations(schema, &requested);
+                self.awaited_race_keyspaces = list_unconfirmed_race_keyspaces(state, &requested);
                 Ok(self.await_activations(state, outbox))
             }
             AdminRequest::ApplySchema { .. } => Ok(self.await_activations(state, outbox)),
@@ -336,7 +351,7 @@ impl CatalogOperation {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
                 check_schema_changes(state, &changes)?;
-                changes.extend(list_activations(schema, text, regions)?);
+                changes.extend(list_activations(schema, &Schema::parse(text, regions).map_err(convert_schema_error)?));
                 self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
                 Ok(Step::Done)
             }
@@ -361,8 +376,11 @@ impl CatalogOperation {
             matches!(change, SchemaChange::ActivateGroup { trigger, group }
                 if state.get_store().get_schema().find_group(trigger, group).is_some_and(|group| !group.is_active))
         };
+        let unconfirmed = state.get_catalog().get_unconfirmed_race_keyspaces();
         if self.awaited_changes.iter().any(is_inactive) {
             self.await_completion(state, outbox, "the groups are added, and their activation")
+        } else if self.awaited_race_keyspaces.iter().any(|name| unconfirmed.contains(name)) {
+            self.await_completion(state, outbox, "the race is added, and the order of its finishers")
         } else {
             Step::Done
         }
