@@ -9,13 +9,15 @@ Tags: promise
 
 from fault_steps import IS_CONTROL
 from harness import Cluster, Verdict, run_checks
+from membership_changes import get_cluster_directory
 from region_outages import destroy_regions, list_names, list_seal_failures, start_spanning_cluster
 
 
 def check_declaration(cluster: Cluster) -> Verdict:
     start_spanning_cluster(cluster)
     destroy_regions(cluster, "eu")
-    for action in (("declare-destroyed", *list_names(cluster, "eu")), ("accept-loss",)):
+    directory_option = ("--cluster-directory", get_cluster_directory(cluster))
+    for action in (("declare-destroyed", *list_names(cluster, "eu"), *directory_option), ("accept-loss",)):
         arguments = ("replica", *action, "--yes", "--timeout-seconds", 20)
         has_succeeded, output = cluster.try_latchdb(*arguments, at="us-spanning" if IS_CONTROL else "us-1")
         if not has_succeeded:
