@@ -196,10 +196,12 @@ class Session:
     def route_command(self, replica: Replica, command: Command) -> tuple[Replica, Command]:
         """Selects the counterpart of `replica` in the shard of the first key. A FEED reads the shard of `replica`."""
         cluster = self.recorder.cluster
-        if cluster.shard_map.shard_count == 1 or (self.interface and self.interface.name in LIBRARY_NAMES):
+        if cluster.shard_map.shard_count == 1:
             return replica, command
         if command[0] == "FEED":
             command = cluster.shard_map.restrict_feed(command, replica.shard)
+        if self.interface and self.interface.name in LIBRARY_NAMES:
+            return replica, command
         return cluster.find_counterpart(replica, cluster.shard_map.list_owners(command)[0]), command
 
     async def execute_command(self, replica: Replica, command: Command, donor: "Session | None" = None) -> Reply:

@@ -19,7 +19,6 @@ from model import (
     BULK_KEYSPACE,
     HOME_REGION,
     KEYSPACES,
-    LIBRARY_NAMES,
     UNCONSUMED_GROUP,
     Keyspace,
     Trigger,
@@ -787,6 +786,7 @@ class Run:
 
     async def drain_feed(self, replica: Replica, trigger: str, group: str, acknowledges: bool) -> None:
         session, keys = self.recorder.create_session(is_terminal=True), set()
+        session.interface = None if acknowledges else self.generator.choice(self.workload.interfaces)
         self.recorder.record_event("drain_started", session=session.name)
         for shard in range(self.cluster.shard_map.shard_count):
             counterpart = self.cluster.find_counterpart(replica, shard)
@@ -794,17 +794,6 @@ class Run:
         self.recorder.record_event(
             "drain", session=session.name, replica=replica.name, trigger=trigger, group=group, keys=sorted(keys)
         )
-
-    async def drain_feed_through_libraries(self, replica: Replica, trigger: str, group: str) -> None:
-        """A library reads all shards with one cursor."""
-        for interface in self.workload.interfaces:
-            if interface and interface.name in LIBRARY_NAMES:
-                session = self.recorder.create_session(is_terminal=True)
-                session.interface = interface
-                keys = sorted(await self.read_all_events(session, replica, (trigger, group), False))
-                self.recorder.record_event(
-                    "drain", session=session.name, replica=replica.name, trigger=trigger, group=group, keys=keys
-                )
 
     async def read_all_events(
         self, session: Session, replica: Replica, feed: tuple[str, str], acknowledges: bool
@@ -859,7 +848,6 @@ class Run:
         unconsumed_feeds = [feed for feed in feeds if feed[1] == UNCONSUMED_GROUP]
         for replica in self.cluster.list_shard_replicas(0):
             await asyncio.gather(*(self.drain_feed(replica, *feed, False) for feed in unconsumed_feeds))
-        await asyncio.gather(*(self.drain_feed_through_libraries(sample[0], *feed) for feed in unconsumed_feeds))
         await asyncio.gather(*(self.drain_feed(self.generator.choice(replicas), *feed, True) for feed in feeds))
         await self.export_state(self.generator.choice(replicas))
         try:
