@@ -93,6 +93,11 @@ pub enum SchemaChange {
         keyspace: String,
         progress_above: u32,
     },
+    /// Since wire version 6. It follows the `AddKeyspace` or `BeginMove` that creates `keyspace`, in one catalog version.
+    SetHashTag {
+        keyspace: String,
+        hash_tag: String,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -135,6 +140,9 @@ impl fmt::Display for SchemaChange {
                 write!(formatter, "cancelled the move of keyspace {source}, and retired its destination")
             }
             Self::RequireSeal { keyspace } => write!(formatter, "set requires_seal on keyspace {keyspace}"),
+            Self::SetHashTag { keyspace, hash_tag } => {
+                write!(formatter, "set hash_tag = {hash_tag:?} on keyspace {keyspace}")
+            }
             Self::LimitAmount { keyspace, max_amount } => {
                 write!(formatter, "set max_amount = {max_amount} on keyspace {keyspace}")
             }

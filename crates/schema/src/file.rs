@@ -34,6 +34,7 @@ pub struct KeyspaceTable {
     #[serde(default)]
     pub requires_seal: bool,
     pub max_amount: Option<u64>,
+    pub hash_tag: Option<String>,
     pub home_region: Option<String>,
     pub(crate) survives: Option<Survives>,
     pub progress_cap: Option<u64>,
@@ -168,13 +169,14 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 9] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 10] {
         let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         [
             ("type", Some(quote_string(&self.get_declared_type().to_string()).to_string())),
             ("requires_seal", self.requires_seal.then(|| true.to_string())),
             ("max_amount", self.max_amount.map(|amount| amount.to_string())),
+            ("hash_tag", self.hash_tag.as_deref().map(|tag| quote_string(tag).to_string())),
             ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
             ("survives", self.is_spanning().then(|| quote_string("region").to_string())),
             ("home_region", home_region.map(|region| quote_string(region).to_string())),

@@ -27,6 +27,7 @@ mod amount_limit;
 mod change;
 mod error;
 mod file;
+mod hash_tag;
 mod key_move;
 mod name_pattern;
 mod plan;

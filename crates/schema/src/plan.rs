@@ -82,7 +82,7 @@ impl Schema {
                 destination: destination.to_owned(),
                 definition: table.build_definition(home_region),
             })?;
-            planner.plan_amount_limit(destination, &table)?;
+            planner.plan_update_limits(destination, &table)?;
         }
         let changes = std::mem::take(&mut planner.changes);
         if planner.planned.find_move_destination(source).is_some() {
@@ -162,6 +162,7 @@ impl Planner {
         let definition = table.build_definition(home_region);
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
         (requested.max_amount, requested.progress_above) = (table.max_amount, table.progress_above);
+        requested.hash_tag = table.hash_tag.clone();
         if table.requires_seal {
             requested.add_seal_slot()?;
         }
@@ -173,7 +174,7 @@ impl Planner {
             if table.requires_seal {
                 self.add_change(SchemaChange::RequireSeal { keyspace: name.to_owned() })?;
             }
-            self.plan_amount_limit(name, table)?;
+            self.plan_update_limits(name, table)?;
         }
         self.plan_progress_settings(name, table)?;
         let existing = self.planned.require_keyspace(name)?;
@@ -187,7 +188,10 @@ impl Planner {
         Err(SchemaError::Redefined { kind: "keyspace", name: name.to_owned(), current, requested })
     }
 
-    fn plan_amount_limit(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
+    fn plan_update_limits(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
+        if let Some(hash_tag) = table.hash_tag.clone() {
+            self.add_change(SchemaChange::SetHashTag { keyspace: name.to_owned(), hash_tag })?;
+        }
         let Some(max_amount) = table.max_amount else { return Ok(()) };
         self.add_change(SchemaChange::LimitAmount { keyspace: name.to_owned(), max_amount })
     }

@@ -42,6 +42,8 @@ pub struct Keyspace {
     pub seal_state: SealState,
     /// The largest amount of a tally event, except in an admin's import.
     pub max_amount: Option<u64>,
+    /// The `{tag}` that every key must have.
+    pub hash_tag: Option<String>,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
     /// The number of highest scores that `PROGRESS .. TOP` can return. It requires `progress_cap`.
@@ -196,6 +198,7 @@ impl Schema {
                 Ok(())
             }
             SchemaChange::RequireSeal { keyspace } => self.get_modifiable_keyspace(keyspace)?.add_seal_slot(),
+            SchemaChange::SetHashTag { keyspace, hash_tag } => self.set_hash_tag(keyspace, hash_tag),
             SchemaChange::LimitAmount { keyspace, max_amount } => self.limit_amount(keyspace, *max_amount),
             SchemaChange::BeginSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealing),
             SchemaChange::FinishSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealed),

@@ -46,6 +46,7 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         progress_above: None,
         requires_seal: false,
         max_amount: None,
+        hash_tag: None,
         seal_state: SealState::Open,
         is_retiring: false,
         is_retired: false,

@@ -180,6 +180,7 @@ impl Store {
             }
             // A catalog can have thousands of these changes, so they must not visit every keyspace.
             SchemaChange::RequireSeal { keyspace }
+            | SchemaChange::SetHashTag { keyspace, .. }
             | SchemaChange::LimitAmount { keyspace, .. }
             | SchemaChange::AddProgressCap { keyspace, .. }
             | SchemaChange::AddProgressAbove { keyspace, .. }

@@ -86,6 +86,9 @@ struct KeyspaceTable {
     /// An update above it is rejected, and the history says so.
     #[serde(default, rename = "max_amount")]
     _max_amount: Option<u64>,
+    /// Likewise for a key without it.
+    #[serde(default, rename = "hash_tag")]
+    _hash_tag: Option<String>,
     #[serde(default)]
     triggers: BTreeMap<String, TriggerTable>,
 }

@@ -208,6 +208,9 @@ fn build_operation<'a>(
     keyspace: &Keyspace,
     path: Path<'_>,
 ) -> anyhow::Result<Operation<'a>> {
+    if let Some(problem) = keyspace.describe_missing_tag(fields.key.as_bytes()) {
+        return Err(anyhow!("it {problem}"));
+    }
     let declared_type = keyspace.requires_seal.then(|| keyspace.get_declared_type());
     let leaf_type = declared_type.as_ref().unwrap_or(&keyspace.lattice_type).resolve_path(path.iter())?;
     let [member, index, value, event_id] =

@@ -159,7 +159,12 @@ impl<'a> Converter<'a> {
     fn find_keyspace(&self, key: &[u8]) -> anyhow::Result<&'a Keyspace> {
         let name = get_keyspace(key);
         ensure!(key.len() > name.len() + 1, "key is {}: expected keyspace:name, or --keyspace", quote_bytes(key));
-        self.schema.find_keyspace(name).with_context(|| format!("no keyspace is named {}", quote_bytes(name)))
+        let keyspace =
+            self.schema.find_keyspace(name).with_context(|| format!("no keyspace is named {}", quote_bytes(name)))?;
+        match keyspace.describe_missing_tag(key) {
+            Some(problem) => bail!("key {} {problem}", quote_bytes(key)),
+            None => Ok(keyspace),
+        }
     }
 
     /// An import must not fire a trigger unless the operator asks for that.

@@ -172,6 +172,7 @@ pub(crate) struct Catalog {
     trailing_voter_change_count: u32,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
     is_restored: bool,
+    is_sharded: bool,
     has_spanning_home: bool,
     /// The keyspaces with a race that a member may lack, and whose finishers it would then accept in no order.
     unconfirmed_race_keyspaces: BTreeSet<String>,
@@ -184,10 +185,10 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
     spanning_members::check_spanning_members([].iter(), &genesis.members, WireVersions::SUPPORTED.newest)
         .map_err(StartError::Failed)?;
     let (catalog, _, _) = Catalog::load_genesis(&Genesis { schema: String::new(), ..genesis.clone() })?;
-    Schema::default()
-        .plan_changes(genesis.get_schema_text(), &catalog.regions, None)
-        .map(drop)
-        .map_err(describe_schema_error)
+    let schema = Schema::default();
+    let changes =
+        schema.plan_changes(genesis.get_schema_text(), &catalog.regions, None).map_err(describe_schema_error)?;
+    if catalog.is_sharded { schema.check_sharded_races(&changes).map_err(describe_schema_error) } else { Ok(()) }
 }
 
 fn describe_schema_error(error: SchemaError) -> StartError {
@@ -222,7 +223,7 @@ pub(crate) fn check_encoded_changes(encoded: &[u8], supported: WireVersions) -> 
 impl Catalog {
     /// Returns the catalog, the membership and the empty store of a new cluster.
     pub fn load_genesis(genesis: &Genesis) -> Result<(Catalog, Membership, Store), StartError> {
-        let mut catalog = Catalog::default();
+        let mut catalog = Catalog { is_sharded: genesis.shard.is_some(), ..Catalog::default() };
         let mut store = Store::new(genesis.cluster_id, genesis.event_seed);
         let mut membership = Membership::default();
         catalog.validate_members(&genesis.members).map_err(StartError::Failed)?;
@@ -252,6 +253,11 @@ impl Catalog {
 
     pub fn get_activated_wire_version(&self) -> u16 {
         self.activated_wire_version
+    }
+
+    /// Whether this cluster is one of several shards.
+    pub fn is_sharded(&self) -> bool {
+        self.is_sharded
     }
 
     /// Whether this cluster starts from a backup.

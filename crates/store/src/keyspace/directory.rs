@@ -101,6 +101,7 @@ impl Keyspaces {
             progress_above: None,
             requires_seal: false,
             max_amount: None,
+            hash_tag: None,
             seal_state: SealState::Open,
             is_retiring: false,
             is_retired: false,
@@ -178,7 +179,8 @@ impl Keyspaces {
     #[inline(always)]
     pub fn locate_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<Target<'a>> {
         let (keyspace, name) = self.split_key(key, is_privileged)?;
-        (!name.is_empty() && !keyspace.is_retired()).then(|| self.locate_name(keyspace.index, name))
+        (!name.is_empty() && !keyspace.is_retired() && keyspace.definition.accepts_key(name))
+            .then(|| self.locate_name(keyspace.index, name))
     }
 
     #[inline(always)]
@@ -202,9 +204,14 @@ impl Keyspaces {
 
     #[cold]
     pub fn reject_key(&self, key: &[u8], is_privileged: bool) -> CommandError {
-        let problem = match self.split_key(key, is_privileged).map(|(keyspace, _)| keyspace.check_not_retired()) {
-            Some(Err(error)) => return error,
-            Some(Ok(())) => "has an empty name: expected keyspace:name",
+        let problem = match self.split_key(key, is_privileged) {
+            Some((keyspace, _)) => {
+                match (keyspace.check_not_retired(), keyspace.definition.describe_missing_tag(key)) {
+                    (Err(error), _) => return error,
+                    (_, Some(problem)) => return build_key_error(ErrorCode::Malformed, key, &problem),
+                    _ => "has an empty name: expected keyspace:name",
+                }
+            }
             None if key.contains(&b':') => {
                 return self.reject_unknown_name(build_key_error(
                     ErrorCode::Malformed,

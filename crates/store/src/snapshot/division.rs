@@ -39,7 +39,9 @@ fn filter_chunk(
 impl Keyspace {
     /// Whether the keys of one of its races can belong to several shards.
     fn has_untagged_race(&self) -> bool {
-        !self.is_retired() && self.triggers.iter().any(|trigger| trigger.winner_count.is_some())
+        !self.is_retired()
+            && self.definition.hash_tag.is_none()
+            && self.triggers.iter().any(|trigger| trigger.winner_count.is_some())
     }
 }
 

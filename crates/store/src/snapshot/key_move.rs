@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use std::task::Poll;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
+use latchdb_command::shards::find_hash_tag;
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
 use latchdb_lattice::{Counter, LatticeType, MAX_TOTAL, Splitter, Value};
 use latchdb_schema::Keyspace as Definition;
@@ -117,19 +118,29 @@ impl Store {
         (keyspace.get_memory_bytes() - if keyspace.cold.has_files() { keyspace.heap_bytes } else { 0 }) as u64
     }
 
-    /// Does one step of the search for a key of `source` whose value `destination` would change, or that is too long there.
+    /// Does one step of the search for a key of `source` whose value `destination` would change, or whose name does not fit
+    /// there. If the cluster `is_sharded`, a name needs a hash tag, because the key would otherwise change its slot.
     pub fn find_inconvertible_key(
         &self,
         source: &Definition,
         destination: &Definition,
+        is_sharded: bool,
         cursor: &mut MoveCursor,
     ) -> ControlFlow<Option<Vec<u8>>> {
         let keyspace = self.get_keyspace(source);
         let (source_type, destination_type) = (&source.lattice_type, &destination.lattice_type);
-        let is_every_key_convertible = source_type == destination_type && destination.name.len() <= source.name.len();
+        let has_every_tag = match destination.hash_tag {
+            Some(_) => source.hash_tag == destination.hash_tag,
+            None => source.hash_tag.is_some() || !is_sharded,
+        };
+        let is_every_key_convertible =
+            has_every_tag && source_type == destination_type && destination.name.len() <= source.name.len();
         let max_name_bytes = MAX_KEY_BYTES - destination.name.len() - ":".len();
         let is_convertible = |name: &[u8], cell: &Cell| {
-            name.len() <= max_name_bytes && cell.value.is_convertible(source_type, destination_type)
+            name.len() <= max_name_bytes
+                && destination.accepts_key(name)
+                && (!is_sharded || find_hash_tag(name).is_some())
+                && cell.value.is_convertible(source_type, destination_type)
         };
         // A stub that may be inconvertible is loaded, unless its record alone shows that.
         let requirement = match *destination_type {

@@ -523,7 +523,7 @@ fn check_of_a_move_loads_no_closed_tally_and_the_open_ones_together() {
     let [source, destination] =
         [&b"prizes"[..], b"larger"].map(|name| replica.get_schema().find_keyspace(name).unwrap().clone());
     let (mut cursor, mut step_count, load_count) = (MoveCursor::default(), 0, replica.get_load_count());
-    while replica.find_inconvertible_key(&source, &destination, &mut cursor).is_continue() {
+    while replica.find_inconvertible_key(&source, &destination, false, &mut cursor).is_continue() {
         step_count += 1;
         assert!(step_count < 20);
         while replica.finish_loads() {}

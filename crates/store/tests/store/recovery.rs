@@ -196,7 +196,7 @@ fn rejects_move_that_would_change_an_answer() {
         let source = replica.get_schema().find_keyspace(source.as_bytes()).unwrap();
         let mut destination = source.clone();
         destination.lattice_type = destination_type.parse().unwrap();
-        replica.find_inconvertible_key(source, &destination, &mut MoveCursor::default())
+        replica.find_inconvertible_key(source, &destination, false, &mut MoveCursor::default())
     };
     for (name, is_full) in [("a", false), ("b", true)] {
         replica.commit_update("wins:a", Operation::Tally { event_id: name.as_bytes(), amount: 2 }, 1);

@@ -11,6 +11,7 @@
 use std::ops::ControlFlow;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
+use latchdb_command::shards::find_hash_tag;
 use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
 use latchdb_replication::Micros;
 use latchdb_schema::SchemaChange;
@@ -65,11 +66,12 @@ impl CatalogOperation {
             return reject("an earlier release has restored it amid a move: run `schema cancel-move`".to_owned());
         }
         self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
-        let Some(change) = changes.first() else {
+        if changes.is_empty() {
             return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its move"));
-        };
+        }
+        super::check_schema_changes(state, &changes)?;
         let mut planned = schema.clone();
-        planned.apply_change(change).map_err(convert_schema_error)?;
+        changes.iter().try_for_each(|change| planned.apply_change(change)).map_err(convert_schema_error)?;
         let [source, destination] = [source_name, destination_name]
             .map(|name| planned.find_keyspace(name.as_bytes()).expect("the move is planned"));
         let required_bytes = store.get_statistics().memory_bytes + store.get_keyspace_memory_bytes(source);
@@ -80,7 +82,15 @@ impl CatalogOperation {
         }
         let awaited_names = self.task.poll_barrier(state, outbox, None);
         let wait = |reason: String| Ok(Step::Wait(CommandError::new(ErrorCode::Refused, reason)));
-        match (store.find_inconvertible_key(source, destination, &mut self.move_cursor), awaited_names) {
+        let is_sharded = state.get_catalog().is_sharded();
+        match (store.find_inconvertible_key(source, destination, is_sharded, &mut self.move_cursor), awaited_names) {
+            (ControlFlow::Break(Some(key)), _) if !destination.accepts_key(&key) => {
+                reject(format!("key {} lacks the hash_tag of keyspace {destination_name:?}", quote_bytes(&key)))
+            }
+            (ControlFlow::Break(Some(key)), _) if is_sharded && find_hash_tag(&key).is_none() => reject(format!(
+                "key {} has no {{tag}}, so its new name could belong to another shard",
+                quote_bytes(&key)
+            )),
             (ControlFlow::Break(Some(key)), _) => reject(format!(
                 "key {} has reached a cap or k of {} or of {}, so it lacks or would lose event IDs or members; or \
                  it exceeds {MAX_KEY_BYTES} bytes in keyspace {destination_name:?}",
@@ -193,12 +203,17 @@ impl KeyMover {
         {
             return Ok(());
         }
-        match store.find_inconvertible_key(source, destination, &mut progress.check_cursor) {
+        match store.find_inconvertible_key(
+            source,
+            destination,
+            state.get_catalog().is_sharded(),
+            &mut progress.check_cursor,
+        ) {
             ControlFlow::Continue(()) => {}
             ControlFlow::Break(Some(key)) => {
                 tracing::warn!(
                     key = quote_bytes(&key),
-                    "cancelling a move, because a key is too long, or has reached its cap or k"
+                    "cancelling a move, because a key is too long, lacks a hash tag, or has reached its cap or k"
                 );
                 self.cancel_move(state, source_name);
             }

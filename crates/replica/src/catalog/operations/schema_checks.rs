@@ -6,14 +6,21 @@ use latchdb_schema::SchemaChange;
 use crate::membership::region_departure::check_home_regions;
 use crate::state::ReplicatedState;
 
-const PROGRESS_ABOVE_WIRE_VERSION: u16 = 6;
+/// The first version with the settings `progress_above` and `hash_tag`.
+const NEW_SETTINGS_WIRE_VERSION: u16 = 6;
 
 pub(super) fn check_schema_changes(state: &ReplicatedState, changes: &[SchemaChange]) -> Result<(), CommandError> {
-    if state.get_wire_version() < PROGRESS_ABOVE_WIRE_VERSION
-        && changes.iter().any(|change| matches!(change, SchemaChange::AddProgressAbove { .. }))
-    {
-        let message = format!("progress_above needs `latchdb replica activate-version {PROGRESS_ABOVE_WIRE_VERSION}`");
+    let new_setting = changes.iter().find_map(|change| match change {
+        SchemaChange::AddProgressAbove { .. } => Some("progress_above"),
+        SchemaChange::SetHashTag { .. } => Some("hash_tag"),
+        _ => None,
+    });
+    if let Some(setting) = new_setting.filter(|_| state.get_wire_version() < NEW_SETTINGS_WIRE_VERSION) {
+        let message = format!("{setting} needs `latchdb replica activate-version {NEW_SETTINGS_WIRE_VERSION}`");
         return Err(CommandError::new_malformed(message));
+    }
+    if state.get_catalog().is_sharded() {
+        state.get_store().get_schema().check_sharded_races(changes).map_err(super::convert_schema_error)?;
     }
     check_home_regions(state, changes)
 }
