@@ -5,7 +5,7 @@ use std::error::Error;
 use latchdb_command::ClusterId;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod,
-    KeyPair, KeyUsagePurpose, SigningKey,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SigningKey,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -25,8 +25,13 @@ pub(super) struct CertificateWithKey {
     pub private_key: String,
 }
 
+/// The default of `rcgen` is P-384, with which a handshake takes several times the CPU.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
 pub(super) fn create_authority(cluster_id: ClusterId) -> Result<CertificateWithKey, rcgen::Error> {
-    let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate()?);
+    let (mut parameters, key) = (CertificateParams::default(), generate_key()?);
     set_subject_and_validity(&mut parameters, &format!("latchdb cluster {cluster_id}"), AUTHORITY_VALIDITY);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -57,7 +62,7 @@ pub(super) fn issue_certificate(
     .ok_or("no certificate of that file belongs to this private key")?;
     let intermediates = list_intermediates(&parsed, issuer)?;
 
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let issue_chain = |hosts: &[&str]| -> Result<_, Box<dyn Error>> {
         let certificate = sign_certificate(build_replica_parameters(replica_name, hosts)?, &key, issuer, &issuer_key)?;
         let chain = [&[certificate], &intermediates[..]].concat();
@@ -196,6 +201,14 @@ mod tests {
 
     fn parse_pem(text: &str) -> CertificateDer<'static> {
         CertificateDer::from_pem_slice(text.as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn generates_p256_keys() {
+        let authority = create_authority(ClusterId(1)).unwrap();
+        for pem in [issue_certificate(&authority, "eu-1", &[]).unwrap().private_key, authority.private_key] {
+            assert_eq!(KeyPair::from_pem(&pem).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
+        }
     }
 
     #[test]
