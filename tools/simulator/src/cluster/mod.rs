@@ -8,6 +8,7 @@ mod network;
 mod node;
 mod processor;
 mod tcp;
+mod traffic;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hasher;
@@ -24,6 +25,9 @@ pub use network::{Conditions, Link, MAX_NODE_COUNT, Network, NodeIndex, list_lin
 pub use node::Node;
 pub use processor::{ProcessorModel, ProcessorUsage};
 pub use tcp::TcpLoss;
+#[cfg(test)]
+pub use traffic::NodeTraffic;
+pub use traffic::TrafficMeter;
 
 use crate::coverage::Coverage;
 use crate::faults::FaultTimer;
@@ -145,6 +149,7 @@ pub struct Cluster {
     pub message_corrupter: Option<MessageCorrupter>,
     /// The links on whose repair lane a keepalive has been sent.
     pub keepalive_links: BTreeSet<Link>,
+    pub traffic: Option<TrafficMeter>,
     pub coverage: Coverage,
 }
 
@@ -175,6 +180,7 @@ impl Cluster {
             repair_message_count: 0,
             keepalive_links: BTreeSet::new(),
             logged_batch_count: 0,
+            traffic: None,
             coverage: Coverage::default(),
         };
         let join_catalog = encode_initial_catalog(&members);

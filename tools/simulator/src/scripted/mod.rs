@@ -30,6 +30,7 @@ mod repair;
 mod repaired_losses;
 mod roles;
 mod rotation;
+mod scale;
 mod script;
 mod sections;
 mod shutdown_records;
