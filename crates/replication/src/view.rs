@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::broadcast::grid::{Grid, HUB_COUNT};
 use crate::clock::{MILLISECOND, Micros};
-use crate::failure_detection::detector::FailureDetector;
+use crate::failure_detection::detector::{FailureDetector, MemberReport};
 use crate::failure_detection::health::{Health, PeerStatus};
 use crate::failure_detection::overload::OverloadEstimate;
 use crate::settings::ReplicationSettings;
@@ -115,6 +115,11 @@ impl ClusterView {
             return Some(self.status);
         }
         self.detector.get_live_status(replica, self.now).filter(|_| self.membership.is_member(replica))
+    }
+
+    /// `reports` answer a probe from `sent_at`.
+    pub fn handle_member_reports(&mut self, reports: &[MemberReport], sent_at: Micros) {
+        self.detector.handle_reports(self.membership.get_region_members(self.region), reports, sent_at, self.now);
     }
 
     /// Returns the last known incarnation of `replica`, or 0.

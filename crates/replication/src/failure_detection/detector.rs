@@ -35,6 +35,20 @@ pub struct MemberReport {
     remaining_lease: Micros,
 }
 
+/// How soon a learner probes a member with which it shares no stream and no tree, lowest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ProbePriority {
+    #[default]
+    Reported,
+    /// The reporter has stopped reporting the member, whose lease has not ended yet.
+    Omitted,
+    Unreachable,
+    /// Something waits for a reply of the member itself.
+    Awaited,
+    /// The lease is about to end, or an event on a connection to the member has caused the probe.
+    Immediate,
+}
+
 #[derive(Default)]
 struct Peer {
     status: PeerStatus,
@@ -44,6 +58,14 @@ struct Peer {
     reported_at: Option<Micros>,
     /// The latest time that `is_confirmed_since` was asked about. No report replaces a probe until one has passed it.
     awaited_at: Cell<Micros>,
+    /// The highest priority that was requested since the last probe.
+    requested_priority: Cell<ProbePriority>,
+    /// Whether the lease is from a report, and the last report lacks the peer.
+    is_omitted: bool,
+    /// Whether that omission counts as a late probe.
+    is_suspected: bool,
+    /// Whether every report has had the peer since one did while it was live, and a probe of it had no reply.
+    is_report_disputed: bool,
     round_trip: Micros,
     /// About the shortest recent round trip, which excludes queues.
     base_round_trip: Option<Micros>,
@@ -68,7 +90,36 @@ impl Peer {
 
     fn request_probe(&mut self, now: Micros) {
         self.next_probe_at = self.next_probe_at.min(now);
-        self.awaited_at.update(|awaited_at| awaited_at.max(self.confirmed_at));
+        self.await_reply(self.confirmed_at, ProbePriority::Immediate);
+    }
+
+    /// Asks for a reply to a probe from after `time`, unless there is one.
+    fn await_reply(&self, time: Micros, priority: ProbePriority) {
+        if self.confirmed_at <= time {
+            self.awaited_at.update(|awaited_at| awaited_at.max(time));
+            self.requested_priority.update(|requested| requested.max(priority));
+        }
+    }
+
+    /// A report counts only for a process that has answered this replica. If that process has left a probe unanswered, the
+    /// report counts only after a failure that the reports have not disputed, such as a partition.
+    fn handle_report(&mut self, report: &MemberReport, sent_at: Micros, now: Micros) {
+        let reported_at = sent_at.saturating_sub(report.age);
+        if self.status.incarnation != report.status.incarnation {
+            return self.await_reply(self.confirmed_at, ProbePriority::Awaited);
+        }
+        if self.unanswered_since.or(self.disconnected_at).is_some() {
+            self.is_report_disputed |= now < self.live_until;
+            if self.is_report_disputed || self.disconnected_at.is_some_and(|time| time >= reported_at) {
+                return;
+            }
+            (self.unanswered_since, self.disconnected_at) = (None, None);
+        }
+        if reported_at > self.confirmed_at {
+            self.status = report.status;
+        }
+        self.reported_at = Some(reported_at.max(self.confirmed_at));
+        self.live_until = self.live_until.max(sent_at.saturating_add(report.remaining_lease));
     }
 }
 
@@ -118,8 +169,9 @@ impl FailureDetector {
     }
 
     fn is_probe_late(&self, replica: ReplicaId, now: Micros, margin: Micros) -> bool {
-        self.get_peer(replica)
-            .is_some_and(|peer| peer.unanswered_since.is_some_and(|since| now > since + 2 * peer.round_trip + margin))
+        self.get_peer(replica).is_some_and(|peer| {
+            peer.is_suspected || peer.unanswered_since.is_some_and(|since| now > since + 2 * peer.round_trip + margin)
+        })
     }
 
     /// Returns the incarnation of `replica` that answered last, or 0.
@@ -130,7 +182,7 @@ impl FailureDetector {
     /// Whether the status of `replica` is known to be newer than `time`. If not, it will be probed.
     pub fn is_confirmed_since(&self, replica: ReplicaId, time: Micros) -> bool {
         self.get_peer(replica).is_some_and(|peer| {
-            peer.awaited_at.update(|awaited_at| awaited_at.max(time));
+            peer.await_reply(time, ProbePriority::Awaited);
             peer.confirmed_at > time
         })
     }
@@ -162,23 +214,54 @@ impl FailureDetector {
         members.filter(|&member| !self.is_silent(member, now)).filter_map(build_report).collect()
     }
 
-    /// Replaces the earlier reports with those that answer a probe from `sent_at`. A report counts only for a process that
-    /// has answered this replica's last probe of it.
-    pub fn handle_reports(&mut self, reports: &[MemberReport], sent_at: Micros) {
-        self.peers.iter_mut().flatten().for_each(|peer| peer.reported_at = None);
-        for report in reports {
-            if let Some(peer) = self.get_peer_mut(report.replica)
-                && peer.status.incarnation == report.status.incarnation
-                && peer.unanswered_since.or(peer.disconnected_at).is_none()
-            {
-                let reported_at = sent_at.saturating_sub(report.age);
-                if reported_at > peer.confirmed_at {
-                    peer.status = report.status;
-                }
-                peer.reported_at = Some(reported_at.max(peer.confirmed_at));
-                peer.live_until = peer.live_until.max(sent_at.saturating_add(report.remaining_lease));
+    /// Replaces the earlier reports of `members` with those that answer a probe from `sent_at`. Both are in ascending order.
+    pub fn handle_reports(&mut self, members: &[ReplicaId], reports: &[MemberReport], sent_at: Micros, now: Micros) {
+        let mut reports = reports.iter().peekable();
+        for &member in members {
+            while reports.next_if(|report| report.replica < member).is_some() {}
+            let Some(peer) = self.get_peer_mut(member) else { continue };
+            let was_reported = peer.reported_at.take().is_some();
+            if let Some(report) = reports.next_if(|report| report.replica == member) {
+                (peer.is_omitted, peer.is_suspected) = (false, false);
+                peer.handle_report(report, sent_at, now);
+            } else {
+                peer.is_omitted |= was_reported;
+                peer.is_report_disputed = false;
             }
         }
+    }
+
+    /// Whether the last report lacks `replica`, whose lease is from an earlier one.
+    pub fn is_omitted(&self, replica: ReplicaId) -> bool {
+        self.get_peer(replica).is_some_and(|peer| peer.is_omitted)
+    }
+
+    /// Makes the omitted `replica` silent without a probe, and ends its lease if the reporter has found it unreachable.
+    pub fn adopt_suspicion(&mut self, replica: ReplicaId, is_unreachable: bool, now: Micros) {
+        if let Some(peer) = self.get_peer_mut(replica) {
+            peer.is_suspected = true;
+            if is_unreachable {
+                peer.live_until = peer.live_until.min(now);
+            }
+        }
+    }
+
+    pub fn get_probe_priority(&self, replica: ReplicaId, now: Micros) -> ProbePriority {
+        let Some(peer) = self.get_peer(replica) else { return ProbePriority::Immediate };
+        let priority = if now >= peer.live_until {
+            ProbePriority::Unreachable
+        } else if peer.is_omitted {
+            ProbePriority::Omitted
+        } else if peer.reported_at.is_some() && now + RECONNECT_TIMEOUT < peer.live_until {
+            ProbePriority::Reported
+        } else {
+            ProbePriority::Immediate
+        };
+        priority.max(peer.requested_priority.get())
+    }
+
+    pub fn get_next_probe_time(&self, replica: ReplicaId) -> Micros {
+        self.get_peer(replica).map_or(0, |peer| peer.next_probe_at)
     }
 
     /// Returns the time of the reported status of `replica`, if it needs no probe of this replica yet. A probe that may
@@ -197,6 +280,7 @@ impl FailureDetector {
             peer.next_probe_at = now + target.interval - random.random_range(0..=target.interval / 4);
             peer.lease = target.lease;
             peer.probed_at = now;
+            peer.requested_priority.take();
             peer.unanswered_since.get_or_insert(now);
         }
         is_due
@@ -222,14 +306,22 @@ impl FailureDetector {
             peer.record_round_trip(now.saturating_sub(sent_at));
             peer.live_until = sent_at + peer.lease;
             (peer.reported_at, peer.disconnected_at) = (None, None);
+            (peer.is_omitted, peer.is_suspected, peer.is_report_disputed) = (false, false, false);
+            if sent_at > peer.awaited_at.get() {
+                peer.requested_priority.take();
+            }
             peer.unanswered_since = (peer.probed_at > sent_at).then_some(peer.probed_at);
         }
     }
 
     /// A probe from a process that is not known to be live is answered by one in return.
     pub fn handle_probe(&mut self, source: ReplicaId, incarnation: u64, now: Micros) {
-        if let Some(peer) = self.get_peer_mut(source).filter(|peer| peer.status.incarnation != incarnation) {
-            peer.request_probe(now);
+        match self.get_peer_mut(source) {
+            Some(peer) if peer.status.incarnation != incarnation => peer.request_probe(now),
+            Some(peer) if now >= peer.live_until || peer.is_omitted => {
+                peer.await_reply(peer.confirmed_at, ProbePriority::Immediate)
+            }
+            _ => {}
         }
     }
 
@@ -243,7 +335,7 @@ impl FailureDetector {
     /// Keeps a report from replacing the next probe of `replica`.
     pub fn require_direct_probe(&mut self, replica: ReplicaId) {
         if let Some(peer) = self.get_peer_mut(replica) {
-            peer.awaited_at.update(|awaited_at| awaited_at.max(peer.confirmed_at));
+            peer.await_reply(peer.confirmed_at, ProbePriority::Awaited);
         }
     }
 

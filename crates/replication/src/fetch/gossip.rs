@@ -63,14 +63,14 @@ pub(crate) fn build_gossip_reply(view: &ClusterView, request: &Gossip) -> Box<Go
 
 impl Gossiper {
     /// Gossips to one peer in the region. Every other time, it adds one live relay, and one unreachable relay of each
-    /// region. That gossip waits for its connection, and so reports a heal before a probe could return. `relays` are
-    /// ordered by region.
+    /// region. That gossip waits for its connection, and so reports a heal before a probe could return. `probed_peers` has
+    /// those of this region first, and then the relays, ordered by region.
     pub fn run_timers(
         &mut self,
         view: &ClusterView,
         outbox: &mut Outbox,
         random: &mut Random,
-        relays: &[ReplicaId],
+        probed_peers: &[ReplicaId],
         is_blocked: bool,
     ) {
         self.progress.retain(|_, peer| view.now < peer.received_at + PROGRESS_LIFETIME);
@@ -81,9 +81,12 @@ impl Gossiper {
         self.gossip_count += 1;
         // Only probed peers have a connection anyway. Each member also hears from its predecessor, which is seldom an
         // origin, and therefore a better source of repairs.
-        let mut local = Vec::from_iter(view.list_local_peers().filter(|&peer| view.is_live(peer)));
-        let successor = local.iter().copied().min_by_key(|&peer| (peer < view.replica, peer));
-        local.retain(|&peer| Some(peer) == successor || view.detector.get_report_time(peer, view.now).is_none());
+        let (probed, relays) = probed_peers.split_at(probed_peers.partition_point(|&peer| view.is_local(peer)));
+        let mut local = Vec::from_iter(probed.iter().copied().filter(|&peer| view.is_live(peer)));
+        let members = view.membership.get_region_members(view.region);
+        let (earlier, later) = members.split_at(members.partition_point(|&member| member <= view.replica));
+        let successor = later.iter().chain(earlier).find(|&&peer| peer != view.replica && view.is_live(peer));
+        local.extend(successor.filter(|successor| !probed.contains(successor)));
         let relays = if self.gossip_count.is_multiple_of(2) { relays } else { &[] };
         let (live, unreachable): (Vec<ReplicaId>, Vec<_>) = relays.iter().partition(|&&relay| view.is_live(relay));
         let get_region = |&relay: &ReplicaId| view.membership.get_region(relay);

@@ -67,7 +67,7 @@ impl Replicator {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
                     self.view.shutdown_records.observe_status(now, source, sent_at, &status);
-                    members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
+                    members.inspect(|reports| self.view.handle_member_reports(reports, sent_at));
                     self.members.handle_reply(source, unreachable);
                     self.prober.record_round_trip(&self.view, source);
                     self.handle_clock_reading(source, &status, clock, sent_at);

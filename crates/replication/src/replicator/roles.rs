@@ -27,6 +27,11 @@ impl Replicator {
         self.view.is_live(replica) && !self.view.detector.is_silent(replica, self.view.now)
     }
 
+    /// Returns the live peers that this replica probes regularly. A message to one of them opens no connection.
+    pub fn list_connected_peers(&self) -> Vec<ReplicaId> {
+        self.prober.get_regular_peers().iter().copied().filter(|&peer| self.view.is_live(peer)).collect()
+    }
+
     /// Whether `replica`, of this region, is silent, and has no stream that its mirrors have left open.
     pub fn has_lost_streams(&self, replica: ReplicaId) -> bool {
         let mut streams = self.view.table.list_open_streams(self.view.region);

@@ -72,7 +72,7 @@ impl Replicator {
 
         let has_backlog = self.has_inbox_backlog();
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
-        self.gossiper.run_timers(view, outbox, random, &relays, self.inbox.is_blocked());
+        self.gossiper.run_timers(view, outbox, random, self.prober.get_regular_peers(), self.inbox.is_blocked());
         self.repairer.run_timers(view, outbox, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
         let is_lagging = has_unclosed_streams || has_backlog || !self.origin.clock.is_set();
@@ -152,9 +152,14 @@ impl Replicator {
             self.view.detector.require_direct_probe(partner);
         }
         let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
-        self.prober.select_anchors(&self.view, self.find_forwarding_target().filter(|_| self.is_serving()));
+        self.prober.select_anchors(&self.view, self.find_forwarding_target(), self.is_serving());
         let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
+        let reporter = self.prober.find_reporter(&self.view);
         let (now, detector) = (self.view.now, &mut self.view.detector);
+        for peer in plan.omitted {
+            let is_unreachable = reporter.is_some_and(|reporter| self.members.is_reported_unreachable(reporter, peer));
+            detector.adopt_suspicion(peer, is_unreachable, now);
+        }
         let is_remote = |peer| self.view.membership.get_region(peer) != self.view.region;
         detector.forget_expired_peers(now, |peer| is_remote(peer) && !relays.contains(&peer));
         plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));

@@ -25,7 +25,15 @@ impl TrafficMeter {
             traffic.message_count += 1;
             traffic.byte_count += message.len();
             traffic.peers.insert(peer);
-            if node == 34 { let d = latchdb_replica::describe_message(message); let k = String::from_iter(d.split(|c: char| !c.is_alphanumeric()).skip(2).take(2)) + if node == source {">"} else {"<"}; let e = traffic.kinds.entry(k).or_default(); e.0 += 1; e.1 += message.len(); e.2.insert(peer); } //TEMP
+            if node == 34 {
+                let d = latchdb_replica::describe_message(message);
+                let k = String::from_iter(d.split(|c: char| !c.is_alphanumeric()).skip(2).take(2))
+                    + if node == source { ">" } else { "<" };
+                let e = traffic.kinds.entry(k).or_default();
+                e.0 += 1;
+                e.1 += message.len();
+                e.2.insert(peer);
+            } //TEMP
         }
     }
 }

@@ -50,12 +50,18 @@ impl LargeRegion {
 
     fn count_reachable(&self, nodes: &[NodeIndex]) -> usize {
         let replicator = self.script.cluster.get_replica(OBSERVER).unwrap().get_replicator();
-        nodes.iter().filter(|&&node| replicator.is_reachable(latchdb_command::ReplicaId(node as u16)) == Some(true)).count()
+        nodes
+            .iter()
+            .filter(|&&node| replicator.is_reachable(latchdb_command::ReplicaId(node as u16)) == Some(true))
+            .count()
     }
 
     fn time(&mut self, name: &str, condition: impl Fn(&LargeRegion) -> bool) {
         let mut elapsed = 0;
-        while !condition(self) && elapsed < 30_000 { self.script.run_for(20 * MILLISECOND); elapsed += 20; }
+        while !condition(self) && elapsed < 30_000 {
+            self.script.run_for(20 * MILLISECOND);
+            elapsed += 20;
+        }
         println!("{} {name}: {elapsed} ms", self.size);
     }
 
@@ -64,38 +70,88 @@ impl LargeRegion {
         let t = std::time::Instant::now();
         run_phase(self);
         let nodes = self.script.cluster.traffic.take().unwrap().nodes;
-        let learners = Vec::from_iter((CANDIDATE_COUNT..self.size).filter(|node| node % 3 != 0).map(|node| &nodes[&node]));
+        let learners =
+            Vec::from_iter((CANDIDATE_COUNT..self.size).filter(|node| node % 3 != 0).map(|node| &nodes[&node]));
         let median = |select: fn(&NodeTraffic) -> usize| {
             let mut values = Vec::from_iter(learners.iter().map(|traffic| select(traffic)));
             values.sort_unstable();
             (values[values.len() / 2], values[values.len() - 1])
         };
-        println!("{} {name}: messages {:?} kB {:?} peers {:?} {:.1?}", self.size, median(|t| t.message_count), median(|t| t.byte_count / 1000), median(|t| t.peers.len()), t.elapsed());
-        if std::env::var("KINDS").is_ok() { println!("    {}", String::from_iter(nodes[&OBSERVER].kinds.iter().map(|(k, v)| format!("{} {}/{}k/{} ", k.replace("Replication", ""), v.0, v.1 / 1000, v.2.len())))); }
+        println!(
+            "{} {name}: messages {:?} kB {:?} peers {:?} {:.1?}",
+            self.size,
+            median(|t| t.message_count),
+            median(|t| t.byte_count / 1000),
+            median(|t| t.peers.len()),
+            t.elapsed()
+        );
+        if std::env::var("KINDS").is_ok() {
+            println!(
+                "    {}",
+                String::from_iter(nodes[&OBSERVER].kinds.iter().map(|(k, v)| format!(
+                    "{} {}/{}k/{} ",
+                    k.replace("Replication", ""),
+                    v.0,
+                    v.1 / 1000,
+                    v.2.len()
+                )))
+            );
+        }
     }
 }
 
-fn size() -> usize { std::env::var("SIZE").unwrap().parse().unwrap() }
+fn size() -> usize {
+    std::env::var("SIZE").unwrap().parse().unwrap()
+}
 
 #[test]
 fn traffic() {
     let mut region = LargeRegion::new(size(), &Settings::default());
     let size = region.size;
-    region.measure("start", |r| { (0..size + REMOTE_REGION_SIZE).for_each(|node| { r.script.cluster.start_process(node, 0).unwrap(); r.script.run_for(2 * SECOND / size as u64)}); r.script.run_for(4 * SECOND) });
+    region.measure("start", |r| {
+        (0..size + REMOTE_REGION_SIZE).for_each(|node| {
+            r.script.cluster.start_process(node, 0).unwrap();
+            r.script.run_for(2 * SECOND / size as u64)
+        });
+        r.script.run_for(4 * SECOND)
+    });
     region.script.run_for(10 * SECOND);
     region.measure("idle", |r| r.script.run_for(12 * SECOND));
     region.measure("load", |r| r.run_with_updates(4 * SECOND));
-    region.measure("late", |r| for _ in 0..4 { (0..ORIGIN_COUNT).for_each(|node| r.script.cluster.pause_process(node, 600 * MILLISECOND)); r.run_with_updates(SECOND) });
+    region.measure("late", |r| {
+        for _ in 0..4 {
+            (0..ORIGIN_COUNT).for_each(|node| r.script.cluster.pause_process(node, 600 * MILLISECOND));
+            r.run_with_updates(SECOND)
+        }
+    });
     region.script.run_for(4 * SECOND);
-    region.measure("origin killed", |r| { r.script.cluster.stop_process(4, StopKind::Kill).unwrap(); r.run_with_updates(3 * SECOND) });
-    region.measure("restart", |r| { r.script.cluster.start_process(4, 0).unwrap(); r.run_with_updates(4 * SECOND) });
+    region.measure("origin killed", |r| {
+        r.script.cluster.stop_process(4, StopKind::Kill).unwrap();
+        r.run_with_updates(3 * SECOND)
+    });
+    region.measure("restart", |r| {
+        r.script.cluster.start_process(4, 0).unwrap();
+        r.run_with_updates(4 * SECOND)
+    });
     let (lost, rest) = (region.list_groups(&[0]), region.list_groups(&[1, 2]));
-    region.measure("group cut", |r| { r.script.cut(&lost, &rest); r.run_with_updates(12 * SECOND) });
-    region.measure("group heal", |r| { r.script.heal(&lost, &rest); r.run_with_updates(4 * SECOND) });
+    region.measure("group cut", |r| {
+        r.script.cut(&lost, &rest);
+        r.run_with_updates(12 * SECOND)
+    });
+    region.measure("group heal", |r| {
+        r.script.heal(&lost, &rest);
+        r.run_with_updates(4 * SECOND)
+    });
     region.script.run_for(4 * SECOND);
     let (local, remote) = (Vec::from_iter(0..size), Vec::from_iter(size..size + REMOTE_REGION_SIZE));
-    region.measure("region cut", |r| { r.script.cut(&local, &remote); r.run_with_updates(12 * SECOND) });
-    region.measure("region heal", |r| { r.script.heal(&local, &remote); r.run_with_updates(4 * SECOND) });
+    region.measure("region cut", |r| {
+        r.script.cut(&local, &remote);
+        r.run_with_updates(12 * SECOND)
+    });
+    region.measure("region heal", |r| {
+        r.script.heal(&local, &remote);
+        r.run_with_updates(4 * SECOND)
+    });
 }
 
 #[test]
@@ -115,7 +171,10 @@ fn detection() {
     for (name, far, near) in [("majority", vec![0], vec![1, 2]), ("minority", vec![0, 2], vec![1])] {
         let (far, near) = (region.list_groups(&far), region.list_groups(&near));
         region.script.cut(&far, &near);
-        region.time(name, |r| { assert_eq!(r.count_reachable(&near), near.len()); r.count_reachable(&far) == 0 });
+        region.time(name, |r| {
+            assert_eq!(r.count_reachable(&near), near.len());
+            r.count_reachable(&far) == 0
+        });
         region.script.run_for(SECOND);
         region.script.heal(&far, &near);
         region.time("  back", |r| r.count_reachable(&far) == far.len());

@@ -15,6 +15,9 @@ use crate::commit::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_
 use crate::failure_detection::health::Health;
 use crate::view::ClusterView;
 
+/// For this many failure timeouts, a learner leaves it to the first candidates of its failure group to become origins.
+const OUTRANKED_TIMEOUT_COUNT: u64 = 3;
+
 /// The part of a probe reply from which peers derive their own roles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleStatus {
@@ -39,6 +42,8 @@ pub struct RoleStatus {
 #[derive(Default)]
 pub(crate) struct RoleSelector {
     /// Since when this replica's failure group has had too few origins.
+    below_quota_since: Option<Micros>,
+    /// Since when this replica could have become one of those.
     vacant_since: Option<Micros>,
     /// Since when every other origin of the region has been unreachable or silent.
     isolated_since: Option<Micros>,
@@ -91,6 +96,30 @@ fn list_group_peers(view: &ClusterView) -> impl Iterator<Item = ReplicaId> {
 
 fn get_index_in_group(view: &ClusterView) -> usize {
     list_group_peers(view).filter(|&peer| peer < view.replica).count()
+}
+
+/// Returns the members that the learners of a large region probe when they lack origins: twice the quota from the start of each
+/// failure group, and as many that are not known to have failed. Late probes do not extend the list, since that would delay more.
+fn list_first_candidates(view: &ClusterView) -> Vec<ReplicaId> {
+    let grid = view.get_grid();
+    let max_count = if grid.has_forwarders() { grid.origin_quota.saturating_mul(2) } else { usize::MAX };
+    let mut candidates = Vec::new();
+    for group in view.membership.list_failure_groups(view.region) {
+        let running = group.iter().filter(|&&member| view.is_live(member) && !view.detector.is_omitted(member));
+        candidates.extend(group.iter().take(max_count).chain(running.take(max_count)));
+    }
+    candidates.sort_unstable();
+    candidates.dedup();
+    candidates
+}
+
+/// Whether this replica is none of `list_first_candidates`, and one of those in its failure group responds.
+fn is_outranked(view: &ClusterView) -> bool {
+    let candidates = list_first_candidates(view);
+    let is_rival = |&peer: &ReplicaId| {
+        view.membership.is_same_failure_group(peer, view.replica) && view.is_live(peer) && is_responsive(view, peer)
+    };
+    !candidates.contains(&view.replica) && candidates.iter().any(is_rival)
 }
 
 /// Whether enough origins of this failure group outrank this one. A working origin with a counted stream outranks
@@ -156,7 +185,11 @@ impl RoleSelector {
         let origin_count = list_group_peers(view).filter(|&peer| counts_toward_quota(view, peer)).count();
         let vacancy_count = view.get_grid().origin_quota.saturating_sub(origin_count);
         let is_isolated = self.is_isolated(view);
-        let has_vacancy = vacancy_count > 0 && self.is_candidate(view, view.replica);
+        let is_outranked = (vacancy_count > 0 || is_isolated) && is_outranked(view);
+        let delay = if is_outranked { OUTRANKED_TIMEOUT_COUNT * view.get_failure_timeout() } else { 0 };
+        self.below_quota_since = (vacancy_count > 0).then(|| self.below_quota_since.unwrap_or(view.now));
+        let has_vacancy = self.below_quota_since.is_some_and(|since| view.now >= since + delay)
+            && self.is_candidate(view, view.replica);
         for (since, holds) in [(&mut self.vacant_since, has_vacancy), (&mut self.isolated_since, is_isolated)] {
             *since = (holds && is_eligible && !is_origin).then(|| since.unwrap_or(view.now));
         }
@@ -164,7 +197,7 @@ impl RoleSelector {
             // One that was cut off returns as a learner, and so does not displace its replacement.
             return has_mirror && (self.load.is_expanded() || !is_surplus_origin(view));
         }
-        let timeout = view.get_failure_timeout();
+        let timeout = view.get_failure_timeout() + delay;
         self.may_fill_vacancy(view, vacancy_count)
             || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
             || (self.is_next_additional_origin(view) && self.load.try_expand(view))
@@ -225,19 +258,20 @@ impl RoleSelector {
         self.target = origins.get(learner_index % origins.len().max(1)).copied();
     }
 
-    /// Returns the peers whose status `select_role` needs promptly. Without a responsive origin that is all of them,
-    /// since any may have to mirror a stream of this replica.
+    /// Returns the peers whose status `select_role` needs promptly. Without a responsive origin those include the candidates
+    /// of every failure group, since they may have to mirror a stream of this replica.
     pub fn list_probed_peers(&self, view: &ClusterView) -> Vec<ReplicaId> {
         if !has_learners(view) {
             return Vec::new();
         }
-        let is_needed = |&peer: &ReplicaId| {
-            self.is_isolated(view)
-                || get_role(view, peer).is_origin
-                || (self.vacant_since.is_some() && view.membership.is_same_failure_group(peer, view.replica))
-        };
-        let stream_origins =
-            view.table.list_open_streams(view.region).map(|state| state.descriptor.stream.get_origin());
-        view.list_local_peers().filter(is_needed).chain(stream_origins).collect()
+        let is_isolated = self.is_isolated(view);
+        let mut peers =
+            if is_isolated || self.vacant_since.is_some() { list_first_candidates(view) } else { Vec::new() };
+        peers.retain(|&peer| {
+            peer != view.replica && (is_isolated || view.membership.is_same_failure_group(peer, view.replica))
+        });
+        peers.extend(view.list_local_peers().filter(|&peer| get_role(view, peer).is_origin));
+        peers.extend(view.table.list_open_streams(view.region).map(|state| state.descriptor.stream.get_origin()));
+        peers
     }
 }
