@@ -6,7 +6,15 @@ use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
 
-use crate::clock::Micros;
+use crate::clock::{MILLISECOND, Micros};
+
+/// Bounds the repeated requests per second in a large region.
+const RETRY_INTERVAL_PER_ADDRESSEE: Micros = 10 * MILLISECOND;
+
+/// Returns the interval after which a request is repeated to `addressee_count` members.
+pub fn scale_retry_interval(min_interval: Micros, addressee_count: usize) -> Micros {
+    min_interval.max(RETRY_INTERVAL_PER_ADDRESSEE * addressee_count as u64)
+}
 
 /// The replies to one round of requests, and the time of the next request.
 ///

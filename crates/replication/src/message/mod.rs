@@ -236,6 +236,14 @@ pub enum Message {
     ReportWitness(WitnessReply),
     /// A `Request` that is also sent on the control lane. It arrives first if that lane waits for a retransmission.
     DuplicateRequest(Request),
+    /// Asks an origin to collect a `ReportDisk` of each member of its region.
+    QueryRegionDisks {
+        audit_id: u64,
+    },
+    ReportRegionDisks {
+        audit_id: u64,
+        reports: Vec<(ReplicaId, DiskReport)>,
+    },
 }
 
 impl Message {
@@ -254,6 +262,7 @@ impl Message {
             | Message::RequestProbe
             | Message::AnnounceRotation { .. }
             | Message::QueryCheckpoint { .. }
+            | Message::QueryRegionDisks { .. }
             | Message::QueryDisk { .. } => true,
             Message::ProbeReply { clock, sent_at, status, .. } => {
                 are_in_range([*sent_at, *clock, status.active_generation])
@@ -295,6 +304,9 @@ impl Message {
                 report.state.is_valid() && batches.iter().all(|batch| membership.is_valid_batch(batch))
             }
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
+            Message::ReportRegionDisks { reports, .. } => reports.iter().all(|(member, report)| {
+                membership.is_known(*member) && membership.is_valid_frontier(&report.checkpoint)
+            }),
             Message::StoreShutdownRecord { shutdown_record, .. }
             | Message::ReturnShutdownRecord { shutdown_record, .. } => {
                 membership.is_valid_frontier(&shutdown_record.frontier)

@@ -8,6 +8,8 @@
 //! A disk can be lost before any event shows that. So a repeated increment, which cannot be logged again, requests an audit
 //! too, and is acknowledged only once one that began after its arrival has **confirmed** two copies.
 //!
+//! A learner of a large region gets the reports through its origin, its **relay**. See `audit_relay`.
+//!
 //! Another region audits its own streams. While no replica there reports two copies, they are audited here too.
 
 use std::collections::BTreeMap;
@@ -17,14 +19,20 @@ use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{DiskReport, Holder, MissingCopy, RegionDisks};
 use rand::RngExt;
 
-use crate::clock::Micros;
-use crate::member_poll::MemberPoll;
+use crate::clock::{MILLISECOND, Micros};
+use crate::member_poll::{MemberPoll, scale_retry_interval};
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 
 /// A requested audit follows one that found two copies after this fraction of the round interval.
 const REQUESTED_AUDIT_DIVISOR: u64 = 10;
+/// The minimum interval between two queries of one audit to a member, and the same for requested audits that keep failing.
+const RETRY_INTERVAL: Micros = 500 * MILLISECOND;
+/// A learner asks up to this many members itself, if its relay has no report of them.
+const MAX_DIRECT_QUERY_COUNT: usize = 8;
+/// After this many failed audits in a row, a learner uses no relay. It may not reach the members that it asks for copies.
+const MAX_RELAYED_FAILURE_COUNT: u32 = 2;
 
 struct Audit {
     regions: RegionSet,
@@ -33,6 +41,32 @@ struct Audit {
     /// What was applied before the reports were requested.
     frontier: Frontier,
     poll: MemberPoll<DiskReport>,
+    queried_at: Micros,
+    /// Whether the last query went to a relay, which has not answered.
+    awaits_relay: bool,
+}
+
+impl Audit {
+    fn send_queries(&mut self, now: Micros, outbox: &mut Outbox, members: Vec<ReplicaId>, relay: Option<ReplicaId>) {
+        let (audit_id, relay) = (self.poll.get_round_id(), relay.filter(|_| members.len() > MAX_DIRECT_QUERY_COUNT));
+        (self.queried_at, self.awaits_relay) = (now, relay.is_some());
+        match relay {
+            Some(relay) => outbox.send_message(relay, Message::QueryRegionDisks { audit_id }),
+            None => outbox.multicast_message(members, Message::QueryDisk { audit_id }),
+        }
+    }
+
+    fn has_majority(&self, view: &ClusterView) -> bool {
+        view.membership.is_majority(view.region, |member| self.poll.has_reply(member))
+    }
+
+    /// Whether the reports so far are those of a majority, and lack no copy of `regions`.
+    fn proves_copies(&self, view: &ClusterView, regions: RegionSet) -> bool {
+        self.has_majority(view) && {
+            let disks = RegionDisks::new(&view.membership, &view.table, view.region, self.poll.get_replies().clone());
+            regions.iter().all(|region| disks.find_missing_copies(region, &self.frontier).is_empty())
+        }
+    }
 }
 
 #[derive(Default)]
@@ -55,6 +89,8 @@ pub(crate) struct RedundancyMonitor {
     /// For each member, the streams in its last disk report of which nothing was applied here.
     unapplied_streams: BTreeMap<ReplicaId, Vec<StreamId>>,
     next_audit_at: Micros,
+    /// The number of audits in a row that have missed a copy, a majority, or the reply of a relay.
+    failure_count: u32,
     /// The number, from 1, and the start time of the last audit.
     last_audit: (u64, Micros),
     /// Audits continue until `confirmed_number` has reached it.
@@ -166,8 +202,53 @@ impl RedundancyMonitor {
         }
     }
 
+    /// Keeps the reports of the members that this replica would have asked itself.
+    pub fn handle_relayed_reports(&mut self, view: &ClusterView, audit_id: u64, reports: Vec<(ReplicaId, DiskReport)>) {
+        let reporters = self.list_reporters(view);
+        let Some(audit) = self.audit.as_mut().filter(|audit| audit.poll.get_round_id() == audit_id) else { return };
+        audit.awaits_relay = false;
+        for (member, report) in reports.into_iter().filter(|(member, _)| reporters.contains(member)) {
+            audit.poll.insert_reply(member, report);
+        }
+    }
+
+    fn list_reporters(&self, view: &ClusterView) -> Vec<ReplicaId> {
+        self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica).collect()
+    }
+
+    /// Repeats the unanswered queries of the current audit, and returns that audit once it has ended.
+    fn poll_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, relay: Option<ReplicaId>) -> Option<Audit> {
+        let mut audit = self.audit.take()?;
+        // A query may be lost, and a member that was unreachable at the start has had none.
+        let mut missing = self.list_reporters(view);
+        missing.retain(|&member| !audit.poll.has_reply(member));
+        if missing.is_empty() || view.now >= self.next_audit_at {
+            return Some(audit);
+        }
+        if view.now >= audit.queried_at + scale_retry_interval(RETRY_INTERVAL, missing.len()) {
+            // Clients wait for a requested audit, and a failed member of a large region stays live for long.
+            if self.is_audit_requested() && audit.proves_copies(view, self.list_owned_regions(view)) {
+                return Some(audit);
+            }
+            audit.send_queries(view.now, outbox, missing, relay);
+        }
+        self.audit = Some(audit);
+        None
+    }
+
+    fn is_audit_requested(&self) -> bool {
+        self.confirmed_number < self.requested_number
+    }
+
     /// A replica that is not `is_caught_up` has not heard from its peers yet, and starts no audit.
-    pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, random: &mut Random, is_caught_up: bool) {
+    pub fn run_timers(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        random: &mut Random,
+        is_caught_up: bool,
+        relay: Option<ReplicaId>,
+    ) {
         self.excluded.retain(|_, until| view.now < *until);
         self.observe_processes(view);
         self.update_rebuilt_regions(view);
@@ -175,46 +256,50 @@ impl RedundancyMonitor {
             self.is_majority_unverified = false;
             self.invalidate_regions(RegionSet::from_iter([view.region]));
         }
-        let reporters = Vec::from_iter(
-            self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica),
-        );
-        let is_due = view.now >= self.next_audit_at;
-        let is_complete = |audit: &mut Audit| audit.poll.has_all_replies(reporters.iter().copied());
-        if let Some(audit) = self.audit.take_if(|audit| is_due || is_complete(audit)) {
-            self.finish_audit(view, outbox, audit);
+        let relay = relay.filter(|_| self.failure_count < MAX_RELAYED_FAILURE_COUNT);
+        if let Some(audit) = self.poll_audit(view, outbox, relay) {
+            // Overload lengthens only the timeout of an audit, and not the wait for the next one.
+            self.next_audit_at = self.next_audit_at.min(self.last_audit.1 + view.get_round_interval());
+            if audit.awaits_relay {
+                self.failure_count += 1;
+            } else {
+                self.finish_audit(view, outbox, audit);
+            }
         }
         let delegated = list_delegated_regions(view, self.last_removal.1).difference(self.list_owned_regions(view));
         let regions = RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(delegated));
-        let is_requested = self.confirmed_number < self.requested_number;
+        let is_requested = self.is_audit_requested();
         // The region whose copy was missing may have taken over meanwhile.
         self.has_single_copy &= !regions.is_empty();
+        let has_failed = self.unconfirmed.is_some() || !self.verified.contains(view.region);
         let is_early_start = is_requested
             && self.audit.is_none()
-            && self.unconfirmed.is_none()
-            && self.verified.contains(view.region)
+            && (!has_failed || view.now >= self.last_audit.1 + RETRY_INTERVAL)
             && view.now >= self.last_audit.1 + view.get_round_interval() / REQUESTED_AUDIT_DIVISOR;
+        let is_due = view.now >= self.next_audit_at;
         if (is_due || is_early_start) && is_caught_up && (is_requested || !regions.is_empty()) {
             let (id, number, frontier) = (random.random(), self.last_audit.0 + 1, view.table.get_frontier());
             self.last_audit = (number, view.now);
             if is_requested {
                 self.unconfirmed.get_or_insert_with(|| (number, frontier.clone()));
             }
-            let current_regions = RegionSet::ALL;
-            self.audit = Some(Audit { regions, current_regions, frontier, poll: MemberPoll::new(id) });
+            let (current_regions, poll) = (RegionSet::ALL, MemberPoll::new(id));
+            let mut audit = Audit { regions, current_regions, frontier, poll, queried_at: 0, awaits_relay: false };
+            audit.send_queries(view.now, outbox, self.list_reporters(view), relay);
+            self.audit = Some(audit);
             self.next_audit_at = view.now + view.overload.scale_timeout(view.get_round_interval());
-            outbox.multicast_message(reporters, Message::QueryDisk { audit_id: id });
         }
     }
 
     fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, mut audit: Audit) {
-        let has_majority = view.membership.is_majority(view.region, |member| audit.poll.has_reply(member));
+        let has_majority = audit.has_majority(view);
         for (&member, report) in audit.poll.get_replies() {
             let streams = report.log.iter().filter(|(_, logged)| !logged.batches.is_empty()).map(|(&stream, _)| stream);
             self.unapplied_streams
                 .insert(member, streams.filter(|&stream| view.table.get_sequence(stream) == 0).collect());
         }
         let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.poll.take_replies());
-        let mut has_single_copy = false;
+        let (mut has_single_copy, mut has_failed) = (false, !has_majority);
         for region in audit.regions.iter() {
             let missing = disks.find_missing_copies(region, &audit.frontier);
             if missing.is_empty() && audit.current_regions.contains(region) {
@@ -223,6 +308,7 @@ impl RedundancyMonitor {
             }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
             if self.list_owned_regions(view).contains(region) {
+                has_failed |= !missing.is_empty();
                 has_single_copy |= missing.iter().any(|(_, copy)| is_second_copy(copy));
                 for (writer, copy) in missing {
                     outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
@@ -245,6 +331,8 @@ impl RedundancyMonitor {
                 outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
             }
         }
+        has_failed |= self.unconfirmed.is_some();
+        self.failure_count = if has_failed { self.failure_count.saturating_add(1) } else { 0 };
         // An excluded member still has its disk, so what is missing without it raises no alarm.
         self.has_single_copy = has_single_copy && (self.has_single_copy || self.excluded.is_empty());
     }
@@ -307,7 +395,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::clock::{MILLISECOND, SECOND};
+    use crate::clock::SECOND;
     use crate::failure_detection::detector::ProbeTarget;
     use crate::failure_detection::health::PeerStatus;
     use crate::replicator::testing::build_view;

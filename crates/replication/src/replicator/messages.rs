@@ -119,7 +119,14 @@ impl Replicator {
             Message::QueryForgotten(streams) => self.report_forgotten_streams(source, streams),
             Message::ReportForgotten(streams) => self.forgetter.handle_report(view, streams),
             Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),
+            Message::ReportDisk { audit_id, report } if audit_id == self.audit_relay.get_round_id() => {
+                self.audit_relay.handle_report(source, audit_id, report)
+            }
             Message::ReportDisk { audit_id, report } => self.redundancy.handle_report(source, audit_id, report),
+            Message::QueryRegionDisks { audit_id } => self.audit_relay.handle_request(source, audit_id),
+            Message::ReportRegionDisks { audit_id, reports } => {
+                self.redundancy.handle_relayed_reports(view, audit_id, reports)
+            }
             Message::StoreShutdownRecord { incarnation, probed_at, shutdown_record } => {
                 if incarnation == view.status.incarnation {
                     self.store_shutdown_record(source, probed_at, shutdown_record);

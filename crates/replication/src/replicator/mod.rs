@@ -61,6 +61,7 @@ use crate::fetch::gossip::Gossiper;
 use crate::fetch::growth::GrowthMeter;
 use crate::fetch::inbox::Inbox;
 use crate::outbox::{Outbox, Output};
+use crate::recovery::audit_relay::AuditRelay;
 use crate::recovery::minority_copier::MinorityCopier;
 use crate::recovery::redundancy::RedundancyMonitor;
 use crate::recovery::refill::LogRefiller;
@@ -122,6 +123,7 @@ pub struct Replicator {
     tie_breaker_lost_since: Option<Micros>,
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
+    audit_relay: AuditRelay,
     refiller: LogRefiller,
     recovery: LossRecovery,
     merging: MergeState,
@@ -208,6 +210,7 @@ impl Replicator {
             tie_breaker_lost_since: None,
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),
+            audit_relay: AuditRelay::default(),
             refiller: LogRefiller::default(),
             recovery: LossRecovery::default(),
             merging: MergeState::default(),

@@ -8,6 +8,7 @@ use latchdb_stream::StreamState;
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
 use crate::message::Message;
+use crate::recovery::audit_relay::AUDIT_RELAY_WIRE_VERSION;
 
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
@@ -85,7 +86,9 @@ impl Replicator {
             &mut self.forgetter,
             self.disk.get_checkpoint(),
         );
-        self.redundancy.run_timers(view, outbox, random, self.catch_up.is_caught_up());
+        let relay = self.prober.find_reporter(view).filter(|_| self.origin.wire_version >= AUDIT_RELAY_WIRE_VERSION);
+        self.redundancy.run_timers(view, outbox, random, self.catch_up.is_caught_up(), relay);
+        self.audit_relay.run_timers(view, outbox, random);
         self.view.status.has_two_copies = self.get_redundancy() == Redundancy::TwoCopies;
         // An idle replica applies nothing, and must still answer the fetches of an expired gap.
         self.serve_deferred_fetches();
