@@ -12,7 +12,7 @@ use crate::clock::{MILLISECOND, Micros};
 const RETRY_INTERVAL_PER_ADDRESSEE: Micros = 10 * MILLISECOND;
 
 /// Returns the interval after which a request is repeated to `addressee_count` members.
-pub fn scale_retry_interval(min_interval: Micros, addressee_count: usize) -> Micros {
+pub(crate) fn scale_retry_interval(min_interval: Micros, addressee_count: usize) -> Micros {
     min_interval.max(RETRY_INTERVAL_PER_ADDRESSEE * addressee_count as u64)
 }
 

@@ -118,7 +118,7 @@ impl ClusterView {
     }
 
     /// `reports` answer a probe from `sent_at`.
-    pub fn handle_member_reports(&mut self, reports: &[MemberReport], sent_at: Micros) {
+    pub fn handle_member_reports<'a>(&mut self, reports: impl Iterator<Item = &'a MemberReport>, sent_at: Micros) {
         self.detector.handle_reports(self.membership.get_region_members(self.region), reports, sent_at, self.now);
     }
 

@@ -18,7 +18,8 @@ pub(crate) struct KeepaliveSender {
 
 impl KeepaliveSender {
     pub fn run_timers(&mut self, host: &mut impl Host) {
-        if host.get_time() < self.next_send_at {
+        // A region that has yet to answer the first probes is not cut off.
+        if host.get_time() < self.next_send_at || !host.get_replicator().has_probed_peers() {
             return;
         }
         // The transport dials only while a message is queued, and discards the queue after each failed attempt.

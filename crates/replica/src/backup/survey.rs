@@ -4,6 +4,8 @@
 //! with an old or an empty disk, only the log of the other one shows that stream. So each process asks each such member
 //! once for its streams, and a backup needs the members that have not answered.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::ReplicaId;
 use latchdb_replication::{MemberPoll, Micros, SECOND};
 use latchdb_stream::{Descriptor, Holder};
@@ -21,6 +23,8 @@ pub(super) struct StreamSurvey {
     /// with an earlier process.
     member_count: Option<usize>,
     poll: MemberPoll,
+    /// The members that have sent their own request since the last timer run.
+    requesters: BTreeSet<ReplicaId>,
     /// The reported streams of earlier processes, until they are closed here.
     descriptors: Vec<Descriptor>,
 }
@@ -58,7 +62,7 @@ impl StreamSurvey {
 
     pub fn handle_request(&mut self, source: ReplicaId) {
         if !self.poll.has_reply(source) {
-            self.poll.schedule_request(0);
+            self.requesters.insert(source);
         }
     }
 
@@ -79,9 +83,15 @@ impl StreamSurvey {
             let member_count = state.get_catalog().get_members().len();
             self.member_count = Some(if precedes_first_stream(state) { 0 } else { member_count });
         }
-        if self.member_count.is_some() && self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
+        if self.member_count.is_none() {
+            return;
+        }
+        let requesters = std::mem::take(&mut self.requesters);
+        let is_due = self.poll.poll_request(state.get_time(), REQUEST_INTERVAL);
+        if is_due || !requesters.is_empty() {
             self.descriptors.retain(|descriptor| !state.get_table().is_closed(descriptor.stream));
-            let members = self.list_missing_members(state);
+            let mut members = self.list_missing_members(state);
+            members.retain(|member| is_due || requesters.contains(member));
             if !members.is_empty() {
                 let request = LogMessage::RequestReport { collector_id: Self::get_id(state) };
                 outbox.multicast_message(state, members, &PeerMessage::BackupLog(request));

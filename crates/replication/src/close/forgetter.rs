@@ -1,11 +1,11 @@
 //! Decides when retired streams are forgotten, and notices when this replica lacks one that its peers have forgotten.
 //!
 //! The streams of this region pass truncation here. Those of another region have passed it once a member of that region
-//! has forgotten them.
+//! has forgotten them. A learner of a large region that holds no stream asks its origin in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{RegionId, RegionSet, StreamId};
+use latchdb_command::{RegionId, RegionSet, ReplicaId, StreamId};
 use rand::seq::IteratorRandom;
 
 use crate::clock::Micros;
@@ -30,8 +30,15 @@ pub(crate) struct Forgetter {
 }
 
 impl Forgetter {
-    /// Selects the streams to forget, if a round is due. Returns whether it was.
-    pub fn poll_round(&mut self, view: &ClusterView, outbox: &mut Outbox, random: &mut Random) -> bool {
+    /// Selects the streams to forget, if a round is due. Returns whether it was. With `own_origin`, that one is asked about the
+    /// streams of this region.
+    pub fn poll_round(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        random: &mut Random,
+        own_origin: Option<ReplicaId>,
+    ) -> bool {
         if view.now < self.next_round_at {
             return false;
         }
@@ -43,6 +50,9 @@ impl Forgetter {
             // A step visits every stream and every writer, so it waits for several streams.
             streams.truncate(if streams.len() > retained_count / 2 { MAX_STEP_STREAM_COUNT } else { 0 });
             if region == view.region {
+                if let Some(origin) = own_origin.filter(|_| !streams.is_empty()) {
+                    outbox.send_message(origin, Message::QueryForgotten(std::mem::take(&mut streams)));
+                }
                 self.local_streams = streams;
             } else if !streams.is_empty() {
                 let members = view.membership.get_region_members(region).iter().copied();

@@ -35,6 +35,17 @@ pub struct MemberReport {
     remaining_lease: Micros,
 }
 
+impl MemberReport {
+    pub(crate) fn get_replica(&self) -> ReplicaId {
+        self.replica
+    }
+
+    pub(crate) fn add_age(&mut self, duration: Micros) {
+        self.age = self.age.saturating_add(duration);
+        self.remaining_lease = self.remaining_lease.saturating_sub(duration);
+    }
+}
+
 /// How soon a learner probes a member with which it shares no stream and no tree, lowest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ProbePriority {
@@ -60,12 +71,16 @@ struct Peer {
     awaited_at: Cell<Micros>,
     /// The highest priority that was requested since the last probe.
     requested_priority: Cell<ProbePriority>,
+    /// Whether a report has counted since the last reply.
+    is_lease_reported: bool,
     /// Whether the lease is from a report, and the last report lacks the peer.
     is_omitted: bool,
     /// Whether that omission counts as a late probe.
     is_suspected: bool,
     /// Whether every report has had the peer since one did while it was live, and a probe of it had no reply.
     is_report_disputed: bool,
+    /// When the `MemberReport` of the peer last appeared or changed, other than by aging.
+    changed_at: Micros,
     round_trip: Micros,
     /// About the shortest recent round trip, which excludes queues.
     base_round_trip: Option<Micros>,
@@ -118,7 +133,7 @@ impl Peer {
         if reported_at > self.confirmed_at {
             self.status = report.status;
         }
-        self.reported_at = Some(reported_at.max(self.confirmed_at));
+        (self.reported_at, self.is_lease_reported) = (Some(reported_at.max(self.confirmed_at)), true);
         self.live_until = self.live_until.max(sent_at.saturating_add(report.remaining_lease));
     }
 }
@@ -206,27 +221,37 @@ impl FailureDetector {
 
     /// Returns those of `members` that answer this replica's own probes.
     pub fn build_reports(&self, members: impl Iterator<Item = ReplicaId>, now: Micros) -> Vec<MemberReport> {
-        let build_report = |replica| {
-            let peer = self.get_peer(replica).filter(|peer| peer.reported_at.is_none())?;
-            let (age, remaining_lease) = (now.saturating_sub(peer.confirmed_at), peer.live_until.checked_sub(now)?);
-            Some(MemberReport { replica, status: peer.status, age, remaining_lease })
-        };
-        members.filter(|&member| !self.is_silent(member, now)).filter_map(build_report).collect()
+        members.filter_map(|member| self.build_report(member, now)).collect()
+    }
+
+    pub fn build_report(&self, replica: ReplicaId, now: Micros) -> Option<MemberReport> {
+        let peer = self.get_peer(replica).filter(|peer| !peer.is_lease_reported && !self.is_silent(replica, now))?;
+        let (age, remaining_lease) = (now.saturating_sub(peer.confirmed_at), peer.live_until.checked_sub(now)?);
+        Some(MemberReport { replica, status: peer.status, age, remaining_lease })
+    }
+
+    pub fn get_change_time(&self, replica: ReplicaId) -> Micros {
+        self.get_peer(replica).map_or(0, |peer| peer.changed_at)
     }
 
     /// Replaces the earlier reports of `members` with those that answer a probe from `sent_at`. Both are in ascending order.
-    pub fn handle_reports(&mut self, members: &[ReplicaId], reports: &[MemberReport], sent_at: Micros, now: Micros) {
-        let mut reports = reports.iter().peekable();
+    pub fn handle_reports<'a>(
+        &mut self,
+        members: &[ReplicaId],
+        reports: impl Iterator<Item = &'a MemberReport>,
+        sent_at: Micros,
+        now: Micros,
+    ) {
+        let mut reports = reports.peekable();
         for &member in members {
             while reports.next_if(|report| report.replica < member).is_some() {}
             let Some(peer) = self.get_peer_mut(member) else { continue };
-            let was_reported = peer.reported_at.take().is_some();
+            peer.reported_at = None;
             if let Some(report) = reports.next_if(|report| report.replica == member) {
                 (peer.is_omitted, peer.is_suspected) = (false, false);
                 peer.handle_report(report, sent_at, now);
             } else {
-                peer.is_omitted |= was_reported;
-                peer.is_report_disputed = false;
+                (peer.is_omitted, peer.is_report_disputed) = (peer.is_lease_reported, false);
             }
         }
     }
@@ -306,6 +331,7 @@ impl FailureDetector {
             peer.record_round_trip(now.saturating_sub(sent_at));
             peer.live_until = sent_at + peer.lease;
             (peer.reported_at, peer.disconnected_at) = (None, None);
+            (peer.changed_at, peer.is_lease_reported) = (now, false);
             (peer.is_omitted, peer.is_suspected, peer.is_report_disputed) = (false, false, false);
             if sent_at > peer.awaited_at.get() {
                 peer.requested_priority.take();
@@ -344,6 +370,7 @@ impl FailureDetector {
         let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.live_until > now) else { return };
         let is_refused = peer.probed_at > *peer.disconnected_at.get_or_insert(now);
         peer.live_until = peer.live_until.min(if is_refused { now } else { now + RECONNECT_TIMEOUT });
+        peer.changed_at = now;
         peer.request_probe(now);
     }
 
@@ -360,7 +387,7 @@ impl FailureDetector {
         for peer in self.peers.iter_mut().flatten().filter(|peer| peer.live_until + duration > now) {
             peer.live_until = peer.live_until.max(now + RECONNECT_TIMEOUT);
             peer.unanswered_since = None;
-            peer.next_probe_at = now;
+            (peer.next_probe_at, peer.changed_at) = (now, now);
         }
     }
 }

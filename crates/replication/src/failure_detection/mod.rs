@@ -2,6 +2,7 @@
 
 pub(crate) mod detector;
 pub(crate) mod health;
+pub(crate) mod member_changes;
 pub(crate) mod member_monitor;
 pub(crate) mod overload;
 pub(crate) mod prober;

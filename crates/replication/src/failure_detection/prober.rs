@@ -11,6 +11,7 @@ use latchdb_command::ReplicaId;
 use crate::clock::{MILLISECOND, Micros};
 use crate::commit::role::is_working_origin;
 use crate::failure_detection::detector::{ProbePriority, ProbeTarget};
+use crate::failure_detection::member_changes::ReportCache;
 use crate::view::ClusterView;
 
 /// Bounds the probes per second to the peers that share no stream with this replica.
@@ -43,6 +44,7 @@ pub(crate) struct Prober {
     regular_peers: Vec<ReplicaId>,
     /// The last round trips in this region, one for each member.
     round_trips: VecDeque<Micros>,
+    pub report_cache: ReportCache,
 }
 
 impl Prober {

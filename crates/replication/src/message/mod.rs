@@ -15,6 +15,7 @@ use crate::broadcast::grid::HUB_COUNT;
 use crate::clock::Micros;
 use crate::failure_detection::detector::MemberReport;
 use crate::failure_detection::health::PeerStatus;
+use crate::failure_detection::member_changes::{MemberChanges, ReportVersion};
 use crate::truncation::shutdown_record::ShutdownRecord;
 
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
@@ -244,6 +245,18 @@ pub enum Message {
         audit_id: u64,
         reports: Vec<(ReplicaId, DiskReport)>,
     },
+    /// A `Probe` with `requests_report`, from a sender that has the report `base`.
+    IncrementalProbe {
+        incarnation: u64,
+        sent_at: Micros,
+        base: ReportVersion,
+    },
+    /// Follows the `ProbeReply` to an `IncrementalProbe`, and replaces its `members`.
+    ReportMemberChanges {
+        incarnation: u64,
+        sent_at: Micros,
+        changes: MemberChanges,
+    },
 }
 
 impl Message {
@@ -259,6 +272,7 @@ impl Message {
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
             Message::Probe { .. }
+            | Message::IncrementalProbe { .. }
             | Message::RequestProbe
             | Message::AnnounceRotation { .. }
             | Message::QueryCheckpoint { .. }
@@ -267,6 +281,7 @@ impl Message {
             Message::ProbeReply { clock, sent_at, status, .. } => {
                 are_in_range([*sent_at, *clock, status.active_generation])
             }
+            Message::ReportMemberChanges { sent_at, .. } => are_in_range([*sent_at]),
             Message::Request(request) | Message::DuplicateRequest(request) => membership.is_valid_request(request),
             Message::Reply(reply) => membership.is_valid_reply(reply),
             Message::Frame { hop: Hop::Hub(index) | Hop::Relay(index), .. } if usize::from(*index) >= HUB_COUNT => {

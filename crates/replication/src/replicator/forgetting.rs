@@ -30,7 +30,8 @@ impl Replicator {
 
     pub(super) fn run_forgetter(&mut self) {
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
-        if !self.forgetter.poll_round(view, outbox, random) {
+        let own_origin = self.prober.find_reporter(view).filter(|_| self.held.list_streams().next().is_none());
+        if !self.forgetter.poll_round(view, outbox, random, own_origin) {
             return;
         }
         if self.inbox.is_blocked() {

@@ -4,10 +4,9 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder, StreamState};
 
 use super::Replicator;
+use super::probing::ReportRequest;
 use crate::broadcast::router::SharedRouter;
-use crate::failure_detection::health::PeerStatus;
-use crate::failure_detection::member_monitor::list_unreachable_members;
-use crate::fetch::gossip::{build_gossip, build_gossip_reply};
+use crate::fetch::gossip::build_gossip_reply;
 use crate::fetch::{CHUNK_BYTES, FetchRange, FetchReply};
 use crate::message::{Gossip, Hop, Message};
 use crate::recovery::refill::read_chunk;
@@ -45,29 +44,24 @@ impl Replicator {
         let now = view.now;
         match message {
             Message::Probe { incarnation, sent_at, requests_report } => {
-                let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
-                let members = requests_report.then(|| view.detector.build_reports(view.list_local_peers(), now));
-                let clock = self.origin.clock.read_for_peer(now, self.catch_up.is_serving());
-                let unreachable = list_unreachable_members(view);
-                let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
-                self.announce_rotation(source);
-                let (view, outbox) = (&self.view, &mut self.outbox);
-                outbox.send_message(source, reply);
-                if requests_report {
-                    outbox.send_message(source, Message::Gossip(build_gossip(view)));
-                }
-                self.members.handle_probe(view, source, incarnation);
-                self.send_shutdown_record(Holder { replica: source, incarnation }, sent_at);
-                self.view.detector.handle_probe(source, incarnation, now);
-                if self.view.detector.poll_early_probe(source, now) {
-                    self.multicast_probe(vec![source]);
+                let request = requests_report.then_some(ReportRequest::Whole);
+                self.handle_probe(Holder { replica: source, incarnation }, sent_at, request)
+            }
+            Message::IncrementalProbe { incarnation, sent_at, base } => {
+                self.handle_probe(Holder { replica: source, incarnation }, sent_at, Some(ReportRequest::Changes(base)))
+            }
+            Message::ReportMemberChanges { incarnation, sent_at, changes } => {
+                if incarnation == view.status.incarnation
+                    && let Some(reports) = self.prober.report_cache.apply_changes(changes)
+                {
+                    self.view.handle_member_reports(reports, sent_at);
                 }
             }
             Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable } => {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
                     self.view.shutdown_records.observe_status(now, source, sent_at, &status);
-                    members.inspect(|reports| self.view.handle_member_reports(reports, sent_at));
+                    members.inspect(|reports| self.view.handle_member_reports(reports.iter(), sent_at));
                     self.members.handle_reply(source, unreachable);
                     self.prober.record_round_trip(&self.view, source);
                     self.handle_clock_reading(source, &status, clock, sent_at);

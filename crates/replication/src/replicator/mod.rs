@@ -13,6 +13,7 @@ mod holding;
 mod losses;
 mod merging;
 mod messages;
+mod probing;
 mod provenance;
 #[cfg(test)]
 mod replay_tests;

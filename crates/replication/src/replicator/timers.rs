@@ -1,13 +1,11 @@
 //! Runs the work that is due at a time, and not in response to an input.
 
 use bytes::Bytes;
-use latchdb_command::ReplicaId;
 use latchdb_command::admin::Redundancy;
 use latchdb_stream::StreamState;
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::message::Message;
 use crate::recovery::audit_relay::AUDIT_RELAY_WIRE_VERSION;
 
 /// A longer interval between two timer runs means that this process was paused.
@@ -146,39 +144,6 @@ impl Replicator {
             batches.take_while(|batch| batch.timestamp > cut_timestamp).map(|batch| batch.get_size() as u64).sum()
         };
         local_streams.map(count_bytes).sum()
-    }
-
-    fn send_probes(&mut self, relays: &[ReplicaId]) {
-        let partners = self.list_probe_partners();
-        // Such a reply can block a restart, and only a later reply of the same partner ends that.
-        for &partner in partners.iter().filter(|&&partner| self.members.has_reported_unreachable_member(partner)) {
-            self.view.detector.require_direct_probe(partner);
-        }
-        let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
-        self.prober.select_anchors(&self.view, self.find_forwarding_target(), self.is_serving());
-        let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
-        let reporter = self.prober.find_reporter(&self.view);
-        let (now, detector) = (self.view.now, &mut self.view.detector);
-        for peer in plan.omitted {
-            let is_unreachable = reporter.is_some_and(|reporter| self.members.is_reported_unreachable(reporter, peer));
-            detector.adopt_suspicion(peer, is_unreachable, now);
-        }
-        let is_remote = |peer| self.view.membership.get_region(peer) != self.view.region;
-        detector.forget_expired_peers(now, |peer| is_remote(peer) && !relays.contains(&peer));
-        plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));
-        let due = plan.targets.iter().filter(|target| detector.poll_probe(target, now, &mut self.random));
-        let destinations = Vec::from_iter(due.map(|target| target.replica));
-        self.broadcaster.record_probes(&destinations);
-        self.multicast_probe(destinations);
-    }
-
-    pub(super) fn multicast_probe(&mut self, mut destinations: Vec<ReplicaId>) {
-        let (now, incarnation) = (self.view.now, self.view.status.incarnation);
-        let reporter = self.prober.find_reporter(&self.view);
-        let reporters = Vec::from_iter(destinations.extract_if(.., |peer| Some(*peer) == reporter));
-        for (peers, requests_report) in [(destinations, false), (reporters, true)] {
-            self.outbox.multicast_message(peers, Message::Probe { incarnation, sent_at: now, requests_report });
-        }
     }
 
     /// Opens, closes, admits and retires streams.

@@ -9,6 +9,7 @@ use latchdb_stream::may_report_checkpoint;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::fetch::gossip::build_gossip;
+use crate::member_poll::scale_retry_interval;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::ClusterView;
@@ -29,7 +30,7 @@ pub(crate) struct CatchUp {
     /// Whether its state differs from that of a peer, and may be the wrong one. It then does not serve.
     pub is_suspended: bool,
     started_at: Micros,
-    next_request_at: Micros,
+    requested_at: Option<Micros>,
     /// The first and the latest frontier of each peer, until either is dominated. The first is lower, unless the peer has
     /// restarted since, and then its entries may exist nowhere any more.
     targets: BTreeMap<ReplicaId, [Frontier; 2]>,
@@ -47,7 +48,7 @@ impl CatchUp {
             is_state_damaged: false,
             is_suspended: false,
             started_at: now,
-            next_request_at: now,
+            requested_at: None,
             targets: BTreeMap::new(),
             matched: BTreeSet::new(),
             heard_regions: RegionSet::EMPTY,
@@ -129,8 +130,9 @@ impl CatchUp {
         };
         let mut addressees = unheard;
         addressees.extend(self.targets.keys().filter(|_| self.has_waited_for_peers(view.now)));
-        if view.now >= self.next_request_at && !addressees.is_empty() {
-            self.next_request_at = view.now + REQUEST_INTERVAL;
+        let interval = scale_retry_interval(REQUEST_INTERVAL, addressees.len());
+        if self.requested_at.is_none_or(|time| view.now >= time + interval) && !addressees.is_empty() {
+            self.requested_at = Some(view.now);
             let mut request = build_gossip(view);
             request.reply_request = Some(view.status.incarnation);
             outbox.multicast_message(addressees, Message::Gossip(request));
