@@ -131,6 +131,13 @@ impl ClusterView {
         self.get_live_status(replica).is_some()
     }
 
+    /// Returns the time of the newest status of a member of another failure group of this region, or 0.
+    pub fn get_other_group_status_time(&self) -> Micros {
+        let own_group = self.membership.get_failure_group(self.replica);
+        let peers = self.list_local_peers().filter(|&peer| self.membership.get_failure_group(peer) != own_group);
+        peers.map(|peer| self.detector.get_status_time(peer)).max().unwrap_or(0)
+    }
+
     pub fn has_unreachable_region(&self) -> bool {
         let mut regions = self.membership.list_regions().map(|region| self.membership.get_region_members(region));
         regions.any(|members| !members.is_empty() && !members.iter().any(|&member| self.is_live(member)))

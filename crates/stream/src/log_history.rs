@@ -54,10 +54,10 @@ impl LogHistory {
         self.copies.push(copy);
         let is_same_peer = |other: &CopiedLog| other.process.replica == copy.process.replica;
         if self.copies.iter().filter(|other| is_same_peer(other)).count() > MAX_COPY_COUNT_PER_PEER {
-            self.copies.extract_if(.., |other| is_same_peer(other)).next();
+            let oldest = self.copies.extract_if(.., |other| is_same_peer(other)).next();
+            self.own_copy_sources.retain(|&source| oldest.is_none_or(|oldest| oldest.process != source));
         }
         self.own_copy_sources.insert(copy.process);
-        self.own_copy_sources.retain(|&source| self.copies.iter().any(|copy| copy.process == source));
     }
 
     /// Whether this process has called `add_copy` for `source`.

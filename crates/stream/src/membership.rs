@@ -26,6 +26,8 @@ struct Region {
     /// The first member of each failure group.
     initial_members: Vec<ReplicaId>,
     failure_groups: Vec<String>,
+    /// The `members` of each failure group that has any.
+    group_members: Vec<Vec<ReplicaId>>,
     /// `None` before wire version 5, in which `members` are the voters.
     voters: Option<Voters>,
 }
@@ -57,6 +59,7 @@ impl Membership {
         entry.members.push(replica);
         self.members.push(Member { failure_group, is_removed: false });
         self.member_regions.push(region);
+        self.update_group_members(region);
         replica
     }
 
@@ -100,6 +103,7 @@ impl Membership {
         self.members[usize::from(replica.0)].is_removed = true;
         let region = self.get_region(replica);
         self.regions[usize::from(region.0)].members.retain(|&member| member != replica);
+        self.update_group_members(region);
         true
     }
 
@@ -186,12 +190,16 @@ impl Membership {
 
     /// Returns the members of each failure group of `region` that has any.
     pub fn list_failure_groups(&self, region: RegionId) -> Vec<Vec<ReplicaId>> {
+        self.regions[usize::from(region.0)].group_members.clone()
+    }
+
+    fn update_group_members(&mut self, region: RegionId) {
         let mut groups = vec![Vec::new(); self.regions[usize::from(region.0)].failure_groups.len()];
         for &member in self.get_region_members(region) {
             groups[self.get_failure_group(member)].push(member);
         }
         groups.retain(|group| !group.is_empty());
-        groups
+        self.regions[usize::from(region.0)].group_members = groups;
     }
 
     /// Whether `left` and `right` can fail together.

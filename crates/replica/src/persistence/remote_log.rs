@@ -111,6 +111,8 @@ fn is_writing_member(state: &ReplicatedState) -> bool {
 pub(crate) struct RemoteLog {
     directory: Arc<DataDirectory>,
     writer: Arc<Mutex<Writer>>,
+    /// The result of `is_writing_member`, with the catalog version and the number of removals for which it holds.
+    selection: Option<((u32, usize), bool)>,
     /// Whether the running job has succeeded, once it has ended.
     running: Option<Arc<OnceLock<bool>>>,
     job: Option<ColdJob>,
@@ -175,6 +177,7 @@ impl RemoteLog {
         Ok(RemoteLog {
             directory,
             writer: Arc::default(),
+            selection: None,
             running: None,
             job: None,
             file_number: numbers.last().map_or(0, |last| last + 1),
@@ -216,7 +219,10 @@ impl RemoteLog {
         if self.byte_count >= CHECKPOINT_BYTES {
             checkpointer.request_checkpoint(state.get_time());
         }
-        self.is_selected = is_writing_member(state) || (self.is_selected && started_count == counts.0);
+        let membership_version = (state.get_catalog().get_version(), state.get_membership().get_removed_count());
+        self.selection.take_if(|(version, _)| *version != membership_version);
+        let (_, is_selected) = *self.selection.get_or_insert_with(|| (membership_version, is_writing_member(state)));
+        self.is_selected = is_selected || (self.is_selected && started_count == counts.0);
         let is_enabled =
             self.is_selected && !self.has_failed && self.earlier_byte_count + self.byte_count < 2 * CHECKPOINT_BYTES;
         self.has_gap |= !is_enabled;

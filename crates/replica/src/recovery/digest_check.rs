@@ -128,14 +128,9 @@ impl DigestChecker {
             return;
         };
         self.next_report_at = draw_deadline(&mut self.random, state.get_time(), REPORT_INTERVAL);
-        let peers = list_reachable_peers(state);
         let position_hash = hash_position(state);
         self.divergence.set_own_digest(state.get_time(), position_hash, digest);
-        let destinations = if self.divergence.is_vote_open() {
-            peers
-        } else {
-            Vec::from_iter(peers.choose(&mut self.random).copied())
-        };
+        let destinations = select_peers(state, &mut self.random, self.divergence.is_vote_open());
         send_report(state, outbox, destinations, position_hash, digest);
     }
 
@@ -167,7 +162,11 @@ impl DigestChecker {
     }
 }
 
-pub(super) fn list_reachable_peers(state: &ReplicatedState) -> Vec<ReplicaId> {
+/// Returns every reachable peer for a vote, and otherwise a random one to which a connection is open.
+pub(super) fn select_peers(state: &ReplicatedState, random: &mut ChaCha8Rng, is_vote: bool) -> Vec<ReplicaId> {
+    if !is_vote {
+        return Vec::from_iter(state.get_replicator().list_connected_peers().choose(random).copied());
+    }
     let members = state.get_membership().list_regions().flat_map(|region| state.list_reachable_members(region));
     members.filter(|&peer| peer != state.get_id()).collect()
 }

@@ -9,13 +9,12 @@ use latchdb_command::{Frontier, ReplicaId};
 use latchdb_replication::{MemberPoll, Micros, SECOND};
 use latchdb_store::{KeySample, MAX_KEY_SAMPLE_COUNT};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::monitoring::alarms::Alarms;
 use crate::outbox::Outbox;
-use crate::recovery::digest_check::list_reachable_peers;
+use crate::recovery::digest_check::select_peers;
 use crate::recovery::divergence::DivergenceMonitor;
 use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
@@ -112,10 +111,9 @@ impl SampleChecker {
         {
             return;
         }
-        let mut peers = list_reachable_peers(state);
         let vote = self.finish_round(state, alarms, divergence).or_else(|| self.queued_vote.take());
+        let peers = select_peers(state, &mut self.random, vote.is_some());
         self.round = vote.unwrap_or_else(|| {
-            peers = Vec::from_iter(peers.choose(&mut self.random).copied());
             let (loss_count, frontier) = (count_losses(state), state.get_session_frontier());
             let samples = state.get_store().sample_keys(|| self.random.random());
             Round { query: SampleQuery { round_id: 0, loss_count, frontier, samples }, own_vote: None }

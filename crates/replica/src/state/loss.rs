@@ -18,6 +18,7 @@ use latchdb_store::{CATALOG_KEYSPACE, LossWatermarks};
 use latchdb_stream::{BlockingStream, Close, Descriptor, Holder, Loss, Scope};
 
 use super::ReplicatedState;
+use crate::recovery::disk_losses::Outages;
 
 /// Keys are reopened once the catalog has activated this version. Before that, an acceptance took effect without being final.
 const LOSS_WIRE_VERSION: u16 = 5;
@@ -30,9 +31,17 @@ pub(crate) struct PairStatus {
     /// The loss record of a pair whose logs are both gone, until it is closed.
     pub loss_record: Option<StreamId>,
     /// The last known processes of the pairs that were unreachable, and have not reported two copies since.
+    pub outages: Outages<Holder>,
+    /// The same for the pairs with a lost log.
     pub exposed_pairs: Vec<[Holder; 2]>,
     /// The catalog key that outdates the earlier copies of `peer_logs`, until it is filled.
     pub unfilled_version_key: Option<Vec<u8>>,
+}
+
+impl PairStatus {
+    pub fn list_exposed_pairs(&self) -> Vec<[Holder; 2]> {
+        self.outages.list_pairs().chain(self.exposed_pairs.iter().copied()).collect()
+    }
 }
 
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {

@@ -83,11 +83,8 @@ impl Replicator {
     /// Returns until when the last answer of another failure group shows that this replica can commit updates, or 0 if it
     /// refuses them. Unlike the leases of its peers, that time does not move while this process is paused.
     pub fn get_commit_deadline(&self) -> Micros {
-        let view = &self.view;
-        let mirrors =
-            view.list_local_peers().filter(|&peer| !view.membership.is_same_failure_group(peer, view.replica));
-        let last_answer_time = mirrors.map(|peer| view.detector.get_status_time(peer)).max();
-        last_answer_time.filter(|_| self.find_refusal().is_none()).map_or(0, |time| time + view.get_failure_timeout())
+        let deadline = self.view.get_other_group_status_time() + self.view.get_failure_timeout();
+        if self.find_refusal().is_none() { deadline } else { 0 }
     }
 
     /// Tells the replicas that can close the stream `descriptor` of it. The ballot is below all of theirs.

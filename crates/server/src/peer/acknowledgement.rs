@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub(super) const ACKNOWLEDGEMENT: u8 = 6;
 pub(super) const INTERVAL: Duration = Duration::from_millis(500);
+/// It exceeds `INTERVAL`, so that the timer of a working connection does not expire.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(900);
 /// Counting intervals instead of time excuses a pause of the dialer's own process.
-const MAX_UNACKNOWLEDGED_INTERVALS: u32 = 6;
+const MAX_UNACKNOWLEDGED_INTERVALS: u32 = 3;
 
 /// Acknowledges each notification of `progress`. A failed write ends only the acknowledgements, since the messages of a
 /// dialer that has exited are still readable.
@@ -35,12 +37,16 @@ pub(super) async fn send_acknowledgements(mut writer: impl AsyncWrite + Unpin, p
 pub(super) struct AcknowledgementMonitor {
     is_enabled: AtomicBool,
     has_unacknowledged_write: AtomicBool,
+    /// Notified when `has_unacknowledged_write` becomes `true`, so that an idle connection needs no timer.
+    first_write: Notify,
 }
 
 impl AcknowledgementMonitor {
     /// Call before each write.
     pub fn record_write(&self) {
-        self.has_unacknowledged_write.store(true, Ordering::Relaxed);
+        if !self.has_unacknowledged_write.swap(true, Ordering::Relaxed) {
+            self.first_write.notify_one();
+        }
     }
 
     /// Whether the acceptor sends acknowledgements.
@@ -61,17 +67,26 @@ impl AcknowledgementMonitor {
         mut reader: impl AsyncRead + Unpin,
         is_writing: impl Fn() -> bool,
     ) -> io::Result<Infallible> {
-        let mut interval_count = 0;
-        while interval_count < MAX_UNACKNOWLEDGED_INTERVALS {
-            if let Ok(byte) = timeout(INTERVAL, reader.read_u8()).await {
-                check_byte(byte?)?;
-                interval_count = 0;
-                self.has_unacknowledged_write.store(false, Ordering::Relaxed);
-            } else if self.has_unacknowledged_write.load(Ordering::Relaxed) || is_writing() {
-                interval_count += 1;
+        let is_waiting = || self.has_unacknowledged_write.load(Ordering::Relaxed) || is_writing();
+        let wait_for_stall = async || {
+            let mut interval_count = 0;
+            while interval_count < MAX_UNACKNOWLEDGED_INTERVALS {
+                while !is_waiting() {
+                    self.first_write.notified().await;
+                }
+                sleep(STALL_CHECK_INTERVAL).await;
+                interval_count += u32::from(is_waiting());
             }
+        };
+        loop {
+            tokio::select! {
+                biased;
+                byte = reader.read_u8() => check_byte(byte?)?,
+                () = wait_for_stall() => break,
+            }
+            self.has_unacknowledged_write.store(false, Ordering::Relaxed);
         }
-        let duration = INTERVAL * MAX_UNACKNOWLEDGED_INTERVALS;
+        let duration = STALL_CHECK_INTERVAL * MAX_UNACKNOWLEDGED_INTERVALS;
         Err(io::Error::new(io::ErrorKind::TimedOut, format!("the peer has acknowledged no byte for {duration:?}")))
     }
 }

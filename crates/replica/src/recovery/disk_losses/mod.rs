@@ -10,9 +10,10 @@
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
 mod file_version;
+mod outages;
 mod peer_processes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use latchdb_command::{ReplicaId, StreamId};
@@ -26,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 #[cfg(test)]
 pub(crate) use self::file_version::PeerLogsVersion;
 use self::file_version::VersionTracker;
+pub(crate) use self::outages::Outages;
 use self::peer_processes::PeerProcesses;
 pub(crate) use self::peer_processes::build_copy_report;
 use crate::membership::confirmed_removals::{ConfirmedRemovals, find_unfilled_removal_key};
@@ -69,10 +71,16 @@ pub(crate) struct DiskLossTracker {
     file_version: VersionTracker,
     /// The last known log of each other member of this region.
     log_ids: BTreeMap<ReplicaId, Option<LogId>>,
+    /// The result of `find_incarnation` for each of those members at the last `observe_members`.
+    observed_incarnations: Vec<(ReplicaId, Option<u64>)>,
+    /// The members that may lack a copy or an answer since that result changed. Only these cost time in every timer run.
+    changed_peers: Vec<ReplicaId>,
     /// Each loss ends with a report of its survivor from after this time.
     losses: BTreeMap<UnverifiedLoss, Micros>,
     /// The logs of two failure groups that were unreachable at once, and when last. At the start of this process, all
     /// are. A pair ends once the replica of one of these logs reports two copies after that time.
+    outages: Outages<PeerLog>,
+    /// Those pairs, once one of their logs is lost.
     exposed_pairs: BTreeMap<[PeerLog; 2], Micros>,
     /// The logs that were lost together, as far as this replica knows, and whose loss record is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
@@ -126,7 +134,10 @@ impl DiskLossTracker {
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
+            outages: Outages::default(),
             lost_pairs: contents.lost_pairs,
+            observed_incarnations: Vec::new(),
+            changed_peers: Vec::new(),
             synced_copies: Vec::new(),
             next_close_request_at: 0,
             processes: PeerProcesses::new(contents.incarnations),
@@ -149,19 +160,26 @@ impl DiskLossTracker {
         }
         self.observe_members(state);
         self.record_copies(state);
-        self.processes.query_restarted_peers(state, outbox, self.log_ids.keys().copied());
+        self.processes.query_restarted_peers(state, outbox, self.changed_peers.iter().copied());
+        self.changed_peers.retain(|&replica| {
+            state.get_replicator().find_incarnation(replica).is_some_and(|incarnation| {
+                !(state.get_replicator().get_log_history().has_own_copy(Holder { replica, incarnation })
+                    && self.processes.has_answered(state, replica))
+            })
+        });
         self.update_pairs(state);
         self.close_loss_records(state, outbox);
-        let mut logs = BTreeSet::from_iter(self.list_current_logs());
-        logs.extend(self.exposed_pairs.keys().chain(&self.lost_pairs).flatten());
-        self.processes.retain_answers(&logs, self.lost_pairs.first());
+        let is_needed = |log: &PeerLog| {
+            is_current_log(&self.log_ids, log)
+                || self.exposed_pairs.keys().chain(&self.lost_pairs).any(|pair| pair.contains(log))
+        };
+        self.processes.retain_answers(is_needed, self.lost_pairs.first());
         self.store_files(state);
-        let mut last_processes = BTreeMap::new();
-        let mut find_process =
-            |log| *last_processes.entry(log).or_insert_with(|| self.processes.find_last_process(log));
+        let find_process = |log| self.processes.find_last_process(log);
         state.set_pair_status(PairStatus {
             loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(logs).stream),
-            exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(&mut find_process)).collect(),
+            outages: self.outages.map_peers(find_process),
+            exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(find_process)).collect(),
             unfilled_version_key: self.file_version.find_unfilled_key(state),
         });
     }
@@ -169,6 +187,8 @@ impl DiskLossTracker {
     /// Leaves this replica with what it would know after the loss of its disk.
     fn discard_known_logs(&mut self) {
         self.log_ids.clear();
+        self.observed_incarnations.clear();
+        self.outages = Outages::default();
         self.exposed_pairs.clear();
         self.lost_pairs.clear();
         self.processes = PeerProcesses::default();
@@ -194,7 +214,8 @@ impl DiskLossTracker {
         };
         if self.file.is_synced(&contents) {
             self.synced_copies.clone_from(&history.copies);
-            let has_pair = !(self.exposed_pairs.is_empty() && self.lost_pairs.is_empty());
+            let has_pair = !(self.exposed_pairs.is_empty() && self.lost_pairs.is_empty())
+                || self.outages.list_pairs().next().is_some();
             self.file_version.store_version(state, !has_pair && state.get_replicator().is_serving());
         }
         self.file.store_value(state.get_time(), contents);
@@ -254,8 +275,10 @@ impl DiskLossTracker {
     /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it
     /// counts as lost.
     pub fn handle_process_report(&mut self, peer: ReplicaId, incarnation: u64, is_rolled_back: bool) {
+        self.observed_incarnations.clear();
         if let Some([log, renamed]) = self.processes.handle_process_report(peer, incarnation, is_rolled_back) {
             self.rolled_back_peers.push(peer);
+            self.exposed_pairs.extend(self.outages.extract_pairs(|&other| other == log));
             let rename = |logs: [PeerLog; 2]| logs.map(|other| if other == log { renamed } else { other });
             self.exposed_pairs = self.exposed_pairs.iter().map(|(&logs, &time)| (rename(logs), time)).collect();
         }
@@ -264,24 +287,22 @@ impl DiskLossTracker {
     /// Any two peers that this replica does not reach may commit to a stream that it never learns of.
     fn expose_unreachable_pairs(&mut self, state: &ReplicatedState) {
         let is_unreachable = |&(peer, _): &PeerLog| state.get_replicator().find_incarnation(peer).is_none();
-        let unreachable = Vec::from_iter(self.list_current_logs().filter(is_unreachable));
-        for (index, &first) in unreachable.iter().enumerate() {
-            let is_mirror = |second: &&PeerLog| !state.get_membership().is_same_failure_group(first.0, second.0);
-            let seconds = unreachable[index..].iter().filter(is_mirror);
-            self.exposed_pairs.extend(seconds.map(|&second| ([first, second], state.get_time())));
-        }
+        let unreachable = self.list_current_logs().filter(is_unreachable);
+        let unreachable = unreachable.map(|log| (log, state.get_membership().get_failure_group(log.0)));
+        self.outages.record_unreachable(state.get_time(), &Vec::from_iter(unreachable));
     }
 
     fn update_pairs(&mut self, state: &ReplicatedState) {
         self.expose_unreachable_pairs(state);
         let is_current = |log: &PeerLog| is_current_log(&self.log_ids, log);
-        self.exposed_pairs.retain(|logs, time| {
-            !logs.iter().any(|log| {
-                is_current(log)
-                    && state.get_replicator().has_reported_two_copies_since(log.0, *time)
-                    && self.processes.has_answered(state, log.0)
-            })
-        });
+        let is_verified_since = |log: PeerLog, time| {
+            state.get_replicator().has_reported_two_copies_since(log.0, time)
+                && self.processes.has_answered(state, log.0)
+        };
+        self.exposed_pairs.extend(self.outages.extract_pairs(|log| !is_current(log)));
+        self.outages.drop_verified_periods(is_verified_since);
+        self.exposed_pairs
+            .retain(|logs, time| !logs.iter().any(|log| is_current(log) && is_verified_since(*log, *time)));
         let lost = self.exposed_pairs.extract_if(.., |logs, _| !logs.iter().any(is_current));
         self.lost_pairs.extend(lost.map(|(logs, _)| logs));
     }
@@ -356,21 +377,27 @@ impl DiskLossTracker {
             let survivors = peers.clone().filter(|&peer| !membership.is_same_failure_group(peer, lost));
             self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
         };
-        for (removed, log_id) in self.log_ids.extract_if(.., |&peer, _| !membership.is_member(peer)) {
-            // A replica that is catching up also learns of the removals of members that it has never seen. The delay lets
-            // the survivors learn of a new removal.
-            if replicator.is_serving() || log_id.is_some() {
-                record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
-                self.confirmed_removals.confirmation_deadline = state.get_time() + REQUEST_TIMEOUT;
-            }
-        }
+        let incarnations = peers.clone().map(|peer| (peer, replicator.find_incarnation(peer)));
+        let is_unchanged = self.log_ids.len() == self.observed_incarnations.len()
+            && incarnations.clone().eq(self.observed_incarnations.iter().copied());
         self.rolled_back_peers.drain(..).for_each(|peer| record_loss(peer, state.get_time()));
-        for peer in peers.clone() {
-            let last_log_id = self.log_ids.entry(peer).or_default();
-            if let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation)
-                && last_log_id.replace(log_id).is_some_and(|last| last != log_id)
-            {
-                record_loss(peer, state.get_time());
+        if !is_unchanged {
+            (self.observed_incarnations, self.changed_peers) = (incarnations.collect(), peers.clone().collect());
+            for (removed, log_id) in self.log_ids.extract_if(.., |&peer, _| !membership.is_member(peer)) {
+                // A replica that is catching up also learns of the removals of members that it has never seen. The delay lets
+                // the survivors learn of a new removal.
+                if replicator.is_serving() || log_id.is_some() {
+                    record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
+                    self.confirmed_removals.confirmation_deadline = state.get_time() + REQUEST_TIMEOUT;
+                }
+            }
+            for peer in peers.clone() {
+                let last_log_id = self.log_ids.entry(peer).or_default();
+                if let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation)
+                    && last_log_id.replace(log_id).is_some_and(|last| last != log_id)
+                {
+                    record_loss(peer, state.get_time());
+                }
             }
         }
         let is_region_verified = !self.losses.is_empty() && replicator.find_unverified_member().is_none();

@@ -1,6 +1,6 @@
 //! Asks each restarted peer whether its disk has the records of its earlier processes, since a rollback keeps the log ID.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
 use latchdb_replication::{MemberPoll, Micros};
@@ -18,7 +18,7 @@ const COPY_QUERY_WIRE_VERSION: u16 = 6;
 
 #[derive(Default)]
 pub(crate) struct PeerProcesses {
-    /// The known processes of each peer, oldest first. Each stays until a successor has answered for it.
+    /// The known processes, by peer and then oldest first. Each stays until a successor has answered for it.
     pub(super) incarnations: Vec<(ReplicaId, u64)>,
     /// For each log, the processes whose records it still had when their successors answered, oldest first.
     intact_processes: BTreeMap<PeerLog, Vec<Holder>>,
@@ -28,12 +28,14 @@ pub(crate) struct PeerProcesses {
 }
 
 impl PeerProcesses {
-    pub(super) fn new(incarnations: Vec<(ReplicaId, u64)>) -> PeerProcesses {
+    pub(super) fn new(mut incarnations: Vec<(ReplicaId, u64)>) -> PeerProcesses {
+        incarnations.sort_by_key(|&(peer, _)| peer);
         PeerProcesses { incarnations, ..PeerProcesses::default() }
     }
 
     fn list_incarnations(&self, peer: ReplicaId) -> impl Iterator<Item = u64> {
-        self.incarnations.iter().filter(move |process| process.0 == peer).map(|&(_, incarnation)| incarnation)
+        let processes = &self.incarnations[self.incarnations.partition_point(|process| process.0 < peer)..];
+        processes.iter().take_while(move |process| process.0 == peer).map(|&(_, incarnation)| incarnation)
     }
 
     /// Returns the last known process of a log, or one without a `ProcessTag` if none is known.
@@ -56,12 +58,13 @@ impl PeerProcesses {
         let is_due = state.get_time() >= self.next_query_at;
         for peer in peers {
             let Some(incarnation) = state.get_replicator().find_incarnation(peer) else { continue };
-            if !self.incarnations.contains(&(peer, incarnation)) {
+            if self.list_incarnations(peer).all(|known| known != incarnation) {
                 let known = Vec::from_iter(self.list_incarnations(peer));
                 // The oldest process and the newest ones stay.
                 let dropped = if known.len() >= MAX_PROCESS_COUNT { &known[1..2] } else { &[] };
                 self.incarnations.retain(|(replica, other)| *replica != peer || !dropped.contains(other));
-                self.incarnations.push((peer, incarnation));
+                let index = self.incarnations.partition_point(|process| process.0 <= peer);
+                self.incarnations.insert(index, (peer, incarnation));
             }
             // A peer that learns of its rollback at once can keep the copies that it makes afterwards.
             let earlier = Vec::from_iter(self.list_incarnations(peer).filter(|&known| is_due && known != incarnation));
@@ -132,9 +135,9 @@ impl PeerProcesses {
         self.copy_poll.insert_reply((copier, log), is_copied);
     }
 
-    /// Forgets the answers about every log but `logs`, and those about copies that concern another pair than `queried_pair`.
-    pub(super) fn retain_answers(&mut self, logs: &BTreeSet<PeerLog>, queried_pair: Option<&[PeerLog; 2]>) {
-        self.intact_processes.retain(|log, _| logs.contains(log));
+    /// Forgets the answers about each log that `is_needed` rejects, and those about copies that concern another pair than `queried_pair`.
+    pub(super) fn retain_answers(&mut self, is_needed: impl Fn(&PeerLog) -> bool, queried_pair: Option<&[PeerLog; 2]>) {
+        self.intact_processes.retain(|log, _| is_needed(log));
         self.copy_poll.retain_replies(|(_, log)| queried_pair.is_some_and(|pair| pair.contains(log)));
     }
 }
