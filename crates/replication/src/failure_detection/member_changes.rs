@@ -65,7 +65,7 @@ impl ReportCache {
             None => self.reports.clear(),
             Some(base)
                 if base.incarnation == self.version.incarnation
-                    && (base.built_at..=version.built_at).contains(&self.version.built_at) =>
+                    && (base.built_at..version.built_at).contains(&self.version.built_at) =>
             {
                 self.reports.values_mut().for_each(|report| report.add_age(version.built_at - self.version.built_at));
             }

@@ -410,6 +410,23 @@ mod tests {
     }
 
     #[test]
+    fn relayed_report_of_an_excluded_member_is_dropped() {
+        let (mut view, mut monitor, mut random) =
+            (build_view(&[3]), RedundancyMonitor::default(), Random::seed_from_u64(0));
+        let peers @ [counted, excluded] = [0, 2].map(ReplicaId);
+        for replica in peers {
+            view.detector.poll_probe(&ProbeTarget { replica, interval: SECOND, lease: SECOND }, view.now, &mut random);
+            let status = PeerStatus { incarnation: 1, can_vote: true, ..PeerStatus::default() };
+            view.detector.handle_reply(replica, view.now, status, view.now);
+        }
+        monitor.exclude_replicas(&view, &[excluded]);
+        monitor.run_timers(&view, &mut Outbox::new(view.replica), &mut random, true, Some(counted));
+        let audit_id = monitor.audit.as_ref().unwrap().poll.get_round_id();
+        monitor.handle_relayed_reports(&view, audit_id, peers.map(|peer| (peer, DiskReport::default())).into());
+        assert!(monitor.audit.unwrap().poll.get_replies().keys().eq([&counted]));
+    }
+
+    #[test]
     fn report_of_two_copies_counts_only_after_the_last_removal_and_with_two_failure_groups() {
         let mut view = build_view(&[3, 3]);
         let mut monitor = RedundancyMonitor::default();

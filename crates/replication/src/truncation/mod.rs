@@ -122,7 +122,9 @@ impl Truncator {
             forgetter.handle_truncation(view, |stream| frontier.get_sequence(stream) == u64::MAX);
             outbox.push_output(Output::Truncate { frontier });
         }
-        let members = view.membership.get_region_members(view.region).to_vec();
+        let mut members = view.membership.get_region_members(view.region).to_vec();
+        // Every learner of a minority holds records, and would dial all of the majority.
+        members.retain(|&member| view.is_live(member) || !view.get_grid().has_forwarders());
         let is_urgent = is_table_filling || self.is_log_filling(view, held);
         self.oldest_reports = if is_urgent { select_oldest_reports(view, held, reports) } else { BTreeMap::new() };
         if let Some(handover) = &self.handover {

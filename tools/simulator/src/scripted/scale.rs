@@ -1,31 +1,44 @@
 //! The traffic of a learner does not grow with its region. Node `index` is in failure group `index % 3`.
 
+use latchdb_command::admin::Redundancy;
+use latchdb_command::{RegionId, ReplicaId};
 use latchdb_replica::Settings;
 
+use super::counters::{commit_increment, create_counter_dot};
 use super::script::Script;
+use super::two_copies::start_nodes;
 use crate::cluster::{NodeIndex, NodeTraffic, ProcessorModel, StopKind, TrafficMeter};
 use crate::scenario::define_members;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 const SCHEMA: &str = "[keyspaces.best]\ntype = \"max\"\n";
-const REMOTE_REGION_SIZE: usize = 15;
+/// The least multiple of three with the greatest quota of origins.
+const REGION_SIZE: usize = 42;
+const REMOTE_REGION_SIZE: usize = 3;
 const ORIGIN_COUNT: usize = 12;
-/// The origins, and the members that replace them first.
-const CANDIDATE_COUNT: usize = 2 * ORIGIN_COUNT;
-const OBSERVER: NodeIndex = 34;
-/// A learner outside the failure group of `OBSERVER`.
-const OTHER_LEARNER: NodeIndex = 30;
+const OBSERVER: NodeIndex = 28;
+/// It is in failure group 0, unlike `OBSERVER`.
+const OTHER_LEARNER: NodeIndex = 27;
+const UPDATE_INTERVAL: Micros = 200 * MILLISECOND;
 
+/// A region with learners, and a small second region.
 struct LargeRegion {
     script: Script,
     size: usize,
 }
 
+/// The medians over the learners of failure groups 1 and 2.
+#[derive(Clone, Copy, Debug)]
+struct LearnerTraffic {
+    message_count: usize,
+    byte_count: usize,
+    peer_count: usize,
+}
+
 impl LargeRegion {
-    /// Starts no process.
-    fn new(size: usize, settings: &Settings) -> LargeRegion {
-        let seed = std::env::var("SEED").map_or(0, |s| s.parse().unwrap());
-        let mut script = Script::new(seed, define_members(&[size, REMOTE_REGION_SIZE]), SCHEMA.to_owned(), settings);
+    /// Also returns the traffic of the start.
+    fn start_replicas(size: usize, settings: &Settings) -> (LargeRegion, LearnerTraffic) {
+        let mut script = Script::new(0, define_members(&[size, REMOTE_REGION_SIZE]), SCHEMA.to_owned(), settings);
         // The checks of every turn would take most of the time.
         script.cluster.processor_model = Some(ProcessorModel {
             cost_percent: 0,
@@ -34,150 +47,171 @@ impl LargeRegion {
             packet_bytes: 1500,
             are_cores_shared: false,
         });
-        LargeRegion { script, size }
+        let mut region = LargeRegion { script, size };
+        let traffic = region.measure_traffic(|region| {
+            for node in (0..size + REMOTE_REGION_SIZE).rev() {
+                region.script.cluster.start_process(node, 0).unwrap();
+                region.script.run_for(SECOND / size as u64);
+            }
+            region.script.run_for(3 * SECOND);
+        });
+        (region, traffic)
     }
 
-    fn list_groups(&self, groups: &[usize]) -> Vec<NodeIndex> {
+    fn list_group_nodes(&self, groups: &[usize]) -> Vec<NodeIndex> {
         (0..self.size).filter(|node| groups.contains(&(node % 3))).collect()
     }
 
     fn run_with_updates(&mut self, duration: Micros) {
-        for _ in 0..duration / (200 * MILLISECOND) {
+        for _ in 0..duration / UPDATE_INTERVAL {
             self.script.submit_scores(1, 1);
-            self.script.run_for(200 * MILLISECOND);
+            self.script.run_for(UPDATE_INTERVAL);
         }
     }
 
-    fn count_reachable(&self, nodes: &[NodeIndex]) -> usize {
-        let replicator = self.script.cluster.get_replica(OBSERVER).unwrap().get_replicator();
-        nodes
-            .iter()
-            .filter(|&&node| replicator.is_reachable(latchdb_command::ReplicaId(node as u16)) == Some(true))
-            .count()
-    }
-
-    fn time(&mut self, name: &str, condition: impl Fn(&LargeRegion) -> bool) {
-        let mut elapsed = 0;
-        while !condition(self) && elapsed < 30_000 {
-            self.script.run_for(20 * MILLISECOND);
-            elapsed += 20;
-        }
-        println!("{} {name}: {elapsed} ms", self.size);
-    }
-
-    fn measure(&mut self, name: &str, run_phase: impl FnOnce(&mut LargeRegion)) {
+    fn measure_traffic(&mut self, run_phase: impl FnOnce(&mut LargeRegion)) -> LearnerTraffic {
         self.script.cluster.traffic = Some(TrafficMeter::default());
-        let t = std::time::Instant::now();
         run_phase(self);
         let nodes = self.script.cluster.traffic.take().unwrap().nodes;
-        let learners =
-            Vec::from_iter((CANDIDATE_COUNT..self.size).filter(|node| node % 3 != 0).map(|node| &nodes[&node]));
-        let median = |select: fn(&NodeTraffic) -> usize| {
-            let mut values = Vec::from_iter(learners.iter().map(|traffic| select(traffic)));
-            values.sort_unstable();
-            (values[values.len() / 2], values[values.len() - 1])
+        let find_median = |select_count: fn(&NodeTraffic) -> usize| {
+            let learners = self.list_group_nodes(&[1, 2]).into_iter().filter(|&node| node >= 2 * ORIGIN_COUNT);
+            let mut counts = Vec::from_iter(learners.map(|node| select_count(&nodes[&node])));
+            counts.sort_unstable();
+            counts[counts.len() / 2]
         };
-        println!(
-            "{} {name}: messages {:?} kB {:?} peers {:?} {:.1?}",
-            self.size,
-            median(|t| t.message_count),
-            median(|t| t.byte_count / 1000),
-            median(|t| t.peers.len()),
-            t.elapsed()
-        );
-        if std::env::var("KINDS").is_ok() {
-            println!(
-                "    {}",
-                String::from_iter(nodes[&OBSERVER].kinds.iter().map(|(k, v)| format!(
-                    "{} {}/{}k/{} ",
-                    k.replace("Replication", ""),
-                    v.0,
-                    v.1 / 1000,
-                    v.2.len()
-                )))
-            );
+        LearnerTraffic {
+            message_count: find_median(|traffic| traffic.message_count),
+            byte_count: find_median(|traffic| traffic.byte_count),
+            peer_count: find_median(|traffic| traffic.peers.len()),
         }
     }
 }
 
-fn size() -> usize {
-    std::env::var("SIZE").unwrap().parse().unwrap()
+fn count_reachable_nodes(script: &Script, nodes: &[NodeIndex]) -> usize {
+    let replicator = script.cluster.get_replica(OBSERVER).unwrap().get_replicator();
+    nodes.iter().filter(|&&node| replicator.is_reachable(ReplicaId(node as u16)) == Some(true)).count()
+}
+
+/// A name, the most peers of a learner, and what happens.
+type Phase = (&'static str, usize, fn(&mut LargeRegion));
+
+const PHASES: [Phase; 6] = [
+    ("idle", 20, |region| region.script.run_for(5 * SECOND)),
+    ("failed origin", 32, |region| {
+        region.script.cluster.stop_process(4, StopKind::Kill).unwrap();
+        region.run_with_updates(2 * SECOND);
+    }),
+    ("restart", 32, |region| {
+        start_nodes(&mut region.script, &[4]);
+        region.run_with_updates(2 * SECOND);
+        assert_eq!(region.script.get_status(OBSERVER).redundancy, Redundancy::TwoCopies);
+    }),
+    ("cut and heal of the other region", 32, |region| {
+        let nodes = Vec::from_iter(0..region.size + REMOTE_REGION_SIZE);
+        let (local, remote) = nodes.split_at(region.size);
+        region.script.cut(local, remote);
+        region.run_with_updates(6 * SECOND);
+        region.script.heal(local, remote);
+        region.run_with_updates(SECOND);
+    }),
+    ("late origins", 36, |region| {
+        for _ in 0..2 {
+            (0..ORIGIN_COUNT).for_each(|node| region.script.cluster.pause_process(node, 600 * MILLISECOND));
+            region.run_with_updates(2 * SECOND);
+        }
+    }),
+    ("cut and heal of a failure group", 36, |region| {
+        let (minority, majority) = (region.list_group_nodes(&[0]), region.list_group_nodes(&[1, 2]));
+        region.script.cut(&minority, &majority);
+        region.run_with_updates(2 * SECOND);
+        region.script.heal(&minority, &majority);
+        region.run_with_updates(2 * SECOND);
+    }),
+];
+
+#[test]
+fn traffic_of_a_learner_grows_with_its_region_only_at_its_start() {
+    let (mut small, small_start) = LargeRegion::start_replicas(REGION_SIZE, &Settings::default());
+    let (mut large, large_start) = LargeRegion::start_replicas(2 * REGION_SIZE, &Settings::default());
+    println!("start: {small_start:?}, {large_start:?}");
+    assert!(large_start.message_count <= small_start.message_count + 25 * REGION_SIZE);
+    assert!(large_start.byte_count <= small_start.byte_count + 1500 * REGION_SIZE);
+    for (name, max_peer_count, run_phase) in PHASES {
+        let [small_traffic, large_traffic] = [&mut small, &mut large].map(|region| region.measure_traffic(run_phase));
+        println!("{name}: {small_traffic:?}, {large_traffic:?}");
+        assert!(large_traffic.message_count <= small_traffic.message_count * 5 / 4);
+        assert!(large_traffic.byte_count <= small_traffic.byte_count * 5 / 4);
+        assert!(large_traffic.peer_count.max(small_traffic.peer_count) <= max_peer_count);
+    }
+}
+
+/// The limits also hold for a learner that probes each member which its origin does not report.
+#[test]
+fn learner_detects_failures_and_heals_within_the_times_of_its_own_probes() {
+    let (mut region, _) = LargeRegion::start_replicas(REGION_SIZE, &Settings::default());
+    let lease = (REGION_SIZE + REMOTE_REGION_SIZE) as u64 * 50 * MILLISECOND + 800 * MILLISECOND;
+    for nodes in [vec![OTHER_LEARNER], vec![0], region.list_group_nodes(&[0])] {
+        let power_loss_limit = if nodes == [0] { SECOND } else { lease };
+        for (kind, limit) in [(StopKind::PowerLoss, power_loss_limit), (StopKind::Kill, SECOND / 2)] {
+            let script = &mut region.script;
+            nodes.iter().for_each(|&node| script.cluster.stop_process(node, kind).unwrap());
+            assert!(script.wait_until(|script| count_reachable_nodes(script, &nodes) == 0) <= limit, "{nodes:?}");
+            start_nodes(script, &nodes);
+            assert!(script.wait_until(|script| count_reachable_nodes(script, &nodes) == nodes.len()) <= SECOND / 10);
+            script.run_for(SECOND);
+        }
+    }
+    for (far_groups, near_groups) in [(&[0][..], &[1, 2][..]), (&[0, 2], &[1])] {
+        let (far, near) = (region.list_group_nodes(far_groups), region.list_group_nodes(near_groups));
+        let script = &mut region.script;
+        script.cut(&far, &near);
+        let duration = script.wait_until(|script| {
+            assert_eq!(count_reachable_nodes(script, &near), near.len());
+            count_reachable_nodes(script, &far) == 0
+        });
+        assert!(duration <= lease, "the cut of {far_groups:?} was detected after {duration} us");
+        script.run_for(SECOND);
+        script.heal(&far, &near);
+        let duration = script.wait_until(|script| count_reachable_nodes(script, &far) == far.len());
+        assert!(duration <= 700 * MILLISECOND, "the heal of {far_groups:?} was detected after {duration} us");
+    }
+}
+
+/// The simulated reset after a kill reaches every node, and a real one only those with a connection.
+#[test]
+fn learner_without_a_connection_learns_of_a_killed_member_from_its_origin() {
+    let (LargeRegion { mut script, .. }, _) = LargeRegion::start_replicas(REGION_SIZE, &Settings::default());
+    script.cut(&[OBSERVER], &[OTHER_LEARNER]);
+    script.cluster.stop_process(OTHER_LEARNER, StopKind::Kill).unwrap();
+    assert!(script.wait_until(|script| count_reachable_nodes(script, &[OTHER_LEARNER]) == 0) <= 600 * MILLISECOND);
 }
 
 #[test]
-fn traffic() {
-    let mut region = LargeRegion::new(size(), &Settings::default());
-    let size = region.size;
-    region.measure("start", |r| {
-        (0..size + REMOTE_REGION_SIZE).for_each(|node| {
-            r.script.cluster.start_process(node, 0).unwrap();
-            r.script.run_for(2 * SECOND / size as u64)
+fn learner_forgets_streams_without_asking_its_region() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.retained_stream_count = 0;
+    let (mut region, _) = LargeRegion::start_replicas(REGION_SIZE, &settings);
+    let table = region.script.cluster.get_replica(OBSERVER).unwrap().get_replicator().get_table();
+    let stream = table.list_open_streams(RegionId(0)).next().unwrap().descriptor.stream;
+    let traffic = region.measure_traffic(|region| {
+        region.script.cluster.stop_process(stream.get_origin().0.into(), StopKind::Kill).unwrap();
+        region.script.run_for(8 * SECOND);
+        region.script.wait_until(|script| {
+            script.cluster.get_replica(OBSERVER).unwrap().get_replicator().get_table().is_forgotten(stream)
         });
-        r.script.run_for(4 * SECOND)
     });
-    region.script.run_for(10 * SECOND);
-    region.measure("idle", |r| r.script.run_for(12 * SECOND));
-    region.measure("load", |r| r.run_with_updates(4 * SECOND));
-    region.measure("late", |r| {
-        for _ in 0..4 {
-            (0..ORIGIN_COUNT).for_each(|node| r.script.cluster.pause_process(node, 600 * MILLISECOND));
-            r.run_with_updates(SECOND)
-        }
-    });
-    region.script.run_for(4 * SECOND);
-    region.measure("origin killed", |r| {
-        r.script.cluster.stop_process(4, StopKind::Kill).unwrap();
-        r.run_with_updates(3 * SECOND)
-    });
-    region.measure("restart", |r| {
-        r.script.cluster.start_process(4, 0).unwrap();
-        r.run_with_updates(4 * SECOND)
-    });
-    let (lost, rest) = (region.list_groups(&[0]), region.list_groups(&[1, 2]));
-    region.measure("group cut", |r| {
-        r.script.cut(&lost, &rest);
-        r.run_with_updates(12 * SECOND)
-    });
-    region.measure("group heal", |r| {
-        r.script.heal(&lost, &rest);
-        r.run_with_updates(4 * SECOND)
-    });
-    region.script.run_for(4 * SECOND);
-    let (local, remote) = (Vec::from_iter(0..size), Vec::from_iter(size..size + REMOTE_REGION_SIZE));
-    region.measure("region cut", |r| {
-        r.script.cut(&local, &remote);
-        r.run_with_updates(12 * SECOND)
-    });
-    region.measure("region heal", |r| {
-        r.script.heal(&local, &remote);
-        r.run_with_updates(4 * SECOND)
-    });
+    assert!(traffic.peer_count <= 24, "{traffic:?}");
 }
 
 #[test]
-fn detection() {
-    let mut region = LargeRegion::new(size(), &Settings::default());
-    (0..region.size + REMOTE_REGION_SIZE).for_each(|node| region.script.cluster.start_process(node, 0).unwrap());
-    region.script.run_for(15 * SECOND);
-    for (name, nodes) in [("learner", vec![OTHER_LEARNER]), ("origin", vec![0]), ("group", region.list_groups(&[0]))] {
-        for kind in [StopKind::Kill, StopKind::PowerLoss] {
-            nodes.iter().for_each(|&node| region.script.cluster.stop_process(node, kind).unwrap());
-            region.time(&format!("{name} {kind:?}"), |r| r.count_reachable(&nodes) == 0);
-            nodes.iter().for_each(|&node| region.script.cluster.start_process(node, 0).unwrap());
-            region.time("  back", |r| r.count_reachable(&nodes) == nodes.len());
-            region.script.run_for(3 * SECOND);
-        }
+fn repeated_increment_does_not_wait_for_the_lease_of_a_failed_learner() {
+    let (LargeRegion { mut script, .. }, _) = LargeRegion::start_replicas(REGION_SIZE, &Settings::default());
+    let dot = create_counter_dot(&mut script);
+    commit_increment(&mut script, 0, dot);
+    for node in (OTHER_LEARNER..REGION_SIZE - 3).step_by(3) {
+        script.cluster.stop_process(node, StopKind::PowerLoss).unwrap();
     }
-    for (name, far, near) in [("majority", vec![0], vec![1, 2]), ("minority", vec![0, 2], vec![1])] {
-        let (far, near) = (region.list_groups(&far), region.list_groups(&near));
-        region.script.cut(&far, &near);
-        region.time(name, |r| {
-            assert_eq!(r.count_reachable(&near), near.len());
-            r.count_reachable(&far) == 0
-        });
-        region.script.run_for(SECOND);
-        region.script.heal(&far, &near);
-        region.time("  back", |r| r.count_reachable(&far) == far.len());
-        region.script.run_for(3 * SECOND);
-    }
+    let started_at = script.cluster.get_time();
+    commit_increment(&mut script, 0, dot);
+    assert!(script.cluster.get_time() - started_at < 600 * MILLISECOND);
 }

@@ -163,7 +163,7 @@ fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamRe
 
 fn build_pair_report(state: &ReplicatedState) -> PairReport {
     PairReport {
-        exposed_pairs: state.get_pair_status().exposed_pairs.clone(),
+        exposed_pairs: state.get_pair_status().list_exposed_pairs(),
         incarnations: state.get_replicator().list_incarnations().take(1 + MAX_REPORTED_PROCESS_COUNT).collect(),
     }
 }

@@ -122,11 +122,6 @@ fn is_outranked(view: &ClusterView) -> bool {
     !candidates.contains(&view.replica) && candidates.iter().any(is_rival)
 }
 
-/// Whether the live members of other failure groups can be mirrors. In a large region, leases outlast a cut by many seconds.
-fn has_heard_other_group(view: &ClusterView) -> bool {
-    !view.get_grid().has_forwarders() || view.now < view.get_other_group_status_time() + view.get_failure_timeout()
-}
-
 /// Whether enough origins of this failure group outrank this one. A working origin with a counted stream outranks
 /// one without, and membership order decides among the former.
 fn is_surplus_origin(view: &ClusterView) -> bool {
@@ -203,9 +198,8 @@ impl RoleSelector {
             return has_mirror && (self.load.is_expanded() || !is_surplus_origin(view));
         }
         let timeout = view.get_failure_timeout() + delay;
-        let is_needed = self.may_fill_vacancy(view, vacancy_count)
-            || self.isolated_since.is_some_and(|since| view.now >= since + timeout);
-        (is_needed && has_heard_other_group(view))
+        self.may_fill_vacancy(view, vacancy_count)
+            || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
             || (self.is_next_additional_origin(view) && self.load.try_expand(view))
     }
 
