@@ -296,6 +296,14 @@ impl Replica {
     pub fn handle_input(&mut self, now: Micros, input: Input) {
         self.state.set_time(now);
         let Replica { state, outbox, .. } = self;
+        if !matches!(
+            input,
+            Input::Message { .. }
+                | Input::RoutedMessage { .. }
+                | Input::Admin { request: AdminRequest::GetStatus { .. }, .. }
+        ) {
+            state.record_activity();
+        }
         match input {
             Input::Request { id, request: Request::Updates(updates) } => {
                 self.updates.submit_request(state, outbox, Requester::Client(id), updates)
@@ -491,6 +499,15 @@ impl Replica {
 
     fn dispatch_message(&mut self, source: ReplicaId, header: &MessageHeader<'_>, message: PeerMessage) {
         let Replica { state, outbox, alarms, .. } = self;
+        if !matches!(
+            message,
+            PeerMessage::Replication(_)
+                | PeerMessage::ReportDigest { .. }
+                | PeerMessage::VerifySamples(_)
+                | PeerMessage::ReportSampleVerdicts { .. }
+        ) {
+            state.record_activity();
+        }
         match message {
             PeerMessage::Catalog { previous_version, changes } => {
                 state.extend_catalog(previous_version, changes);
@@ -639,6 +656,7 @@ impl Replica {
     pub fn run_turn(&mut self, now: Micros) {
         self.state.set_time(now);
         self.state.apply_entries(self.deltas.has_urgent_scan(self.state.get_time()));
+        self.next_timer_at = self.next_timer_at.min(self.state.get_time() + self.get_replicator().get_timer_interval());
         if self.state.get_time() >= self.next_timer_at {
             self.run_timers();
         }
@@ -662,7 +680,7 @@ impl Replica {
         self.state.learn_final_changes();
         self.handle_catalog_changes();
         let Replica { state, outbox, alarms, .. } = self;
-        self.next_timer_at = state.get_time() + self.settings.replication.timer_interval_ms * MILLISECOND;
+        self.next_timer_at = state.get_time() + state.get_replicator().get_timer_interval();
         self.updates.expire_sub_requests(state, outbox);
         self.queries.check_lagging_requests(state, outbox);
         self.operations.run_timers(state, outbox, &mut self.updates);

@@ -30,6 +30,10 @@ impl ReplicatedState {
         self.replicator.handle_frontier(peer, frontier);
     }
 
+    pub fn record_activity(&mut self) {
+        self.replicator.record_activity();
+    }
+
     pub fn handle_disconnect(&mut self, peer: ReplicaId) {
         self.replicator.handle_disconnect(peer);
     }

@@ -141,16 +141,16 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     /// Indexed by `ReplicaId`, with `None` for a replica that has never been probed.
-    peers: Vec<Option<Peer>>,
+    peers: Vec<Option<Box<Peer>>>,
 }
 
 impl FailureDetector {
     fn get_peer(&self, replica: ReplicaId) -> Option<&Peer> {
-        self.peers.get(usize::from(replica.0))?.as_ref()
+        self.peers.get(usize::from(replica.0))?.as_deref()
     }
 
     fn get_peer_mut(&mut self, replica: ReplicaId) -> Option<&mut Peer> {
-        self.peers.get_mut(usize::from(replica.0))?.as_mut()
+        self.peers.get_mut(usize::from(replica.0))?.as_deref_mut()
     }
 
     fn get_or_insert_peer(&mut self, replica: ReplicaId) -> &mut Peer {

@@ -64,11 +64,12 @@ impl MemberMonitor {
     }
 
     /// Whether `member` of another region answers this replica, or a replica of that region that answers this one.
-    pub fn is_reported_reachable(&self, view: &ClusterView, member: ReplicaId) -> bool {
-        view.membership
-            .get_region_members(view.membership.get_region(member))
-            .iter()
-            .any(|reporter| view.is_live(*reporter) && !self.is_reported_unreachable(*reporter, member))
+    /// `probed_peers` ends with those of other regions.
+    pub fn is_reported_reachable(&self, view: &ClusterView, probed_peers: &[ReplicaId], member: ReplicaId) -> bool {
+        let remote_peers = probed_peers.iter().rev().take_while(|&&peer| !view.is_local(peer));
+        remote_peers
+            .filter(|&&peer| view.membership.get_region(peer) == view.membership.get_region(member))
+            .any(|&reporter| view.is_live(reporter) && !self.is_reported_unreachable(reporter, member))
     }
 
     pub fn handle_probe(&mut self, view: &ClusterView, source: ReplicaId, incarnation: u64) {

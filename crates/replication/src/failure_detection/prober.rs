@@ -40,7 +40,7 @@ pub(crate) struct Prober {
     relies_on_reports: bool,
     /// The time up to which probes of unreachable members have used their rate.
     unreachable_budget_used_until: Micros,
-    /// The peers that are probed at an interval, so that their connections stay open.
+    /// The peers that are probed at an interval, so that their connections stay open. Those of this region come first.
     regular_peers: Vec<ReplicaId>,
     /// The last round trips in this region, one for each member.
     round_trips: VecDeque<Micros>,
@@ -66,6 +66,11 @@ impl Prober {
     /// Returns the origin whose next reply shall report the members.
     pub fn find_reporter(&self, view: &ClusterView) -> Option<ReplicaId> {
         self.anchors.iter().copied().min_by_key(|&anchor| view.detector.is_overdue(anchor, view.now))
+    }
+
+    /// Whether this replica is a learner with a reporter, and none of its regular probes is overdue.
+    pub fn has_only_timely_replies(&self, view: &ClusterView) -> bool {
+        !self.anchors.is_empty() && !self.regular_peers.iter().any(|&peer| view.detector.is_overdue(peer, view.now))
     }
 
     pub fn get_regular_peers(&self) -> &[ReplicaId] {

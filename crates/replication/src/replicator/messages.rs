@@ -14,6 +14,9 @@ use crate::recovery::refill::read_chunk;
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
+        if !self.is_routine_message(source, &message) {
+            self.record_activity();
+        }
         if !message.is_valid(&self.view.membership) {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
         } else if matches!(message, Message::Request(_) | Message::DuplicateRequest(_) | Message::RequestCopy(_))
@@ -26,6 +29,19 @@ impl Replicator {
         {
             self.dispatch_message(source, message);
             self.deliver_loopback();
+        }
+    }
+
+    fn is_routine_message(&self, source: ReplicaId, message: &Message) -> bool {
+        match message {
+            Message::Probe { incarnation, .. } => {
+                !self.view.is_local(source) || *incarnation == self.view.get_last_incarnation(source)
+            }
+            Message::ProbeReply { unreachable, .. } => unreachable.is_empty(),
+            Message::Gossip(_)
+            | Message::ReportMemberChanges { .. }
+            | Message::QueryCheckpoint { is_urgent: false, .. } => true,
+            _ => false,
         }
     }
 

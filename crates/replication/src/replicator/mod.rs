@@ -145,6 +145,8 @@ pub struct Replicator {
     reached_limit: Option<Impairment>,
     members: MemberMonitor,
     next_timer_at: Micros,
+    /// See `record_activity`.
+    active_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
 }
@@ -228,6 +230,7 @@ impl Replicator {
             reached_limit: None,
             members: MemberMonitor::default(),
             next_timer_at: now,
+            active_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),
         }
@@ -345,6 +348,7 @@ impl Replicator {
     }
 
     pub fn handle_disconnect(&mut self, peer: ReplicaId) {
+        self.record_activity();
         self.view.detector.handle_disconnect(peer, self.view.now);
     }
 

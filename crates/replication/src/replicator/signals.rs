@@ -123,7 +123,7 @@ impl Replicator {
         if self.view.is_local(member) {
             return self.is_reachable(member);
         }
-        Some(self.members.is_reported_reachable(&self.view, member))
+        Some(self.members.is_reported_reachable(&self.view, self.prober.get_regular_peers(), member))
             .filter(|&is_reachable| is_reachable || self.has_probed_peers())
     }
 

@@ -5,15 +5,34 @@ use latchdb_command::admin::Redundancy;
 use latchdb_stream::StreamState;
 
 use super::Replicator;
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::failure_detection::readiness::ServiceLevel;
 use crate::recovery::audit_relay::AUDIT_RELAY_WIRE_VERSION;
 
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
 /// Spreads retirements so that a region writes about one every two seconds.
 const RETIREMENT_INTERVAL_PER_STREAM: Micros = 500 * MILLISECOND;
+/// A learner of a large region is idle after this long without a call of `record_activity`.
+const IDLE_DELAY: Micros = 2 * SECOND;
 
 impl Replicator {
+    /// An idle learner has no timeout pending, and runs its timers only as often as it gossips.
+    pub fn get_timer_interval(&self) -> Micros {
+        let (settings, is_idle) = (&self.view.settings, self.view.now >= self.active_at + IDLE_DELAY);
+        settings.timer_interval_ms.max(if is_idle {
+            settings.gossip_interval_ms.min(settings.probe_interval_ms / 2)
+        } else {
+            0
+        }) * MILLISECOND
+    }
+
+    /// Call it for each input that is no routine exchange between healthy replicas.
+    pub fn record_activity(&mut self) {
+        self.active_at = self.view.now;
+        self.next_timer_at = self.next_timer_at.min(self.view.now + self.get_timer_interval());
+    }
+
     fn get_heartbeat_time(&self) -> Option<Micros> {
         // The source of a state delta must dominate this region's streams, so this one holds still meanwhile.
         let is_silent = self.is_own_region_paused() || self.view.status.is_leaving || self.is_log_overfull;
@@ -47,7 +66,15 @@ impl Replicator {
             self.view.detector.handle_local_stall(stall, now);
             self.roles.stall_meter.record_stall(now, stall);
         }
-        self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
+        if !self.prober.has_only_timely_replies(&self.view)
+            || self.is_repairing()
+            || self.view.status.readiness.offered_level != ServiceLevel::Full
+            || self.closer.list_open_streams().next().is_some()
+            || self.roles.lacks_origins()
+        {
+            self.active_at = now;
+        }
+        self.next_timer_at = now + self.get_timer_interval();
         self.disk.retry_log(now, &mut self.outbox);
         let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
         self.update_write_limits(has_majority);

@@ -136,6 +136,11 @@ impl RoleSelector {
         self.target
     }
 
+    /// Whether this replica's failure group has fewer other origins than its quota.
+    pub fn lacks_origins(&self) -> bool {
+        self.below_quota_since.is_some()
+    }
+
     fn is_isolated(&self, view: &ClusterView) -> bool {
         self.target.is_none_or(|target| !is_responsive(view, target))
     }
