@@ -4,9 +4,11 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use clap::Parser;
+use latchdb_bench::Router;
 use latchdb_bench::model::Bounds;
 use latchdb_bench::workload::{Dataset, KeyNamer, Plan, Schedule, UpdateBuffer, WorkloadOptions};
-use latchdb_command::UpdatePacker;
+use latchdb_command::shards::ShardMap;
+use latchdb_command::{ClusterId, UpdatePacker};
 
 #[derive(Parser)]
 struct CommandLine {
@@ -45,6 +47,17 @@ fn main() -> anyhow::Result<()> {
         }
         print_cost(stage, start);
     }
+    let router = Router(Some(ShardMap::divide_evenly(&Vec::from_iter((1..=16).map(ClusterId)))?));
+    let start = Instant::now();
+    for lane in schedule.list_lanes() {
+        // A lane of 16 shards has 16 times the updates in each interval.
+        for start_us in (0..end_us).step_by(16 * SEND_INTERVAL_US as usize) {
+            let mut updates = Vec::new();
+            schedule.append_updates(lane, start_us..start_us + 16 * SEND_INTERVAL_US, &mut updates);
+            black_box(router.divide_updates(&namer, updates));
+        }
+    }
+    print_cost("schedule, route", start);
     let start = Instant::now();
     bounds.add_updates(&schedule, 0..end_us);
     print_cost("schedule, model", start);

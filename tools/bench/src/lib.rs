@@ -26,4 +26,5 @@ mod value_search;
 pub mod workload;
 
 pub use preload::{PreloadOptions, preload_dataset};
+pub use router::Router;
 pub use run::{RunOptions, run_workload};

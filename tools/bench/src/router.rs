@@ -2,7 +2,7 @@
 //! slow shard delays no request of another.
 
 use anyhow::{Context, ensure};
-use latchdb_command::shards::ShardMap;
+use latchdb_command::shards::{ShardMap, compute_slot};
 
 use crate::cluster::Cluster;
 use crate::connection::{Connection, Credentials};
@@ -10,11 +10,11 @@ use crate::workload::{Cell, KeyNamer, ScheduledUpdate, UpdateBuffer, Write};
 
 /// The default is that of a cluster with one shard.
 #[derive(Clone, Default)]
-pub struct Router(Option<ShardMap>);
+pub struct Router(pub Option<ShardMap>);
 
 impl Router {
     /// Reads the shard map from the first replica of `cluster`.
-    pub async fn fetch(cluster: &Cluster, credentials: &Credentials) -> anyhow::Result<Router> {
+    pub(crate) async fn fetch(cluster: &Cluster, credentials: &Credentials) -> anyhow::Result<Router> {
         let replica = cluster.get_first_replica();
         let status = Connection::connect_pinned(replica, credentials).await?.get_status(false).await;
         let status = status.with_context(|| format!("cannot read the status of {}", replica.name))?;
@@ -39,26 +39,22 @@ impl Router {
     /// Returns the updates of each shard, in their order.
     pub fn divide_updates(&self, namer: &KeyNamer, updates: Vec<ScheduledUpdate>) -> Vec<Vec<ScheduledUpdate>> {
         self.divide_items(updates, |update, buffer| match update.write {
-            Write::Number { cell, .. } => namer.format_key(cell, buffer),
-            Write::Step { kind, number, .. } => namer.format_series_key(kind, number, buffer),
+            Write::Number { cell, .. } => namer.compute_cell_slot(cell, buffer),
+            Write::Step { kind, number, .. } => compute_slot(namer.format_series_key(kind, number, buffer)),
         })
     }
 
     /// Returns the items of each shard, in their order.
     pub fn divide_cells<T>(&self, namer: &KeyNamer, items: Vec<T>, get_cell: impl Fn(&T) -> Cell) -> Vec<Vec<T>> {
-        self.divide_items(items, |item, buffer| namer.format_key(get_cell(item), buffer))
+        self.divide_items(items, |item, buffer| namer.compute_cell_slot(get_cell(item), buffer))
     }
 
-    fn divide_items<T>(
-        &self,
-        items: Vec<T>,
-        format_key: impl for<'a> Fn(&T, &'a mut UpdateBuffer) -> &'a [u8],
-    ) -> Vec<Vec<T>> {
+    fn divide_items<T>(&self, items: Vec<T>, compute_item_slot: impl Fn(&T, &mut UpdateBuffer) -> u16) -> Vec<Vec<T>> {
         let Some(map) = &self.0 else { return vec![items] };
         let (capacity, mut buffer) = (2 * items.len() / map.get_shard_count(), UpdateBuffer::default());
         let mut parts = Vec::from_iter((0..map.get_shard_count()).map(|_| Vec::with_capacity(capacity)));
         for item in items {
-            parts[map.find_shard(format_key(&item, &mut buffer))].push(item);
+            parts[map.find_slot_owner(compute_item_slot(&item, &mut buffer))].push(item);
         }
         parts
     }

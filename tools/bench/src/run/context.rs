@@ -16,7 +16,7 @@ use crate::workload::{Cell, KeyNamer, Schedule, SeriesKind, Workload};
 const MODEL_LEAD_US: u64 = 200_000;
 const MODEL_STEP_US: u64 = 20_000;
 /// The updates per second that one thread adds to the bounds.
-const MODEL_THREAD_RATE: u64 = 8_000_000;
+const MODEL_THREAD_RATE: u64 = 6_000_000;
 /// Added to the estimated clock errors before an answer is judged to precede its cause.
 const CLOCK_MARGIN_US: u64 = 25_000;
 

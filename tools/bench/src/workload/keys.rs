@@ -1,5 +1,8 @@
 //! The names of keys, and the translation of scheduled writes to updates.
 
+use std::sync::LazyLock;
+
+use latchdb_command::shards::compute_slot;
 use latchdb_command::{Condition, Dot, Operation, Path, Query, Threshold, Update, WriterId};
 use serde::{Deserialize, Serialize};
 use strum::{EnumCount, VariantArray};
@@ -13,6 +16,13 @@ const NUMERIC_MULTIPLIER: u64 = 61_803_399;
 const NUMERIC_INVERSE: u64 = 82_636_599;
 const UUID_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const UUID_INVERSE: u64 = 0xf1de_83e1_9937_733d;
+
+/// What the first and the last four digits of a numeric name contribute to its hash slot. That is a CRC, and so the XOR of
+/// the slots of a key's parts, each padded with zero bytes.
+static DIGIT_SLOTS: LazyLock<[Vec<u16>; 2]> = LazyLock::new(|| {
+    ["\0\0\0\0", ""]
+        .map(|padding| (0..10_000).map(|digits| compute_slot(format!("{digits:04}{padding}").as_bytes())).collect())
+});
 
 /// The event ID that the preload uses.
 const PRELOAD_EVENT: u64 = 0;
@@ -94,12 +104,15 @@ pub struct KeyNamer {
     run_number: u64,
     family_prefixes: [String; 5],
     series_prefixes: [String; 3],
+    /// What a prefix contributes to the hash slot, if the keys of its family have no tag and end in a numeric name.
+    prefix_slots: [Option<u16>; 5],
 }
 
 impl KeyNamer {
     pub fn new(dataset: &Dataset, run_number: u64) -> KeyNamer {
         let name = &dataset.name;
-        KeyNamer {
+        let mut namer = KeyNamer {
+            prefix_slots: Default::default(),
             dataset_name: name.clone(),
             names: dataset.names,
             run_number,
@@ -115,6 +128,25 @@ impl KeyNamer {
                 format!("rounds:{name}:{run_number}:"),
                 format!("home_rounds:{name}:{run_number}:"),
             ],
+        };
+        if dataset.names == NameStyle::Numeric && !name.contains('{') {
+            for index in [Family::Wins, Family::Shots, Family::Best].map(|family| family as usize) {
+                namer.prefix_slots[index] =
+                    Some(compute_slot(&[namer.family_prefixes[index].as_bytes(), &[0; 8]].concat()));
+            }
+        }
+        namer
+    }
+
+    /// Returns the hash slot of the key of `cell`.
+    #[inline]
+    pub fn compute_cell_slot(&self, cell: Cell, buffer: &mut UpdateBuffer) -> u16 {
+        match self.prefix_slots[cell.family as usize] {
+            Some(prefix_slot) if cell.player < MAX_PLAYER_COUNT => {
+                let number = scatter_player(cell.player) as usize;
+                prefix_slot ^ DIGIT_SLOTS[0][number / 10_000] ^ DIGIT_SLOTS[1][number % 10_000]
+            }
+            _ => compute_slot(self.format_key(cell, buffer)),
         }
     }
 
@@ -242,7 +274,7 @@ impl KeyNamer {
     fn append_player_name(&self, output: &mut Vec<u8>, player: u64) {
         match self.names {
             NameStyle::Numeric if player < MAX_PLAYER_COUNT => {
-                let number = (player * NUMERIC_MULTIPLIER % MAX_PLAYER_COUNT) as u32;
+                let number = scatter_player(player);
                 // The added ninth digit preserves the leading zeros.
                 output
                     .extend_from_slice(&itoa::Buffer::new().format(number + MAX_PLAYER_COUNT as u32).as_bytes()[1..9]);
@@ -266,6 +298,10 @@ pub fn format_slot_value(run_number: u64, number: u64, step: u8) -> [u8; 12] {
     std::array::from_fn(|index| get_hexadecimal_digit(bits, 11 - index as u32))
 }
 
+fn scatter_player(player: u64) -> u32 {
+    (player * NUMERIC_MULTIPLIER % MAX_PLAYER_COUNT) as u32
+}
+
 fn append_decimal(output: &mut Vec<u8>, number: u64) {
     output.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
 }
@@ -281,6 +317,20 @@ fn get_hexadecimal_digit(bits: u64, position: u32) -> u8 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slot_of_a_cell_is_that_of_its_key() {
+        for (name, names) in [("player", NameStyle::Numeric), ("{tag}", NameStyle::Numeric), ("p", NameStyle::Uuid)] {
+            let namer = KeyNamer::new(&Dataset { name: name.to_owned(), key_count: 1_000, names }, 0);
+            let mut buffer = UpdateBuffer::default();
+            for (player, family) in
+                (0..1_000).chain(MAX_PLAYER_COUNT - 5..MAX_PLAYER_COUNT + 5).zip(Family::ALL.into_iter().cycle())
+            {
+                let expected = compute_slot(namer.format_key(Cell { family, player }, &mut buffer));
+                assert_eq!(namer.compute_cell_slot(Cell { family, player }, &mut buffer), expected);
+            }
+        }
+    }
 
     #[test]
     fn parsing_a_key_recovers_its_player() {
