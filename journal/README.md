@@ -511,6 +511,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Backups and baseline imports](backup-and-import.md)
 - [Finality after a restore](restore-hold.md)
+- [One command line for several shards](shard-commands.md)
 
 <details><summary>Bugs</summary>
 
@@ -528,6 +529,8 @@ A file in this directory records one design decision: the problem, each option w
 - [restore_starts_without_restored_data](bugs/restore_starts_without_restored_data.md)
 - [restored_move_waits_for_race](bugs/restored_move_waits_for_race.md)
 - [second_restore_reopens_final_keys](bugs/second_restore_reopens_final_keys.md)
+- [local_cluster_is_restored_from_s3](bugs/local_cluster_is_restored_from_s3.md)
+- [spanning_backup_is_restored](bugs/spanning_backup_is_restored.md)
 - [backup_precedes_lossy_close](bugs/backup_precedes_lossy_close.md)
 
 </details>
