@@ -7,4 +7,6 @@
   voter change needs a majority that includes the removed replica or the crashed one.
 - **Method:** a round trip of 600 ms between two regions keeps the two changes that far apart. A crash of another member in between holds, and so does a
   schema change before or between them. Both of those scripts fail if `DropInitialVoters` is never proposed.
+- **Fix:** the request that proposes the activation also fills a catalog key for each of those removals. The first reachable member of any region proposes
+  `DropInitialVoters` from these keys.
 - **Tests:** `upgrade/first_member_crash_keeps_removed_voters`.

@@ -90,8 +90,6 @@ pub(crate) struct Operations {
     key_mover: KeyMover,
     seal_requests: SealRequestReader,
     pub relay: RequestRelay,
-    /// See `VersionActivation::plan_step`.
-    removed_before_voters: Vec<ReplicaId>,
     memory_limit_bytes: Option<u64>,
     random: ChaCha8Rng,
 }
@@ -104,7 +102,6 @@ impl Operations {
             key_mover: KeyMover::new(&mut random),
             seal_requests: SealRequestReader::default(),
             relay: RequestRelay::default(),
-            removed_before_voters: Vec::new(),
             memory_limit_bytes,
             random,
         }
@@ -209,19 +206,13 @@ impl Operations {
         if let Err(error) = self.key_mover.run_step(state, outbox, updates) {
             tracing::error!(%error, "cannot move a keyspace");
         }
-        if let Some(request) = find_automatic_activation(state, &self.removed_before_voters)
+        if let Some(request) = find_automatic_activation(state)
             && self.running.iter().all(|operation| operation.version_activation.is_none())
         {
             self.start_operation(state, None, request);
         }
         self.running.retain_mut(|operation| {
-            let response = match operation.advance_operation(
-                state,
-                outbox,
-                updates,
-                &mut self.removed_before_voters,
-                &mut self.random,
-            ) {
+            let response = match operation.advance_operation(state, outbox, updates, &mut self.random) {
                 Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
                 Ok(false) if state.get_time() < operation.deadline => return true,
                 Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
@@ -260,7 +251,6 @@ impl CatalogOperation {
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
         updates: &mut UpdatePipeline,
-        removed_before_voters: &mut Vec<ReplicaId>,
         random: &mut ChaCha8Rng,
     ) -> Result<bool, CommandError> {
         if self.collector.is_some() {
@@ -273,7 +263,7 @@ impl CatalogOperation {
             return Ok(false);
         }
         let step = match &mut self.version_activation {
-            Some(activation) => activation.plan_step(state, outbox, &mut self.task.report, removed_before_voters)?,
+            Some(activation) => activation.plan_step(state, outbox, &mut self.task)?,
             None => self.plan_step(state, outbox)?,
         };
         match step {

@@ -33,6 +33,8 @@ pub(super) struct Task {
     proposal: Option<(u32, CatalogChange, Vec<String>)>,
     /// A new global key that must be final before `proposal` is sent to the spanning region.
     check_key: Option<Vec<u8>>,
+    /// The catalog keys that are filled in the same request as `proposal`.
+    pub accompanying_keys: Vec<Vec<u8>>,
     has_updates_in_flight: bool,
     /// Whether some of the updates that were submitted last are not acknowledged.
     pub have_updates_failed: bool,
@@ -52,6 +54,7 @@ impl Task {
             backoff_until: 0,
             proposal: None,
             check_key: None,
+            accompanying_keys: Vec::new(),
             has_updates_in_flight: false,
             have_updates_failed: false,
             barrier: None,
@@ -94,7 +97,9 @@ impl Task {
             None => (format_version_key(*version, state.get_catalog_scope()), encode_value(change)),
         };
         let mut packer = UpdatePacker::default();
-        packer.push(&Update { key: &key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: &value } })?;
+        for (key, value) in self.accompanying_keys.iter().map(|key| (key, &[][..])).chain([(&key, &value[..])]) {
+            packer.push(&Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value } })?;
+        }
         self.submit_updates(state, outbox, updates, packer.finish());
         Ok(false)
     }

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode, ReplicaId};
+use latchdb_store::CATALOG_KEYSPACE;
 use rand_chacha::ChaCha8Rng;
 
 use super::completion::is_completing_member;
+use super::task::Task;
 use super::{NOT_FINAL, Step};
 use crate::catalog::{CatalogChange, VOTERS_WIRE_VERSION};
 use crate::membership::peer_reports::ReportCollector;
@@ -22,20 +24,39 @@ fn lacks_voters(state: &ReplicatedState) -> bool {
     state.get_catalog().get_activated_wire_version() < VOTERS_WIRE_VERSION
 }
 
-fn has_voter_among(state: &ReplicatedState, replicas: &[ReplicaId]) -> bool {
-    let mut voters = state.get_catalog().list_voters().flat_map(|(_, voters)| &voters.current);
-    !replicas.is_empty() && voters.any(|voter| replicas.contains(voter))
+/// Returns the catalog key which records that every member had logged the removal of `replica` before the catalog named voters.
+fn format_removal_key(state: &ReplicatedState, replica: ReplicaId) -> Vec<u8> {
+    format!("{CATALOG_KEYSPACE}:removed-before-voters-{}-{}", state.get_cluster_id(), replica.0).into_bytes()
 }
 
-/// Returns the request that the first member makes by itself to bring an old catalog to the version that it sends.
-pub(super) fn find_automatic_activation(
-    state: &ReplicatedState,
-    removed_before_voters: &[ReplicaId],
-) -> Option<AdminRequest> {
-    ((lacks_voters(state) || has_voter_among(state, removed_before_voters))
-        && state.get_wire_version() == VOTERS_WIRE_VERSION
+fn is_removal_recorded(state: &ReplicatedState, replica: ReplicaId) -> bool {
+    state.get_store().find_catalog_close_timestamp(&format_removal_key(state, replica)).is_some()
+}
+
+/// Returns the voters for `CatalogChange::DropInitialVoters`.
+fn list_droppable_voters(state: &ReplicatedState) -> Vec<ReplicaId> {
+    let membership = state.get_membership();
+    if membership.get_removed_count() == 0 {
+        return Vec::new();
+    }
+    let voters = state.get_catalog().list_voters().flat_map(|(_, voters)| &voters.current).copied();
+    voters.filter(|&voter| !membership.is_member(voter) && is_removal_recorded(state, voter)).collect()
+}
+
+/// Returns the request that a member makes by itself to bring an old catalog to the version that it sends. The activation needs
+/// every member, so the first one proposes it. The first reachable member of any region can finish it.
+pub(super) fn find_automatic_activation(state: &ReplicatedState) -> Option<AdminRequest> {
+    let is_first_reachable = || {
+        let members = state.get_membership().get_region_members(state.get_region()).iter();
+        (members.take_while(|&&member| member != state.get_id()))
+            .all(|&member| state.get_replicator().is_reachable(member) == Some(false))
+    };
+    (state.get_wire_version() == VOTERS_WIRE_VERSION
         && state.get_replicator().is_serving()
-        && is_completing_member(state))
+        && match lacks_voters(state) {
+            true => is_completing_member(state),
+            false => !list_droppable_voters(state).is_empty() && is_first_reachable(),
+        })
     .then_some(AdminRequest::ActivateWireVersion { version: VOTERS_WIRE_VERSION, is_dry_run: false })
 }
 
@@ -63,18 +84,17 @@ impl VersionActivation {
         self.collector.handle_report(source, collector_id, report);
     }
 
-    /// Adds a line to `report` if it is done without a change. `removed_before_voters` has the removals that every member
-    /// has confirmed before the catalog named voters. It outlives a request that times out.
+    /// Adds a line to the report of `task` if it is done without a change.
     pub fn plan_step(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
-        report: &mut Vec<String>,
-        removed_before_voters: &mut Vec<ReplicaId>,
+        task: &mut Task,
     ) -> Result<Step, CommandError> {
         let (version, active_version) = (self.version, state.get_wire_version());
-        if !self.is_dry_run && has_voter_among(state, removed_before_voters) {
-            return Ok(Step::Propose(CatalogChange::DropInitialVoters(removed_before_voters.clone()), Vec::new()));
+        let droppable_voters = list_droppable_voters(state);
+        if !self.is_dry_run && !droppable_voters.is_empty() {
+            return Ok(Step::Propose(CatalogChange::DropInitialVoters(droppable_voters), Vec::new()));
         }
         if version < active_version {
             return Err(CommandError::new_malformed(format!(
@@ -82,7 +102,7 @@ impl VersionActivation {
             )));
         }
         if version == active_version && !lacks_voters(state) {
-            report.extend(report.is_empty().then(|| format!("wire version {version} is active")));
+            task.report.extend(task.report.is_empty().then(|| format!("wire version {version} is active")));
             return Ok(Step::Done);
         }
         // It may be an earlier attempt, and a refusal would tell the operator that a downgrade is still safe.
@@ -113,11 +133,12 @@ impl VersionActivation {
             )));
         }
         if self.is_dry_run {
-            report.push(format!("every member supports wire version {version}"));
+            task.report.push(format!("every member supports wire version {version}"));
             return Ok(Step::Done);
         }
         if lacks_voters(state) {
-            *removed_before_voters = self.requested_removals.clone().unwrap_or_default();
+            let removals = self.requested_removals.iter().flatten();
+            task.accompanying_keys = removals.map(|&replica| format_removal_key(state, replica)).collect();
         }
         let description = vec![format!("activated wire version {version}")];
         Ok(Step::Propose(CatalogChange::ActivateWireVersion(version), description))
