@@ -136,6 +136,7 @@ A file in this directory records one design decision: the problem, each option w
 - [race_positions_differ_between_replicas](bugs/race_positions_differ_between_replicas.md)
 - [refused_ruling_wins_after_loss](bugs/refused_ruling_wins_after_loss.md)
 - [removal_raises_false_loss_alarm](bugs/removal_raises_false_loss_alarm.md)
+- [restored_acceptance_hides_new_loss](bugs/restored_acceptance_hides_new_loss.md)
 - [remove_after_declaration_hides_lost_pair](bugs/remove_after_declaration_hides_lost_pair.md)
 - [remove_hides_rolled_back_pair](bugs/remove_hides_rolled_back_pair.md)
 - [repaired_rollback_raises_logs_lost](bugs/repaired_rollback_raises_logs_lost.md)

@@ -16,7 +16,9 @@ use crate::wire::PeerMessage;
 
 /// Returns the catalog key by which `replica accept-loss` gives up the log of `removed`, unless the store has that key.
 pub(crate) fn find_unfilled_removal_key(state: &ReplicatedState, removed: ReplicaId) -> Option<Vec<u8>> {
-    let key = format!("{CATALOG_KEYSPACE}:lost-replica-{}", removed.0).into_bytes();
+    // A restored cluster has the catalog keys of another one, whose replicas had the same IDs.
+    let suffix = if state.get_catalog().is_restored() { format!("-{}", state.get_cluster_id()) } else { String::new() };
+    let key = format!("{CATALOG_KEYSPACE}:lost-replica-{}{suffix}", removed.0).into_bytes();
     state.get_store().find_catalog_close_timestamp(&key).is_none().then_some(key)
 }
 

@@ -51,8 +51,8 @@ struct PendingRemoval {
     replicas: Vec<ReplicaId>,
     phase: Phase,
     deadline: Micros,
-    /// Whether it has passed the first check, and no witness has lost its log before its second report. Otherwise `replicas` may
-    /// have had the last copy of an update, which no second check reveals, so they do not enter `ConfirmedRemovals`.
+    /// Whether it has passed the first check in this process. Otherwise `replicas` may have been declared destroyed
+    /// with the last copy of an update, which no second check reveals, so they do not enter `ConfirmedRemovals`.
     can_confirm: bool,
     /// When the report of a witness was last missing. The check ends `REQUEST_TIMEOUT` later.
     witness_awaited_at: Micros,
@@ -193,12 +193,12 @@ impl Removals {
         self.loss_tracker.run_timers(state, outbox);
         let lost_peers = self.loss_tracker.take_lost_peers();
         self.pending.retain_mut(|removal| {
+            // A witness that has lost its log before its second report may have committed batches with the removed replica.
             let is_unchecked =
                 |&peer: &ReplicaId| removal.is_witness(state, peer) && !removal.collector.has_report(peer);
             if removal.can_confirm
                 && let Some(witness) = lost_peers.iter().copied().find(is_unchecked)
             {
-                removal.can_confirm = false;
                 self.loss_tracker.record_lost_pair(removal.replicas[0], witness);
             }
             removal.losses.extend(self.loss_tracker.list_losses());

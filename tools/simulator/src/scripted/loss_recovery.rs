@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, ResponseBody, Ruling, Threshold};
+use latchdb_command::{
+    Answer, ClusterId, Condition, ErrorCode, Operation, Path, Query, ResponseBody, Ruling, Threshold,
+};
 use latchdb_replica::Settings;
 
+use super::backups::download_backup;
 use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::{NodeIndex, StopKind};
-use crate::scenario::define_member;
+use crate::scenario::{define_member, define_members};
 use crate::time::SECOND;
 
 const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
@@ -207,6 +210,33 @@ fn two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream() {
         assert!(script.run_admin_request(1, seal.clone()).is_err());
         accept_loss(script, 1);
         script.wait_until(|script| script.run_admin_request(1, seal.clone()).is_ok());
+    });
+}
+
+#[test]
+fn loss_that_was_accepted_before_a_backup_hides_no_loss_in_the_restored_cluster() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let (pair, majority) = ([0, 4], [1, 2, 3, 5]);
+        script.isolate_pair(pair, &majority);
+        script.cluster.suspend_region_checks(0, true);
+        pair.into_iter().for_each(|node| script.destroy_node(node));
+        declare_destroyed(script, &pair, 1);
+        script.wait_until(|script| count_loss_alarms(script) == 4);
+        accept_loss(script, 1);
+        script.heal(&pair, &majority);
+        let backup = download_backup(script, 1, false).unwrap();
+        backup.restore_cluster(&mut script.cluster, ClusterId(2), define_members(&[6])).unwrap();
+        script.start_processes();
+        accept_loss(script, 1);
+
+        script.isolate_pair(pair, &majority);
+        write_scores(script, 0, 1);
+        stop_nodes(script, &pair);
+        script.cluster.suspend_region_checks(0, true);
+        pair.into_iter().for_each(|node| wipe_disk(script, node));
+        script.heal(&pair, &majority);
+        start_nodes(script, &pair);
+        script.wait_until(|script| count_loss_alarms(script) == 6);
     });
 }
 
