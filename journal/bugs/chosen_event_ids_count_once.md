@@ -24,3 +24,4 @@ updates to an initial keyspace before it has any catalog change.
 **Tests.** `security/chosen_event_ids_count_once`, `event_hashes.rs` in the store's tests, and the redelivery in `upgrade/released_data_opens_whole`.
 
 `upgrade/chosen_event_ids_collide_in_old_keyspace` shows the part that is open, and is expected to fail.
+`upgrade/old_tallies_are_imported_with_keyed_hash` follows the documented conversion.
