@@ -41,7 +41,7 @@ type Page = (Vec<u8>, Vec<FeedEvent>);
 pub struct FeedConsumer {
     client: Client,
     options: FeedOptions,
-    /// Indexed by shard.
+    /// One for each shard, unless a single shard has the whole part, as it has for `FEED .. SHARD`.
     cursors: Vec<Vec<u8>>,
     /// They outlive a call, so that a busy shard does not starve a slower one.
     reads: ShardReads,
@@ -58,7 +58,8 @@ struct ShardReads {
 impl Client {
     /// Returns a consumer in this session, which starts at the group's first unacknowledged event of every shard.
     pub fn create_feed_consumer(&self, options: FeedOptions) -> FeedConsumer {
-        let cursors = vec![Vec::new(); self.get_shard_count()];
+        let is_in_one_shard = (options.shard_count as usize).is_multiple_of(self.get_shard_count());
+        let cursors = vec![Vec::new(); if is_in_one_shard { 1 } else { self.get_shard_count() }];
         FeedConsumer { client: self.clone(), options, cursors, reads: ShardReads::default() }
     }
 }
@@ -122,10 +123,10 @@ impl FeedConsumer {
 
     fn read_page(&self, index: usize, wait: Duration) -> impl Future<Output = Result<Page, CommandError>> + use<> {
         let (client, options, cursor) = (self.client.clone(), self.options.clone(), self.cursors[index].clone());
+        let multiplier = self.cursors.len() as u32;
         async move {
             let FeedOptions { ref trigger, ref group, shard_index, shard_count, page_size: count } = options;
             // A shard serves its part `i` of `n` as part `i * N + index` of `n * N`.
-            let multiplier = client.get_shard_count() as u32;
             let shard_index = shard_index.saturating_mul(multiplier).saturating_add(index as u32);
             let shard_count = shard_count.checked_mul(multiplier).ok_or_else(|| {
                 CommandError::new_malformed(format!("shard_count {shard_count} is too large for {multiplier} shards"))

@@ -39,11 +39,15 @@ class AsyncFeedConsumer:
         validate_wait(wait_seconds)
         wait_end = self._table.transport.get_time() + wait_seconds
         await self._table.discover_shards()
-        if len(self._table.shards) > 1:
+        if self._count_read_shards() > 1:
             return await self._receive_from_shards(wait_end)
         page = await self._read_page(0, wait_end)
         self._cursors[0] = page.cursor
         return page.events
+
+    def _count_read_shards(self) -> int:
+        """A part that `FEED .. SHARD` can name is the same here, and lies in one shard."""
+        return len(self._table.shards) if self._query.shard_count % len(self._table.shards) else 1
 
     async def _receive_from_shards(self, wait_end: float) -> list[FeedEvent]:
         transport, reads, shard_count = self._table.transport, self._reads.get_value(), len(self._table.shards)
@@ -77,7 +81,7 @@ class AsyncFeedConsumer:
 
     async def _read_page(self, index: int, wait_end: float) -> FeedPage:
         """A shard serves its part `i` of `n` as part `i * N + index` of `n * N`."""
-        query, multiplier = self._query, len(self._table.shards)
+        query, multiplier = self._query, self._count_read_shards()
         shard_index, shard_count = query.shard_index * multiplier + index, query.shard_count * multiplier
         query = replace(query, shard_index=shard_index, shard_count=shard_count, cursor=self._cursors.get(index, b""))
         return await self._commands.submit_query(
