@@ -39,10 +39,11 @@ impl ShardedToken {
         }
     }
 
-    /// Replaces the part of the same shard, if any.
-    pub fn replace_part(&mut self, part: Arc<SessionToken>) {
+    /// Returns this token with `part` instead of its part of the same shard, if any.
+    pub fn with_part(mut self, part: Arc<SessionToken>) -> ShardedToken {
         self.remove_part(part.cluster_id);
         self.join_part(part);
+        self
     }
 
     /// Returns a token that covers both `self` and `other`. Fails if it exceeds a limit.

@@ -57,8 +57,7 @@ fn token_keeps_one_joined_part_for_each_shard() {
     assert!((0..text.len()).all(|length| ShardedToken::parse_text(&text[..length]).is_err()));
     assert!(SessionToken::parse_text(&text).is_err());
 
-    let mut replaced = token;
-    replaced.replace_part(build_part(9, 4).into());
+    let replaced = token.with_part(build_part(9, 4).into());
     assert_eq!(replaced, ShardedToken::from_iter([build_part(2, 1), build_part(9, 4)]));
 }
 

@@ -98,7 +98,7 @@ async fn batches_conditions_and_sessions_span_the_shards() {
     let token = client.export_session();
     assert_eq!(ShardedToken::parse_text(&token).unwrap().get_parts().len(), SHARD_COUNT);
     let pinned_client =
-        Client::connect(ClientOptions::new_pinned(&cluster.find_replica("eu-s0-1").unwrap().resp_address)).await;
+        Client::connect(ClientOptions::new_pinned(cluster.find_replica("eu-s0-1").unwrap().resp_address)).await;
     let pinned_client = pinned_client.unwrap().import_session(&token).unwrap();
     assert_eq!(pinned_client.export_session(), token);
     assert_eq!(pinned_client.check_at_least(&keys[1], 1, NO_WAIT).await.unwrap_err().code, ErrorCode::Moved);

@@ -3,15 +3,15 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::{MAX_CONDITION_THRESHOLDS, validate_condition_depth, validate_update, validate_wait_ms};
 use latchdb_command::{
-    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, Ruling, StandingsQuery, Threshold, Update,
-    WriterId,
+    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, Ruling, ShardedToken, StandingsQuery, Threshold,
+    Update, WriterId,
 };
 
 use crate::arguments::{UpperCaseName, build_value_error};
 use crate::command::parse_admin_request;
 use crate::command_table::{append_usage, build_unsupported_error};
 use crate::connection_command::parse_connection_command;
-use crate::{Arguments, Command, DEFAULT_FEED_COUNT, SessionStart, parse_feed_cursor};
+use crate::{Arguments, Command, DEFAULT_FEED_COUNT, parse_feed_cursor};
 
 /// Parses requests into commands that borrow from them. A command on one key allocates nothing, unless it has a token.
 #[derive(Debug, Default)]
@@ -56,8 +56,8 @@ impl CommandParser {
             b"FEEDACK" => parse_feed_ack(arguments)?,
             b"RULE" => parse_ruling(arguments, &mut self.ruling_buffer)?,
             b"BATCH" => Command::Batch(arguments.take_bytes("payload")?),
-            b"SESSION" => Command::Session(arguments.next().map(SessionStart::parse_text).transpose()?),
-            b"WRITER" => Command::Writer,
+            b"SESSION" => Command::Session(arguments.next().map(ShardedToken::parse_session).transpose()?),
+            b"WRITER" => Command::Writer { key: arguments.next() },
             b"ADMIN" => Command::Admin(parse_admin_request(arguments.take_bytes("json")?)?),
             b"EXPLAIN" => Command::Admin(AdminRequest::Explain { key: arguments.take_bytes("key")?.to_owned() }),
             _ => Command::Connection(
@@ -85,7 +85,7 @@ const UNRANKED: u8 = 64;
 #[derive(Default)]
 struct Options<'a, 'b> {
     path: Path<'a>,
-    after: Option<SessionStart>,
+    after: Option<ShardedToken>,
     wait_ms: Option<u32>,
     dot: Option<Dot>,
     /// Positioned at the value, whose type depends on the command.
@@ -146,13 +146,13 @@ impl<'a, 'b> Options<'a, 'b> {
 /// Parses the token of `AFTER` option number `after_count`, and joins it with the `previous` ones.
 fn parse_after(
     arguments: &mut Arguments<'_>,
-    previous: Option<SessionStart>,
+    previous: Option<ShardedToken>,
     after_count: u32,
-) -> Result<SessionStart, CommandError> {
+) -> Result<ShardedToken, CommandError> {
     if after_count > MAX_AFTER_COUNT {
         return Err(CommandError::new_malformed(format!("AFTER count exceeds the limit of {MAX_AFTER_COUNT}")));
     }
-    previous.unwrap_or(SessionStart::New).join_session(SessionStart::parse_text(arguments.take_bytes("token")?)?)
+    previous.unwrap_or_default().join_token(ShardedToken::parse_session(arguments.take_bytes("token")?)?)
 }
 
 #[inline(always)]

@@ -19,7 +19,13 @@ impl CommandDescription {
     }
 
     pub(crate) fn get_key_index(&self) -> i64 {
-        self.syntax.starts_with("key").into()
+        self.syntax.trim_start_matches('[').starts_with("key").into()
+    }
+
+    /// With `movablekeys`, a cluster client asks `COMMAND GETKEYS` for the keys.
+    pub(crate) fn list_flags(&self) -> Vec<&'static str> {
+        let has_movable_keys = matches!(self.name, "FEEDACK" | "ALLOF" | "ANYOF");
+        [self.flag].into_iter().chain(has_movable_keys.then_some("movablekeys")).collect()
     }
 }
 
@@ -45,7 +51,7 @@ pub const COMMANDS: &[CommandDescription] = &[
     describe_command("RULE", "write", "key index value [index value]..", "Decides the disputed slots of a final key."),
     describe_command("FEEDACK", "write", "trigger group key..", "Acknowledges feed events."),
     describe_command("BATCH", "write", "payload", "Runs packed updates or queries."),
-    describe_command("WRITER", "write", "", "Returns a new writer_id for this region."),
+    describe_command("WRITER", "write", "[key]", "Returns a new writer_id for this region, in the shard of key."),
     describe_command("ATLEAST", "readonly", "key n [AT segment].. [WAIT ms]", "Tests whether a value has reached n."),
     describe_command("ATMOST", "readonly", "key n [AT segment].. [WAIT ms]", "Tests whether a minimum has reached n."),
     describe_command("CONTAINS", "readonly", "key member [AT segment].. [WAIT ms]", "Tests for a member."),
@@ -70,7 +76,10 @@ pub const COMMANDS: &[CommandDescription] = &[
     describe_command("PING", "fast", "[message]", "Returns PONG or the message."),
     describe_command("ECHO", "fast", "message", "Returns the message."),
     describe_command("INFO", "fast", "[section]..", "Describes the server."),
-    describe_command("COMMAND", "fast", "[INFO | COUNT | LIST | DOCS]", "Describes every command."),
+    describe_command("COMMAND", "fast", "[INFO | COUNT | LIST | DOCS | GETKEYS command..]", "Describes commands."),
+    describe_command("CLUSTER", "fast", "subcommand [key]", "Describes the shards: SLOTS, SHARDS, NODES, INFO or KEYSLOT."),
+    describe_command("READONLY", "fast", "", "Has no effect."),
+    describe_command("READWRITE", "fast", "", "Has no effect."),
     describe_command("SELECT", "fast", "0", "Has no effect."),
     describe_command("QUIT", "fast", "", "Closes the connection."),
     describe_command("RESET", "fast", "", "Resets the connection's protocol version, session and authentication."),

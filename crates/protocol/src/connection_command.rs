@@ -3,9 +3,10 @@
 use std::fmt;
 
 use latchdb_command::CommandError;
+use latchdb_command::admin::AdminRequest;
 
 use crate::arguments::{UpperCaseName, build_value_error};
-use crate::{Arguments, RespVersion};
+use crate::{Arguments, Command, CommandParser, RespVersion};
 
 /// The maximum length of a connection name.
 const MAX_NAME_BYTES: usize = 256;
@@ -21,7 +22,7 @@ impl fmt::Debug for Secret<'_> {
 }
 
 /// A command that the server answers without the replica. User names are ignored: a token identifies its holder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConnectionCommand<'a> {
     Hello {
         version: Option<RespVersion>,
@@ -32,7 +33,7 @@ pub enum ConnectionCommand<'a> {
     SetName(&'a [u8]),
     GetName,
     GetId,
-    /// `CLIENT SETINFO`, `CLIENT REPLY ON`, `SELECT 0` or `UNWATCH`, which reply `OK` and have no effect.
+    /// `CLIENT SETINFO`, `CLIENT REPLY ON`, `SELECT 0`, `READONLY`, `READWRITE` or `UNWATCH`, which reply `OK` and have no effect.
     Ignored,
     /// `CLIENT REPLY OFF` or `SKIP`, after which the client expects fewer replies than it sends commands.
     SuppressReplies,
@@ -43,8 +44,22 @@ pub enum ConnectionCommand<'a> {
     Echo(&'a [u8]),
     Info,
     Describe(Describe),
+    /// `COMMAND GETKEYS`, with its result.
+    ListKeys(Vec<Vec<u8>>),
+    Cluster(ClusterReport),
+    /// `CLUSTER KEYSLOT`.
+    GetKeySlot(&'a [u8]),
     Quit,
     Reset,
+}
+
+/// The forms of `CLUSTER` that describe the shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClusterReport {
+    Slots,
+    Shards,
+    Nodes,
+    Info,
 }
 
 /// The forms of `COMMAND`. Each describes every command.
@@ -74,6 +89,8 @@ pub(crate) fn parse_connection_command<'a>(
             arguments.for_each(drop);
             ConnectionCommand::Info
         }
+        b"CLUSTER" => parse_cluster(arguments)?,
+        b"COMMAND" if arguments.take_keyword("GETKEYS") => ConnectionCommand::ListKeys(list_keys(arguments)?),
         b"COMMAND" => ConnectionCommand::Describe(parse_describe(arguments)?),
         b"SELECT" => match arguments.take_bytes("index")? {
             b"0" => ConnectionCommand::Ignored,
@@ -82,7 +99,7 @@ pub(crate) fn parse_connection_command<'a>(
         b"MULTI" => ConnectionCommand::Multi,
         b"EXEC" => ConnectionCommand::Exec,
         b"DISCARD" => ConnectionCommand::Discard,
-        b"UNWATCH" => ConnectionCommand::Ignored,
+        b"UNWATCH" | b"READONLY" | b"READWRITE" => ConnectionCommand::Ignored,
         b"QUIT" => ConnectionCommand::Quit,
         b"RESET" => ConnectionCommand::Reset,
         _ => return Ok(None),
@@ -136,6 +153,38 @@ fn parse_client<'a>(arguments: &mut Arguments<'a>) -> Result<ConnectionCommand<'
     }
 }
 
+fn parse_cluster<'a>(arguments: &mut Arguments<'a>) -> Result<ConnectionCommand<'a>, CommandError> {
+    let subcommand = arguments.take_bytes("subcommand")?;
+    Ok(ConnectionCommand::Cluster(match UpperCaseName::new(subcommand).as_bytes() {
+        b"SLOTS" => ClusterReport::Slots,
+        b"SHARDS" => ClusterReport::Shards,
+        b"NODES" => ClusterReport::Nodes,
+        b"INFO" => ClusterReport::Info,
+        b"KEYSLOT" => return arguments.take_bytes("key").map(ConnectionCommand::GetKeySlot),
+        _ => return Err(build_value_error("subcommand", subcommand, "SLOTS, SHARDS, NODES, INFO or KEYSLOT")),
+    }))
+}
+
+/// Consumes a whole command, and returns its keys.
+#[cold]
+fn list_keys(arguments: &mut Arguments<'_>) -> Result<Vec<Vec<u8>>, CommandError> {
+    let mut keys = Vec::new();
+    // A nested `COMMAND GETKEYS` would recurse once for every two arguments.
+    if !arguments.take_keyword("COMMAND") {
+        match CommandParser::default().parse(arguments.clone())? {
+            Command::Update { update, .. } => keys.push(update.key.to_vec()),
+            Command::FeedAck { updates, .. } => keys.extend(updates.iter().map(|update| update.key.to_vec())),
+            Command::Query { query, .. } => query.visit_keys(&mut |key| keys.push(key.to_vec())),
+            Command::Writer { key } => keys.extend(key.map(<[u8]>::to_vec)),
+            Command::Admin(AdminRequest::Explain { key }) => keys.push(key),
+            Command::Admin(_) | Command::Batch(_) | Command::Session(_) | Command::Connection(_) => {}
+        }
+    }
+    arguments.for_each(drop);
+    // redis-py recognizes this message.
+    if keys.is_empty() { Err(CommandError::new_malformed("The command has no key arguments")) } else { Ok(keys) }
+}
+
 fn parse_describe(arguments: &mut Arguments<'_>) -> Result<Describe, CommandError> {
     let Some(subcommand) = arguments.next() else { return Ok(Describe::Info) };
     match UpperCaseName::new(subcommand).as_bytes() {
@@ -143,6 +192,6 @@ fn parse_describe(arguments: &mut Arguments<'_>) -> Result<Describe, CommandErro
         b"COUNT" => Ok(Describe::Count),
         b"LIST" => Ok(Describe::List),
         b"DOCS" => Ok(Describe::Docs),
-        _ => Err(build_value_error("subcommand", subcommand, "INFO, COUNT, LIST or DOCS")),
+        _ => Err(build_value_error("subcommand", subcommand, "INFO, COUNT, LIST, DOCS or GETKEYS")),
     }
 }

@@ -25,7 +25,7 @@ pub use batch::{
 pub use command::{Command, DEFAULT_FEED_COUNT, SessionStart};
 pub use command_parser::CommandParser;
 pub use command_table::{COMMANDS, CommandDescription};
-pub use connection_command::{ConnectionCommand, Describe, Secret};
+pub use connection_command::{ClusterReport, ConnectionCommand, Describe, Secret};
 pub use feed_cursor::{format_feed_cursor, parse_feed_cursor};
 pub use frame::{FrameError, MAX_ARGUMENT_COUNT, MAX_FRAME_BYTES, MAX_INLINE_BYTES, RespVersion, write_request};
 pub use identity::ReplicaIdentity;

@@ -1,7 +1,7 @@
 //! Writes RESP2 and RESP3 replies.
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{Answer, CommandError, FinalValue, SessionToken};
+use latchdb_command::{Answer, CommandError, FinalValue, ShardedToken};
 
 use crate::frame::{put_bulk, put_header};
 use crate::{COMMANDS, CommandDescription, Describe, ReplicaIdentity, RespVersion, format_feed_cursor};
@@ -85,7 +85,7 @@ impl<'a> ReplyWriter<'a> {
     /// Neither nil nor an error is nested in `[result, token]`, which stock clients would return as a truthy value. Nil
     /// reveals nothing, so it needs no token. An error that reveals a final state carries the token as its last word.
     #[inline]
-    pub fn write_result(&mut self, result: Result<Option<&Answer>, &CommandError>, token: Option<&SessionToken>) {
+    pub fn write_result(&mut self, result: Result<Option<&Answer>, &CommandError>, token: Option<&ShardedToken>) {
         match (result, token) {
             (Ok(None), None) => self.write_ok(),
             (Ok(Some(answer)), None) => self.write_answer(answer),
@@ -94,7 +94,7 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    fn write_result_with_token(&mut self, result: Result<Option<&Answer>, &CommandError>, token: &SessionToken) {
+    fn write_result_with_token(&mut self, result: Result<Option<&Answer>, &CommandError>, token: &ShardedToken) {
         match result {
             Ok(Some(Answer::Pending)) => self.write_null(),
             Ok(_) => {
@@ -237,7 +237,7 @@ impl<'a> ReplyWriter<'a> {
         self.write_array_header(10);
         self.write_bulk(command.name.to_lowercase());
         self.write_integer(command.get_arity());
-        self.write_array(&[command.flag], |writer, flag| writer.write_status(flag));
+        self.write_array(&command.list_flags(), |writer, flag| writer.write_status(flag));
         (0..3).for_each(|_| self.write_integer(command.get_key_index()));
         (0..4).for_each(|_| self.write_array_header(0));
     }

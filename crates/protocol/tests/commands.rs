@@ -1,7 +1,5 @@
 //! The syntax of commands.
 
-use std::sync::Arc;
-
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::*;
 use latchdb_protocol::*;
@@ -45,14 +43,15 @@ fn parses_every_update_with_and_without_options() {
         ("FILL k:a 63 ''", Operation::Fill { index: 63, value: b"" }),
     ] {
         assert_parses(line, Command::Update { update: Update { key: KEY, path: Path::ROOT, operation }, after: None });
-        let expected = Command::Update { update: Update { key: KEY, path, operation }, after: Some(SessionStart::New) };
+        let expected =
+            Command::Update { update: Update { key: KEY, path, operation }, after: Some(ShardedToken::default()) };
         assert_parses(&format!("{line} at x after NEW AT AT"), expected);
     }
     let update = Update { key: KEY, path: Path::ROOT, operation: Operation::Seal };
     assert_parses("SEAL k:a", Command::Update { update, after: None });
     let operation = Operation::FeedAck { trigger: "t", group: "g" };
     let updates = [KEY, b"k:b"].map(|key| Update { key, path: Path::ROOT, operation }).to_vec();
-    assert_parses("FEEDACK t g k:a k:b AFTER new", Command::FeedAck { updates, after: Some(SessionStart::New) });
+    assert_parses("FEEDACK t g k:a k:b AFTER new", Command::FeedAck { updates, after: Some(ShardedToken::default()) });
 }
 
 #[test]
@@ -102,11 +101,11 @@ fn parses_session_admin_and_connection_commands() {
     let token = SessionToken { issuer: 5, ..SessionToken::default() };
     assert_parses(
         &format!("SESSION {}", token.format_text()),
-        Command::Session(Some(SessionStart::After(Arc::new(token)))),
+        Command::Session(Some(ShardedToken::from_iter([token]))),
     );
-    assert_parses("session new", Command::Session(Some(SessionStart::New)));
+    assert_parses("session new", Command::Session(Some(ShardedToken::default())));
     assert_parses("SESSION", Command::Session(None));
-    assert_parses("WRITER", Command::Writer);
+    assert_parses("WRITER", Command::Writer { key: None });
     assert_parses("EXPLAIN k:a", Command::Admin(AdminRequest::Explain { key: "k:a".into() }));
     assert_parses(r#"ADMIN {"request":"get_schema"}"#, Command::Admin(AdminRequest::GetSchema));
     let hello =

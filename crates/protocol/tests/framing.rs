@@ -1,6 +1,6 @@
 //! RESP framing of requests and replies.
 
-use latchdb_command::{Answer, CommandError, ErrorCode, FeedEvent, FinalValue, SessionToken};
+use latchdb_command::{Answer, CommandError, ErrorCode, FeedEvent, FinalValue, SessionToken, ShardedToken};
 use latchdb_protocol::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -124,8 +124,11 @@ fn answers_have_the_documented_shapes() {
 fn nil_or_error_with_after_is_never_nested_in_an_array() {
     let token = SessionToken::default();
     let text = token.format_text();
-    let format_result =
-        |result: Result<_, &_>| format_reply(RespVersion::Resp3, |writer| writer.write_result(result, Some(&token)));
+    let format_result = |result: Result<_, &_>| {
+        format_reply(RespVersion::Resp3, |writer| {
+            writer.write_result(result, Some(&ShardedToken::from_iter([token.clone()])))
+        })
+    };
     assert_eq!(format_result(Ok(Some(&Answer::Pending))), "_");
     assert_eq!(format_result(Ok(None)), format!("*2 +OK ${} {text}", text.len()));
     assert_eq!(

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use latchdb_command::shards::ShardAssignment;
 use latchdb_disk::{FORMAT_VERSION, Owner};
 use latchdb_encoding::describe_json_error;
 use latchdb_replica::{Genesis, derive_owner};
@@ -16,6 +17,9 @@ const JOIN_CATALOG_MAGIC: &[u8; 8] = b"LTCHJOIN";
 pub(crate) struct GenesisFile {
     /// Absent in version 1, whose join catalog does not name its cluster.
     storage_version: Option<u32>,
+    /// `Genesis::shard`, which the serialized form of that type omits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shard: Option<ShardAssignment>,
     #[serde(flatten)]
     pub genesis: Genesis,
 }
@@ -33,7 +37,8 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, ServerError> {
 }
 
 pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), ServerError> {
-    let file = GenesisFile { storage_version: Some(FORMAT_VERSION), genesis: genesis.clone() };
+    let file =
+        GenesisFile { storage_version: Some(FORMAT_VERSION), shard: genesis.shard.clone(), genesis: genesis.clone() };
     let text = serde_json::to_string_pretty(&file).map_err(|error| ServerError::from_file(path, error))?;
     create_file(path, text + "\n", PUBLIC_MODE)
 }
@@ -48,7 +53,10 @@ pub(crate) fn encode_join_catalog(genesis: &Genesis, catalog: &[u8]) -> Vec<u8> 
 impl GenesisFile {
     pub fn load(path: &Path) -> Result<GenesisFile, ServerError> {
         let text = read_bytes(path)?;
-        serde_json::from_slice(&text).map_err(|error| ServerError::from_file(path, describe_json_error(&text, error)))
+        let mut file: GenesisFile = serde_json::from_slice(&text)
+            .map_err(|error| ServerError::from_file(path, describe_json_error(&text, error)))?;
+        file.genesis.shard = file.shard.take();
+        Ok(file)
     }
 
     /// Returns the catalog in the file `path`. Fails unless it continues this genesis.
@@ -85,7 +93,8 @@ mod tests {
         let read_catalog = |storage_version, contents: &[u8]| {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, contents).unwrap();
-            let result = GenesisFile { storage_version, genesis: genesis.clone() }.read_join_catalog(file.path());
+            let result =
+                GenesisFile { storage_version, shard: None, genesis: genesis.clone() }.read_join_catalog(file.path());
             result.map_err(|error| error.to_string())
         };
         let contents = encode_join_catalog(&genesis, b"catalog");

@@ -12,6 +12,8 @@ use crate::{ServerError, files};
 /// The name of the configuration file in a replica directory.
 pub const CONFIG_FILE_NAME: &str = "latchdb.toml";
 pub(crate) const JOIN_CATALOG_FILE: &str = "join-catalog.bin";
+/// Next to `genesis_file` in a deployment with shards: a topology with this replica, and the first ones that it contacts.
+pub(crate) const SHARD_MEMBERS_FILE: &str = "shard-members.toml";
 
 /// Relative paths are relative to the configuration file. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
 use latchdb_command::{
-    Answer, CommandError, ErrorCode, PackedQueries, QueryPacker, ReasonCode, Request, Response, ResponseBody,
-    SessionToken, UpdatePacker,
+    Answer, CommandError, ErrorCode, PackedQueries, Query, QueryPacker, ReasonCode, Request, Response, ResponseBody,
+    SessionToken, ShardedToken, UpdatePacker,
 };
 use latchdb_protocol::{ReplicaIdentity, SessionStart};
 use latchdb_replica::RequestId;
@@ -16,8 +16,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::budget::{ByteBudget, Reservation};
 use crate::engine::{Completion, Delivery, EngineHandle, ReplySender};
-use crate::metrics::Metrics;
+use crate::metrics::{Listener, Metrics};
 use crate::security::{Identity, Rights, Security};
+use crate::shards::{OwnershipCheck, ShardDirectory};
 use crate::status_requests::StatusRequests;
 
 const MAX_CONCURRENT_LARGE_REPLIES: usize = 4;
@@ -26,6 +27,8 @@ const SMALL_RESULT_BYTES: usize = 64 << 10;
 
 pub(crate) struct Gateway {
     pub identity: ReplicaIdentity,
+    /// `None` in a deployment with one shard.
+    pub shards: Option<Arc<ShardDirectory>>,
     pub started_at: Instant,
     pub engine: Arc<EngineHandle>,
     pub security: Arc<Security>,
@@ -41,7 +44,7 @@ pub(crate) struct Gateway {
 /// A submitted request. Its response must pass through `Gateway::complete_request`.
 pub(crate) struct Ticket {
     pub id: RequestId,
-    /// The items that were removed for lack of a right, in order of index.
+    /// The items that were removed, as for lack of a right or for their shard, in order of index.
     denied_items: Vec<(u32, CommandError)>,
     allowed_count: u32,
     is_update: bool,
@@ -74,6 +77,7 @@ impl Gateway {
     ) -> Gateway {
         Gateway {
             identity,
+            shards: None,
             started_at: Instant::now(),
             client_buffers: engine.client_buffers.clone(),
             engine,
@@ -99,6 +103,21 @@ impl Gateway {
         token.as_deref().map_or(Ok(()), |token| self.check_cluster(token)).map(|()| token)
     }
 
+    /// Returns the part of `session` that belongs to this shard. Fails if it has a part of an unknown cluster.
+    pub fn accept_session_parts(&self, session: &ShardedToken) -> Result<Option<Arc<SessionToken>>, CommandError> {
+        for part in session.get_parts() {
+            if self.shards.as_ref().is_none_or(|shards| shards.assignment.map.find_cluster(part.cluster_id).is_none()) {
+                self.check_cluster(part)?;
+            }
+        }
+        Ok(session.find_part(self.identity.cluster_id).cloned())
+    }
+
+    /// Returns `None` in a deployment with one shard.
+    pub fn start_ownership_check(&self, listener: Listener) -> Option<OwnershipCheck<'_>> {
+        self.shards.as_deref().map(|directory| OwnershipCheck::new(directory, listener))
+    }
+
     fn check_cluster(&self, token: &SessionToken) -> Result<(), CommandError> {
         if token.cluster_id == self.identity.cluster_id {
             return Ok(());
@@ -122,11 +141,12 @@ impl Gateway {
         list_errors(queries.iter().map(|query| rights.authorize_query(&query, &triggers, version)))
     }
 
-    /// Submits the items of `request` that `identity` may send. An error applies to every item, and none has any effect.
-    /// A client's token in `request` must come from `accept_session`.
+    /// Submits the items of `request` that `identity` may send and that belong to this shard. An error applies to every
+    /// item, and none has any effect. A client's token in `request` must come from `accept_session`.
     pub fn submit_request(
         &self,
         identity: &Identity,
+        listener: Listener,
         mut request: Request,
         sender: &ReplySender,
         mut delivery: Delivery,
@@ -134,13 +154,17 @@ impl Gateway {
         let identity = self.get_current_identity(identity)?;
         let rights = &identity.rights;
         let (mut denied_items, mut has_unknown_trigger) = (Vec::new(), false);
+        let mut ownership = self.start_ownership_check(listener);
         let (is_update, allowed_count) = match &mut request {
             Request::Updates(updates) => {
-                if !rights.allows_all_updates(updates) || !delivery.refused_indexes.is_empty() {
+                if ownership.is_some() || !rights.allows_all_updates(updates) || !delivery.refused_indexes.is_empty() {
                     denied_items = list_errors(updates.iter().zip(0..).map(|(update, index)| {
                         rights.authorize_update(&update)?;
                         let is_refused = delivery.refused_indexes.binary_search(&index).is_ok();
-                        if is_refused { Err(latchdb_command::EARLIER_UPDATE_FAILED) } else { Ok(()) }
+                        if is_refused {
+                            return Err(latchdb_command::EARLIER_UPDATE_FAILED);
+                        }
+                        ownership.as_mut().map_or(Ok(()), |ownership| ownership.check_key(update.key))
                     }));
                 }
                 if !denied_items.is_empty() {
@@ -157,9 +181,23 @@ impl Gateway {
                 denied_items = self.list_denied_queries(rights, queries, version);
                 // Only the engine can wait until the schema is known to be the newest.
                 has_unknown_trigger = denied_items.extract_if(.., |item| item.1.code == ErrorCode::Lagging).count() > 0;
-                if !denied_items.is_empty() {
+                let mut has_feed = false;
+                if let Some(ownership) = &mut ownership {
+                    denied_items.extend(list_errors(queries.iter().map(|query| {
+                        has_feed |= matches!(query, Query::Feed { .. });
+                        ownership.check_query(&query)
+                    })));
+                    denied_items.sort_by_key(|item| item.0);
+                    denied_items.dedup_by_key(|item| item.0);
+                }
+                if has_feed || !denied_items.is_empty() {
                     let mut packer = QueryPacker::default();
-                    skip_denied_items(queries.iter(), &denied_items).try_for_each(|query| packer.push(&query))?;
+                    for query in skip_denied_items(queries.iter(), &denied_items) {
+                        match &ownership {
+                            Some(ownership) => packer.push(&ownership.localize_query(query))?,
+                            None => packer.push(&query)?,
+                        }
+                    }
                     *queries = packer.finish();
                 }
                 (false, queries.get_count())
@@ -186,6 +224,7 @@ impl Gateway {
     pub fn submit_admin(
         &self,
         identity: &Identity,
+        listener: Listener,
         request: AdminRequest,
         byte_count: usize,
         sender: &ReplySender,
@@ -193,6 +232,12 @@ impl Gateway {
         self.get_current_identity(identity)?.rights.authorize_admin(&request).inspect_err(|_| {
             self.metrics.denied_commands.inc();
         })?;
+        if let Some(directory) = &self.shards {
+            OwnershipCheck::new(directory, listener).check_admin(&request)?;
+            if request == AdminRequest::ListShards {
+                return Ok(self.engine.send_admin_response(AdminResponse::Shards(directory.build_listing()), sender));
+            }
+        }
         self.engine.submit_admin(request, byte_count, sender)
     }
 
@@ -215,7 +260,7 @@ impl Gateway {
         let delivery = Delivery { update_context, ..Delivery::default() };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
-        let ticket = self.submit_request(identity, request, &sender, delivery)?;
+        let ticket = self.submit_request(identity, Listener::Http, request, &sender, delivery)?;
         let mut guard = CancelGuard { engine: &self.engine, id: (!ticket.is_update).then_some(ticket.id) };
         let completion = tokio::select! {
             biased;
@@ -262,7 +307,7 @@ impl Gateway {
         byte_count: usize,
     ) -> Result<AdminResponse, CommandError> {
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        self.submit_admin(identity, request, byte_count, &sender)?;
+        self.submit_admin(identity, Listener::Http, request, byte_count, &sender)?;
         let Some((_, Completion::Admin(result), _)) = receiver.recv().await else {
             unreachable!("a request gets a response")
         };
@@ -275,9 +320,16 @@ impl Gateway {
     }
 }
 
+/// Returns `session` with `response_token` in its part of this shard.
+pub(crate) fn join_response_token(mut session: ShardedToken, response_token: Arc<SessionToken>) -> ShardedToken {
+    let after = session.remove_part(response_token.cluster_id);
+    session.join_part(join_tokens(after.as_deref(), response_token));
+    session
+}
+
 /// Returns a token that covers `after` and `response_token`, which answered a request that was sent with `after`. It
 /// therefore describes a later state if one process issued both.
-pub(crate) fn join_tokens(after: Option<&SessionToken>, response_token: Arc<SessionToken>) -> Arc<SessionToken> {
+fn join_tokens(after: Option<&SessionToken>, response_token: Arc<SessionToken>) -> Arc<SessionToken> {
     let is_superseded = |after: &SessionToken| after.issuer != 0 && after.issuer == response_token.issuer;
     match after {
         Some(after) if !is_superseded(after) && !response_token.covers(after) => {

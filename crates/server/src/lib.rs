@@ -19,6 +19,7 @@ mod resp;
 mod security;
 mod server;
 mod setup;
+mod shards;
 mod signals;
 mod socket;
 mod status_requests;

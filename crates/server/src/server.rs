@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::client_listener::{MAX_CONCURRENT_REJECTIONS, serve_clients};
 use crate::cluster_files::GenesisFile;
+use crate::config::SHARD_MEMBERS_FILE;
 use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
@@ -22,6 +23,7 @@ use crate::metrics::Metrics;
 use crate::peer::{PeerSender, Transport, count_peer_descriptors, enlarge_receive_buffer, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
+use crate::shards::{ShardDirectory, start_monitors};
 use crate::signals::Signals;
 use crate::socket::BoundSocket;
 use crate::{Config, Limits, Permit, ServerError, files, system};
@@ -103,6 +105,8 @@ impl Server {
         let join_catalog =
             config.join_catalog_file.as_ref().map_or(Ok(Vec::new()), |path| genesis_file.read_join_catalog(path))?;
         let genesis = genesis_file.genesis;
+        let members_path = config.genesis_file.with_file_name(SHARD_MEMBERS_FILE);
+        let load_directory = |assignment| ShardDirectory::load(assignment, &members_path, &config.name).map(Arc::new);
         let permit = config.permit_file.as_deref().map_or(Ok(None), Permit::find)?;
         let permit =
             permit.filter(|permit| permit.cluster_id == genesis.cluster_id.to_string() && permit.name == config.name);
@@ -128,9 +132,10 @@ impl Server {
         })?;
         let data_directory = parts.2.get_directory();
 
+        let shards = genesis.shard.clone().map(load_directory).transpose()?;
         let local_id = parts.0.get_id();
         let (engine, metrics) = (Arc::new(EngineHandle::new(memory)), Arc::new(Metrics::new()));
-        let transport = Transport::new(
+        let mut transport = Transport::new(
             &genesis,
             config.settings.wire_versions,
             local_id,
@@ -138,6 +143,7 @@ impl Server {
             security.clone(),
             metrics.clone(),
         );
+        transport.shards = shards.clone();
         let transport = Arc::new(transport);
         let peer_listener = {
             let _context = peer_runtime.enter();
@@ -160,10 +166,15 @@ impl Server {
             name: config.name.clone(),
             region,
             failure_group,
-            shard: None,
+            shard: genesis.shard.as_ref().map(|shard| (shard.index, shard.map.get_shard_count())),
             accepts_update_tokens: true,
         };
-        let gateway = Arc::new(Gateway::new(identity, engine, security, metrics));
+        let open_file_limit =
+            open_file_limit.saturating_sub(shards.as_ref().map_or(0, |shards| shards.count_descriptors() as u64));
+        let mut gateway = Gateway::new(identity, engine, security, metrics);
+        gateway.shards = shards;
+        let gateway = Arc::new(gateway);
+        start_monitors(peer_runtime, &gateway, &transport);
 
         let limits = memory.fit_connection_limits(config.limits.clone());
         let [resp_limit, http_limit] = limit_connections(&limits, open_file_limit, transport.count_members());

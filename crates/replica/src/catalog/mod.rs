@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
+use latchdb_command::shards::ShardAssignment;
 use latchdb_command::{Frontier, RegionId, ReplicaId, SPANNING_REGION_NAME, Timestamp};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::Store;
@@ -172,7 +173,7 @@ pub(crate) struct Catalog {
     trailing_voter_change_count: u32,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
     is_restored: bool,
-    is_sharded: bool,
+    shard: Option<ShardAssignment>,
     has_spanning_home: bool,
     /// The keyspaces with a race that a member may lack, and whose finishers it would then accept in no order.
     unconfirmed_race_keyspaces: BTreeSet<String>,
@@ -188,7 +189,7 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
     let schema = Schema::default();
     let changes =
         schema.plan_changes(genesis.get_schema_text(), &catalog.regions, None).map_err(describe_schema_error)?;
-    if catalog.is_sharded { schema.check_sharded_races(&changes).map_err(describe_schema_error) } else { Ok(()) }
+    if catalog.is_sharded() { schema.check_sharded_races(&changes).map_err(describe_schema_error) } else { Ok(()) }
 }
 
 fn describe_schema_error(error: SchemaError) -> StartError {
@@ -223,7 +224,7 @@ pub(crate) fn check_encoded_changes(encoded: &[u8], supported: WireVersions) -> 
 impl Catalog {
     /// Returns the catalog, the membership and the empty store of a new cluster.
     pub fn load_genesis(genesis: &Genesis) -> Result<(Catalog, Membership, Store), StartError> {
-        let mut catalog = Catalog { is_sharded: genesis.shard.is_some(), ..Catalog::default() };
+        let mut catalog = Catalog { shard: genesis.shard.clone(), ..Catalog::default() };
         let mut store = Store::new(genesis.cluster_id, genesis.event_seed);
         let mut membership = Membership::default();
         catalog.validate_members(&genesis.members).map_err(StartError::Failed)?;
@@ -257,7 +258,11 @@ impl Catalog {
 
     /// Whether this cluster is one of several shards.
     pub fn is_sharded(&self) -> bool {
-        self.is_sharded
+        self.shard.is_some()
+    }
+
+    pub fn get_shard(&self) -> Option<&ShardAssignment> {
+        self.shard.as_ref()
     }
 
     /// Whether this cluster starts from a backup.

@@ -193,6 +193,7 @@ pub(crate) fn build_status(
         wire_version: state.get_wire_version(),
         newest_wire_version: state.get_supported_wire_versions().newest,
         closed_key_count: statistics.closed_key_count,
+        shard: state.get_catalog().get_shard().cloned(),
         wall_time_ms: state.read_wall_clock() / MILLISECOND,
         seal_wait_ms: replicator.read_clock().saturating_sub(oldest_close_timestamp) / MILLISECOND,
         writer_count: statistics.writer_count,

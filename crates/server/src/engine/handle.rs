@@ -213,6 +213,13 @@ impl EngineHandle {
         })
     }
 
+    /// Delivers `response` as if the engine had answered a request.
+    pub fn send_admin_response(&self, response: AdminResponse, sender: &ReplySender) -> RequestId {
+        let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let _ = sender.send((id, Completion::Admin(Ok(response)), None));
+        id
+    }
+
     /// Requests the status for a monitoring endpoint, which no budget may refuse. `StatusRequests` bounds these.
     pub fn request_status(&self, sender: ReplySender) {
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);

@@ -17,6 +17,9 @@ pub(super) struct ErrorDetail {
     #[schema(example = "catching_up")]
     reason: Option<&'static str>,
     message: String,
+    /// With `MOVED`, the HTTP `host:port` of a replica of the key's shard, in this region.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    address: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -30,6 +33,8 @@ impl From<&CommandError> for ErrorDetail {
             code: error.code.as_str(),
             reason: error.reason.map(ReasonCode::get_name),
             message: error.message.to_string(),
+            address: (error.code == ErrorCode::Moved)
+                .then(|| error.message.split([' ', ';']).nth(1).unwrap_or_default().to_owned()),
         }
     }
 }

@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{self, Sse};
 use futures::{StreamExt, stream};
-use latchdb_command::{Answer, CommandError, SessionToken};
+use latchdb_command::{Answer, CommandError, ShardedToken};
 use latchdb_protocol::format_feed_cursor;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -54,7 +54,7 @@ struct Subscription {
     trigger: String,
     group: String,
     parameters: FeedParameters,
-    token: Option<Arc<SessionToken>>,
+    token: ShardedToken,
     /// That of the last message. The connection asks for the next one only once it has written most of that.
     reservation: Option<Reservation>,
 }
@@ -67,16 +67,16 @@ impl Subscription {
         let items = vec![QueryItem::Feed { trigger, group, shard_index, shard_count, cursor, count }];
         self.reservation = None;
         let (mut results, token, reservation) =
-            execute_queries(&self.gateway, &self.identity, pack_queries(items)?, self.token.take(), wait_ms).await?;
+            execute_queries(&self.gateway, &self.identity, pack_queries(items)?, self.token.clone(), wait_ms).await?;
         self.reservation = Some(reservation);
         let Answer::Feed { cursor, events } = results.remove(0)? else { unreachable!("FEED answers with a page") };
         let cursor = self.parameters.cursor.insert(format_feed_cursor(&cursor)).clone();
-        let token = self.token.insert(token);
+        self.token = token;
         if events.is_empty() {
             return Ok(sse::Event::default().comment("heartbeat"));
         }
         let page =
-            FeedPage { events: events.into_iter().map(Event::from).collect(), cursor, token: token.format_text() };
+            FeedPage { events: events.into_iter().map(Event::from).collect(), cursor, token: self.token.format_text() };
         Ok(build_message(&page).id(format!("{}.{}", page.cursor, page.token)))
     }
 }

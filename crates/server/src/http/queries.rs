@@ -8,7 +8,7 @@ use axum::response::Response;
 use latchdb_command::limits::validate_wait_ms;
 use latchdb_command::{
     Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, PackedQueries, Query, QueryPacker, Request,
-    ResponseBody, SessionToken, StandingsQuery, Threshold, quote_bytes,
+    ResponseBody, ShardedToken, StandingsQuery, Threshold, quote_bytes,
 };
 use latchdb_protocol::{DEFAULT_FEED_COUNT, format_feed_cursor, parse_feed_cursor};
 use serde::{Deserialize, Serialize};
@@ -398,15 +398,23 @@ pub(super) async fn execute_queries(
     gateway: &Gateway,
     identity: &Identity,
     queries: PackedQueries,
-    after: Option<Arc<SessionToken>>,
+    session: ShardedToken,
     wait_ms: u32,
-) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>, Reservation), CommandError> {
+) -> Result<(Vec<Result<Answer, CommandError>>, ShardedToken, Reservation), CommandError> {
+    let after = session.find_part(gateway.identity.cluster_id).cloned();
     let (response, reservation) =
         gateway.execute_request(identity, Request::Queries { queries: queries.clone(), after, wait_ms }).await?;
     match response.body {
         ResponseBody::Queries(mut results) => {
             queries.reject_unrequested_pages(&mut results);
-            Ok((results, response.token, reservation))
+            let is_moved =
+                |result: &Result<_, CommandError>| result.as_ref().is_err_and(|error| error.code == ErrorCode::Moved);
+            if let Some(Err(error)) = results.first()
+                && results.iter().all(is_moved)
+            {
+                return Err(error.clone());
+            }
+            Ok((results, session.with_part(response.token), reservation))
         }
         ResponseBody::Failed(error) => Err(error),
         ResponseBody::Updates { .. } => unreachable!("queries got the response to updates"),

@@ -1,10 +1,8 @@
 //! JSON forms of 64-bit integers, byte strings, paths and session tokens.
 
 use std::fmt;
-use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, Path, SessionToken};
-use latchdb_protocol::SessionStart;
+use latchdb_command::{CommandError, ErrorCode, Path, ShardedToken};
 use serde::de::{self, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Type};
@@ -96,8 +94,9 @@ pub(super) fn pack_path<'a>(at: &Option<Vec<ByteString>>, buffer: &'a mut Vec<u8
 }
 
 /// Parses an `after` parameter. Only a query requires it, so an update passes `new` for an absent one.
-pub(super) fn parse_session(gateway: &Gateway, after: Option<&str>) -> Result<Option<Arc<SessionToken>>, CommandError> {
+pub(super) fn parse_session(gateway: &Gateway, after: Option<&str>) -> Result<ShardedToken, CommandError> {
     const MESSAGE: &str = "a query needs a session: set after to \"new\" or to the token of the last response";
     let after = after.ok_or_else(|| CommandError::new(ErrorCode::NoSession, MESSAGE))?;
-    gateway.accept_session(SessionStart::parse_text(after.as_bytes())?)
+    let session = ShardedToken::parse_session(after.as_bytes())?;
+    gateway.accept_session_parts(&session).map(|_| session)
 }

@@ -16,7 +16,7 @@ use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context, get_stat
 use super::guard::{JsonBody, build_forced_response, reserve_reply};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
 use crate::budget::Reservation;
-use crate::gateway::{Gateway, combine_errors, join_tokens, list_update_results};
+use crate::gateway::{Gateway, combine_errors, join_response_token, list_update_results};
 use crate::security::Identity;
 
 /// An estimate of the JSON of an update's error.
@@ -133,7 +133,10 @@ pub(super) async fn apply_updates(
     // A 429 after the submission would deny acknowledged updates.
     let mut reservation = Reservation::new(&gateway.client_buffers);
     reserve_reply(&mut reservation, update_count * FAILED_RESULT_BYTES)?;
-    let context = UpdateContext { tokens: UpdateTokens::from_token(after.clone()), ..UpdateContext::default() };
+    let context = UpdateContext {
+        tokens: UpdateTokens::from_token(after.find_part(gateway.identity.cluster_id).cloned()),
+        ..UpdateContext::default()
+    };
     let (response, _) =
         gateway.execute_request_with_context(&identity, Request::Updates(packer.finish()), context).await?;
 
@@ -146,7 +149,7 @@ pub(super) async fn apply_updates(
     };
     let reply = UpdatesReply {
         results: results.iter().map(convert_result).collect(),
-        token: join_tokens(after.as_deref(), response.token).format_text(),
+        token: join_response_token(after, response.token).format_text(),
         error: error.as_ref().map(ErrorDetail::from),
     };
     let code = error.map(|error| error.code);

@@ -24,6 +24,7 @@ use super::frame::FrameReader;
 use super::handshake::{Preamble, accept_handshake};
 use super::{LANES, PeerSender, Transport, get_handshake_limit, get_queue_limit};
 use crate::engine::Event;
+use crate::shards::{accept_exchange, is_exchange};
 use crate::socket::{Stream, accept_connection};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -99,8 +100,16 @@ impl Acceptor {
         accept_index: u64,
         names_member: Arc<AtomicBool>,
     ) {
-        match timeout(self.handshake_timeout, accept_handshake(socket, &self.transport, &names_member)).await {
-            Ok(Ok((stream, preamble))) => {
+        let handshake = async {
+            match &self.transport.shards {
+                Some(directory) if is_exchange(&socket).await? => {
+                    accept_exchange(socket, &self.transport, directory.clone()).await.map(|()| None)
+                }
+                _ => accept_handshake(socket, &self.transport, &names_member).await.map(Some),
+            }
+        };
+        match timeout(self.handshake_timeout, handshake).await {
+            Ok(Ok(Some((stream, preamble)))) => {
                 drop(tokio::spawn(self.serve_connection(stream, preamble, address, accept_index)))
             }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => self.record_rejection(address, &error),

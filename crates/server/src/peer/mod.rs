@@ -32,6 +32,7 @@ pub(crate) use sender::PeerSender;
 use crate::engine::EngineHandle;
 use crate::metrics::Metrics;
 use crate::security::{Security, compute_sha256};
+use crate::shards::ShardDirectory;
 
 /// The index of a lane is its number on the wire.
 pub(crate) const LANES: [Lane; 3] = [Lane::Control, Lane::Broadcast, Lane::Repair];
@@ -61,7 +62,9 @@ pub(crate) struct Transport {
     cluster_id: ClusterId,
     genesis_hash: [u8; 32],
     wire_versions: WireVersions,
-    local_id: ReplicaId,
+    pub local_id: ReplicaId,
+    /// `None` in a deployment with one shard.
+    pub shards: Option<Arc<ShardDirectory>>,
     /// Indexed by `ReplicaId`, with `None` for a removed member.
     members: watch::Sender<Vec<Option<MemberDefinition>>>,
     /// Indexed by `ReplicaId`, removed members included.
@@ -71,7 +74,7 @@ pub(crate) struct Transport {
     resolver: Resolver,
     started_at: Instant,
     engine: Arc<EngineHandle>,
-    security: Arc<Security>,
+    pub security: Arc<Security>,
     metrics: Arc<Metrics>,
     /// Once it is cancelled, each writer ends when its queue is empty.
     shutdown: CancellationToken,
@@ -95,9 +98,12 @@ impl Transport {
     ) -> Transport {
         Transport {
             cluster_id: genesis.cluster_id,
-            genesis_hash: compute_sha256(&postcard::to_stdvec(genesis).expect("a genesis is serializable")),
+            genesis_hash: compute_sha256(
+                &[postcard::to_stdvec(genesis).expect("a genesis is serializable"), genesis.encode_shard()].concat(),
+            ),
             wire_versions,
             local_id,
+            shards: None,
             members: watch::Sender::default(),
             member_names: Mutex::default(),
             links: Mutex::default(),
@@ -147,6 +153,13 @@ impl Transport {
     /// Returns the name of a member or of a removed member.
     fn find_member_name(&self, id: ReplicaId) -> Option<String> {
         self.member_names.lock().unwrap().get(usize::from(id.0)).cloned()
+    }
+
+    /// Returns the name of every member with its address, which is `None` for a removed one.
+    pub fn list_peer_addresses(&self) -> Vec<(String, Option<String>)> {
+        let names = self.member_names.lock().unwrap().clone();
+        let members = self.members.borrow();
+        names.into_iter().zip(members.iter().map(|member| Some(member.as_ref()?.peer_address.clone()))).collect()
     }
 
     pub fn get_member(&self, id: ReplicaId) -> Option<MemberDefinition> {

@@ -11,6 +11,7 @@ use super::arrivals::ArrivalTimes;
 use super::session::Session;
 use crate::engine::{Delivery, ReplySender, RequestKind};
 use crate::gateway::{Gateway, Ticket};
+use crate::metrics::Listener;
 use crate::security::Identity;
 
 pub(super) struct Context<'a> {
@@ -63,12 +64,13 @@ impl Context<'_> {
             }
             _ => None,
         };
-        let ticket = self.gateway.submit_request(self.get_identity()?, request, &self.sender, delivery)?;
+        let ticket =
+            self.gateway.submit_request(self.get_identity()?, Listener::Resp, request, &self.sender, delivery)?;
         Ok(Submission { ticket, kind, charged_bytes, after, paged_queries })
     }
 
     pub fn submit_admin(&self, request: AdminRequest, byte_count: usize) -> Result<RequestId, CommandError> {
-        self.gateway.submit_admin(self.get_identity()?, request, byte_count, &self.sender)
+        self.gateway.submit_admin(self.get_identity()?, Listener::Resp, request, byte_count, &self.sender)
     }
 
     /// Advances the session, and returns the response to the items that the client sent.

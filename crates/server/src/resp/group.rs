@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
-use latchdb_protocol::{ReplyWriter, SessionStart};
+use latchdb_command::{Answer, CommandError, ErrorCode, Response, ResponseBody, SessionToken, ShardedToken};
+use latchdb_protocol::ReplyWriter;
 
 use super::context::{Context, Submission};
-use crate::gateway::{combine_errors, join_tokens};
+use crate::gateway::{combine_errors, join_response_token};
 
 /// Numbers the groups of a connection in order of creation.
 pub(super) type GroupIndex = usize;
@@ -21,7 +21,7 @@ type Prefix = (VecDeque<Result<Answer, CommandError>>, Arc<SessionToken>);
 
 pub(super) struct Group {
     /// The `AFTER` argument of every query in the group. Each update has its own token, so any can share a group.
-    pub after: Option<SessionStart>,
+    pub after: Option<ShardedToken>,
     pub state: GroupState,
     pub item_count: u32,
     /// Whether its first update was read before the last timeout of a wait for seals.
@@ -40,7 +40,7 @@ pub(super) enum GroupState {
 }
 
 impl Group {
-    pub fn new(after: Option<SessionStart>) -> Group {
+    pub fn new(after: Option<ShardedToken>) -> Group {
         Group {
             after,
             state: GroupState::Unsubmitted,
@@ -113,11 +113,12 @@ impl Group {
     }
 
     /// Writes up to `max_count` of the results that `discard_overloaded_suffix` has kept, and returns their number.
-    pub fn write_prefix(&mut self, writer: &mut ReplyWriter<'_>, max_count: u32, after: &Option<SessionStart>) -> u32 {
+    pub fn write_prefix(&mut self, writer: &mut ReplyWriter<'_>, max_count: u32, after: &Option<ShardedToken>) -> u32 {
         let Some((results, token)) = &mut self.prefix else { return 0 };
         let count = max_count.min(results.len() as u32);
+        let token = after.clone().map(|session| session.with_part(token.clone()));
         for result in results.drain(..count as usize) {
-            writer.write_result(result.as_ref().map(Some), after.as_ref().map(|_| &**token));
+            writer.write_result(result.as_ref().map(Some), token.as_ref());
         }
         self.prefix.take_if(|(results, _)| results.is_empty());
         self.replied_count += count;
@@ -142,11 +143,11 @@ impl Group {
         writer: &mut ReplyWriter<'_>,
         count: u32,
         is_set_addition: bool,
-        after: &Option<SessionStart>,
+        after: &Option<ShardedToken>,
     ) -> bool {
         let GroupState::Answered(body, token) = &self.state else { return false };
         let token = build_reply_token(after, body, token);
-        let (indexes, token) = (self.replied_count..self.replied_count + count, token.as_deref());
+        let (indexes, token) = (self.replied_count..self.replied_count + count, token.as_ref());
         match body {
             ResponseBody::Queries(results) => {
                 for result in &results[(indexes.start - self.first_submitted_index) as usize..][..count as usize] {
@@ -168,7 +169,7 @@ impl Group {
     }
 
     /// Writes one reply for the next `count` updates. Returns `false` if the group is not answered.
-    pub fn write_combined(&mut self, writer: &mut ReplyWriter<'_>, count: u32, after: &Option<SessionStart>) -> bool {
+    pub fn write_combined(&mut self, writer: &mut ReplyWriter<'_>, count: u32, after: &Option<ShardedToken>) -> bool {
         let GroupState::Answered(body, token) = &self.state else { return false };
         let token = build_reply_token(after, body, token);
         let error = match body {
@@ -179,7 +180,7 @@ impl Group {
             ResponseBody::Failed(error) => Some(error.clone()),
             ResponseBody::Queries(_) => unreachable!("updates got the response to queries"),
         };
-        writer.write_result(error.as_ref().map_or(Ok(None), Err), token.as_deref());
+        writer.write_result(error.as_ref().map_or(Ok(None), Err), token.as_ref());
         self.replied_count += count;
         true
     }
@@ -187,15 +188,16 @@ impl Group {
 
 /// Returns the token for the reply to a command with `after`, whose request got `body` and `token`.
 fn build_reply_token(
-    after: &Option<SessionStart>,
+    after: &Option<ShardedToken>,
     body: &ResponseBody,
     token: &Option<Arc<SessionToken>>,
-) -> Option<Arc<SessionToken>> {
-    match (after.as_ref()?, body) {
+) -> Option<ShardedToken> {
+    let (session, token) = (after.clone()?, token.clone()?);
+    Some(match body {
         // The answer to a query already covers the token of its request.
-        (SessionStart::New, _) | (_, ResponseBody::Queries(_)) => token.clone(),
-        (SessionStart::After(after), _) => Some(join_tokens(Some(after), token.clone()?)),
-    }
+        ResponseBody::Queries(_) => session.with_part(token),
+        _ => join_response_token(session, token),
+    })
 }
 
 fn select_failures(failures: &[(u32, CommandError)], first_index: u32, count: u32) -> &[(u32, CommandError)] {

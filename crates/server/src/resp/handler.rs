@@ -2,22 +2,24 @@
 
 use std::time::{Duration, Instant};
 
-use latchdb_command::CommandError;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::shards::compute_slot;
+use latchdb_command::{CommandError, ShardedToken};
 use latchdb_protocol::{
     Command, CommandParser, ConnectionCommand, MAX_FRAME_BYTES, ReplyWriter, RequestParser, RespVersion, Secret,
-    SessionStart,
 };
 use latchdb_replica::RequestId;
 
 use super::arrivals::ArrivalTimes;
 use super::batches::Batches;
+use super::cluster::write_cluster_report;
 use super::context::Context;
 use super::info::format_info;
 use super::pipeline::Pipeline;
 use super::session::Session;
 use crate::engine::{Completion, ReplySender};
 use crate::gateway::Gateway;
+use crate::metrics::Listener;
 
 /// Beyond either limit the connection reads no further command. The output limit is generous, because stock clients
 /// send a whole pipeline before they read any reply.
@@ -256,7 +258,7 @@ impl<'a> Handler<'a> {
             Command::FeedAck { updates, .. } => self.pipeline.are_combined_updates_blocked(&self.context, updates),
             // These commands read or change state that the replies to earlier commands depend on.
             Command::Session(_)
-            | Command::Writer
+            | Command::Writer { .. }
             | Command::Admin(_)
             | Command::Connection(Hello { .. } | Auth(_) | Info | Quit | Reset) => !self.pipeline.is_empty(),
             Command::Query { .. } | Command::Batch(_) | Command::Connection(_) => false,
@@ -269,6 +271,9 @@ impl<'a> Handler<'a> {
         match command {
             Command::Update { update, after } => self.pipeline.push_update(context, &update, after, byte_count)?,
             Command::FeedAck { updates, after } => {
+                if let Some(mut ownership) = context.gateway.start_ownership_check(Listener::Resp) {
+                    ownership.check_slots(updates.iter().map(|update| compute_slot(update.key)))?;
+                }
                 self.pipeline.push_combined_updates(context, &updates, after, byte_count)?;
             }
             Command::Query { query, wait_ms, after } => {
@@ -283,19 +288,25 @@ impl<'a> Handler<'a> {
                 }
             }
             Command::Session(start) => self.execute_session(start)?,
-            Command::Writer => self.submit_admin(AdminRequest::CreateWriter, AdminFormat::Writer, byte_count)?,
+            Command::Writer { key } => {
+                if let Some((key, mut ownership)) = key.zip(context.gateway.start_ownership_check(Listener::Resp)) {
+                    ownership.check_key(key)?;
+                }
+                self.submit_admin(AdminRequest::CreateWriter, AdminFormat::Writer, byte_count)?;
+            }
             Command::Admin(request) => self.submit_admin(request, AdminFormat::Json, byte_count)?,
             Command::Connection(command) => return self.execute_connection_command(command),
         }
         Ok(None)
     }
 
-    fn execute_session(&mut self, start: Option<SessionStart>) -> Result<(), CommandError> {
+    fn execute_session(&mut self, start: Option<ShardedToken>) -> Result<(), CommandError> {
         let context = &mut self.context;
         if let Some(start) = start {
-            match context.gateway.accept_session(start)? {
-                Some(token) => context.session.join_token(token)?,
-                None => context.session.start_new_session(),
+            context.gateway.accept_session_parts(&start)?;
+            match start.get_parts() {
+                [] => context.session.start_new_session(),
+                _ => context.session.join_token(start, context.gateway.identity.cluster_id)?,
             }
             context.get_writer().write_ok();
         } else {
@@ -354,6 +365,20 @@ impl<'a> Handler<'a> {
                 self.submit_admin(AdminRequest::GetStatus { include_digest: false }, AdminFormat::Info, 0)?;
             }
             ConnectionCommand::Describe(describe) => self.push_reply(|writer| writer.write_description(describe)),
+            ConnectionCommand::ListKeys(keys) => self.push_reply(|writer| {
+                writer.write_array_header(keys.len());
+                keys.iter().for_each(|key| writer.write_bulk(key));
+            }),
+            ConnectionCommand::GetKeySlot(key) => {
+                self.push_reply(|writer| writer.write_integer(compute_slot(key).into()))
+            }
+            ConnectionCommand::Cluster(report) => {
+                // Stock clients recognize the start of this message.
+                const MESSAGE: &str =
+                    "This instance has cluster support disabled: it has one shard, so use a plain client";
+                let directory = gateway.shards.as_ref().ok_or_else(|| CommandError::new_malformed(MESSAGE))?;
+                self.push_reply(|writer| write_cluster_report(writer, directory, report));
+            }
             ConnectionCommand::Quit => {
                 self.push_reply(|writer| writer.write_ok());
                 return Ok(Some(Stop::Closing));

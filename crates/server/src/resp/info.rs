@@ -11,7 +11,7 @@ pub(super) fn format_info(status: &Status, gateway: &Gateway) -> String {
         "# Server".to_owned(),
         // Clients select their handshake by this field.
         "redis_version:7.0.0".to_owned(),
-        "redis_mode:standalone".to_owned(),
+        format!("redis_mode:{}", if gateway.shards.is_some() { "cluster" } else { "standalone" }),
         format!("latchdb_version:{}", env!("CARGO_PKG_VERSION")),
         format!("process_id:{}", std::process::id()),
         format!("uptime_in_seconds:{}", gateway.started_at.elapsed().as_secs()),
@@ -33,6 +33,8 @@ pub(super) fn format_info(status: &Status, gateway: &Gateway) -> String {
         format!("failure_group:{}", status.failure_group),
         format!("origin:{}", u8::from(status.is_origin)),
         format!("ready:{}", u8::from(status.is_ready)),
+        "\r\n# Cluster".to_owned(),
+        format!("cluster_enabled:{}", u8::from(gateway.shards.is_some())),
         "\r\n# Stats".to_owned(),
     ];
     lines.extend(list_counters(status).map(|(name, value)| format!("{name}:{value}")));

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod batches;
+mod cluster;
 mod connection;
 mod context;
 mod group;

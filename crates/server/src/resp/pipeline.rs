@@ -19,9 +19,9 @@ use hashbrown::HashMap;
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_PAGE_COUNT, MAX_REQUEST_ITEMS};
 use latchdb_command::{
     CommandError, Operation, PackedQueries, PackedUpdates, Query, QueryPacker, Request, Response, ResponseBody,
-    SessionToken, Update, UpdatePacker, UpdateTokens,
+    SessionToken, ShardedToken, Update, UpdatePacker, UpdateTokens,
 };
-use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
+use latchdb_protocol::{ReplyWriter, RespVersion};
 use latchdb_replica::{Input, RequestId, UpdateContext};
 
 use super::context::Context;
@@ -29,6 +29,7 @@ use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
 use super::update_order::{FailedUpdates, UpdatesInFlight};
 use crate::engine::{Delivery, Event, RequestKind};
+use crate::metrics::Listener;
 
 /// Bounds the memory of a response whose answers may each be a page.
 const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
@@ -71,13 +72,13 @@ enum PendingReply {
         group: GroupIndex,
         count: u32,
         is_set_addition: bool,
-        after: Option<SessionStart>,
+        after: Option<ShardedToken>,
     },
     /// One reply for the next `count` updates of `group`.
     Combined {
         group: GroupIndex,
         count: u32,
-        after: Option<SessionStart>,
+        after: Option<ShardedToken>,
     },
     Literal(Vec<u8>),
 }
@@ -188,24 +189,28 @@ impl Pipeline {
         &mut self,
         context: &Context<'_>,
         update: &Update<'_>,
-        after: Option<SessionStart>,
+        after: Option<ShardedToken>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
-        self.pack_update(update, &after)?;
+        self.pack_update(context, update, &after)?;
         self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
     }
 
     /// Adds `update` to the open group, which is held if `update` conflicts with a group in flight.
     #[inline]
-    fn pack_update(&mut self, update: &Update<'_>, after: &Option<SessionStart>) -> Result<(), CommandError> {
+    fn pack_update(
+        &mut self,
+        context: &Context<'_>,
+        update: &Update<'_>,
+        after: &Option<ShardedToken>,
+    ) -> Result<(), CommandError> {
         self.updates.push(update)?;
         let token = match after {
             None => self.connection_token.as_ref(),
-            Some(SessionStart::New) => None,
-            Some(SessionStart::After(token)) => Some(token),
+            Some(session) => session.find_part(context.gateway.identity.cluster_id),
         };
         self.update_tokens.push_token(self.updates.get_count() - 1, token);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
@@ -221,7 +226,7 @@ impl Pipeline {
         &mut self,
         context: &Context<'_>,
         updates: &[Update<'_>],
-        after: Option<SessionStart>,
+        after: Option<ShardedToken>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
         let mut packer = UpdatePacker::default();
@@ -233,7 +238,8 @@ impl Pipeline {
         check_session(context, &after)?;
         let group = self.open_update_group(context, byte_count);
         for update in updates {
-            self.pack_update(update, &after).expect("the updates fit an empty packer, and this one has room for them");
+            self.pack_update(context, update, &after)
+                .expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
         self.push_reply(PendingReply::Combined { group, count, after }, byte_count);
@@ -246,11 +252,15 @@ impl Pipeline {
         context: &Context<'_>,
         query: &Query<'_>,
         wait_ms: u32,
-        after: Option<SessionStart>,
+        after: Option<ShardedToken>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
-        if after.is_none() {
-            context.session.require_started()?;
+        if after.is_none()
+            && let Err(error) = context.session.require_started()
+        {
+            // The client may have a session on its connection to the right shard.
+            let ownership = context.gateway.start_ownership_check(Listener::Resp);
+            return ownership.map_or(Ok(()), |mut ownership| ownership.check_query(query)).and(Err(error));
         }
         let received_at = context.arrivals.get_arrival_time(byte_count);
         let mut open = match self.open_queries {
@@ -306,7 +316,7 @@ impl Pipeline {
             }
             let (_, queries) = self.deferred_queries.pop_front().expect("the queue has a front");
             let after = match &self.get_group(next.index).after {
-                Some(session) => session.clone().into_token(),
+                Some(session) => session.find_part(context.gateway.identity.cluster_id).cloned(),
                 None => context.session.get_required_token(),
             };
             let wait_ms = next.wait_deadline.map_or(0, |deadline| {
@@ -422,7 +432,7 @@ impl Pipeline {
         &mut self.groups[index - self.first_group]
     }
 
-    fn create_group(&mut self, after: Option<SessionStart>) -> GroupIndex {
+    fn create_group(&mut self, after: Option<ShardedToken>) -> GroupIndex {
         self.groups.push_back(Group::new(after));
         self.first_group + self.groups.len() - 1
     }
@@ -488,7 +498,7 @@ impl Pipeline {
         &mut self,
         group: GroupIndex,
         is_set_addition: bool,
-        after: Option<SessionStart>,
+        after: Option<ShardedToken>,
         byte_count: usize,
     ) {
         self.get_group(group).item_count += 1;
@@ -518,6 +528,6 @@ impl Pipeline {
 
 /// Rejects a token of another cluster.
 #[inline]
-fn check_session(context: &Context<'_>, after: &Option<SessionStart>) -> Result<(), CommandError> {
-    after.clone().map_or(Ok(()), |after| context.gateway.accept_session(after).map(drop))
+fn check_session(context: &Context<'_>, after: &Option<ShardedToken>) -> Result<(), CommandError> {
+    after.as_ref().map_or(Ok(()), |after| context.gateway.accept_session_parts(after).map(drop))
 }

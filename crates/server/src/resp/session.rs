@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{ClusterId, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
-use latchdb_protocol::SessionStart;
+use latchdb_command::{ClusterId, CommandError, ErrorCode, Response, ResponseBody, SessionToken, ShardedToken};
 
 /// Covers every response on its connection, including those from before `SESSION`.
 ///
@@ -17,18 +16,22 @@ pub(super) struct Session {
     local: Option<Arc<SessionToken>>,
     /// The join of the tokens that the client gave, until a response shows that the state of this process covers it.
     imported: Option<Arc<SessionToken>>,
+    /// The parts of those tokens that belong to other shards.
+    other_parts: ShardedToken,
 }
 
 impl Session {
     /// Forgets the imported tokens.
     pub fn start_new_session(&mut self) {
-        (self.is_started, self.imported) = (true, None);
+        (self.is_started, self.imported, self.other_parts) = (true, None, ShardedToken::default());
     }
 
     /// Adds `token` to the session. Replacing the earlier tokens would move other users of the connection backward.
-    pub fn join_token(&mut self, token: Arc<SessionToken>) -> Result<(), CommandError> {
-        let imported = self.imported.clone().map_or(SessionStart::New, SessionStart::After);
-        (self.is_started, self.imported) = (true, imported.join_session(SessionStart::After(token))?.into_token());
+    pub fn join_token(&mut self, token: ShardedToken, cluster_id: ClusterId) -> Result<(), CommandError> {
+        let mut parts = self.other_parts.clone();
+        parts.extend(self.imported.clone());
+        self.other_parts = parts.join_token(token)?;
+        (self.is_started, self.imported) = (true, self.other_parts.remove_part(cluster_id));
         Ok(())
     }
 
@@ -48,8 +51,9 @@ impl Session {
         self.imported.clone()
     }
 
-    pub fn get_token(&self, cluster_id: ClusterId) -> Arc<SessionToken> {
-        self.find_token().unwrap_or_else(|| Arc::new(SessionToken { cluster_id, ..SessionToken::default() }))
+    pub fn get_token(&self, cluster_id: ClusterId) -> ShardedToken {
+        let create_empty_part = || Arc::new(SessionToken { cluster_id, ..SessionToken::default() });
+        self.other_parts.clone().with_part(self.find_token().unwrap_or_else(create_empty_part))
     }
 
     /// Returns `None` until the connection has had a response or a token.
@@ -66,7 +70,8 @@ impl Session {
     }
 
     pub fn get_imported_bytes(&self) -> usize {
-        self.imported.as_ref().map_or(0, |token| size_of_val(token.frontier.get_positions()))
+        let parts = self.imported.iter().chain(self.other_parts.get_parts());
+        parts.map(|token| size_of_val(token.frontier.get_positions())).sum()
     }
 
     /// Call it in the order of arrival. `sent` is the `after` field of the request.

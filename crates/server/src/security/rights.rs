@@ -91,9 +91,10 @@ impl Rights {
 
     pub fn authorize_admin(&self, request: &AdminRequest) -> Result<(), CommandError> {
         match request {
-            AdminRequest::GetStatus { include_digest: false } | AdminRequest::GetSchema | AdminRequest::ListOrigins => {
-                Ok(())
-            }
+            AdminRequest::GetStatus { include_digest: false }
+            | AdminRequest::GetSchema
+            | AdminRequest::ListOrigins
+            | AdminRequest::ListShards => Ok(()),
             AdminRequest::GetStatus { include_digest: true } => {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
             }

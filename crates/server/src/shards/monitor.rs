@@ -1,0 +1,153 @@
+//! The tasks that keep a `ShardDirectory` current.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use latchdb_dialer::{Dialer, create_system_resolver};
+use rand::seq::IteratorRandom;
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+
+use super::directory::MONITORS_PER_SHARD;
+use super::exchange::{Exchange, REPORT_TIMEOUT};
+use super::{Health, Member, ShardDirectory};
+use crate::gateway::Gateway;
+use crate::peer::Transport;
+
+const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// Bounds the traffic between two replicas whose address books keep changing.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(3);
+
+struct Monitors {
+    directory: Arc<ShardDirectory>,
+    transport: Arc<Transport>,
+    /// By peer address. Each keeps its last lookup through an outage of DNS.
+    dialers: Mutex<HashMap<String, Arc<Dialer>>>,
+}
+
+pub(crate) fn start_monitors(runtime: &Handle, gateway: &Arc<Gateway>, transport: &Arc<Transport>) {
+    let Some(directory) = &gateway.shards else { return };
+    runtime.spawn(publish_local_health(directory.clone(), gateway.clone()));
+    let monitors =
+        Arc::new(Monitors { directory: directory.clone(), transport: transport.clone(), dialers: Mutex::default() });
+    for shard in 0..directory.assignment.map.get_shard_count() {
+        for _ in 0..MONITORS_PER_SHARD {
+            runtime.spawn(monitors.clone().monitor_shard(shard));
+        }
+    }
+    runtime.spawn(monitors.gossip_addresses());
+}
+
+async fn publish_local_health(directory: Arc<ShardDirectory>, gateway: Arc<Gateway>) {
+    loop {
+        let health = match timeout(REPORT_TIMEOUT, gateway.get_status()).await {
+            Ok(status) if status.is_ready && status.is_routable => Health::Ready,
+            Ok(status) if status.is_serving => Health::Serving,
+            _ => Health::CatchingUp,
+        };
+        directory.local_health.send_if_modified(|current| std::mem::replace(current, health) != health);
+        sleep(HEALTH_INTERVAL).await;
+    }
+}
+
+impl Monitors {
+    /// Monitors one replica of `shard` at a time, and continues with the next whenever that one is not ready.
+    async fn monitor_shard(self: Arc<Self>, shard: usize) {
+        let mut next_index = 0;
+        loop {
+            let Some(member) = self.claim_candidate(shard, &mut next_index) else {
+                sleep(GOSSIP_INTERVAL).await;
+                continue;
+            };
+            if let Err(error) = self.monitor_member(&member).await {
+                if self.record_health(&member, Health::Unreachable) > Some(Health::Unreachable) {
+                    tracing::info!(shard, name = member.name, %error, "clients are no longer redirected to a replica");
+                }
+                sleep(RECONNECT_DELAY).await;
+            }
+            self.directory.monitored.write().unwrap().remove(&member.name);
+        }
+    }
+
+    /// Returns the first candidate from `next_index` on, cyclically, that no other monitor has.
+    fn claim_candidate(&self, shard: usize, next_index: &mut usize) -> Option<Arc<Member>> {
+        let candidates = self.directory.list_candidates(shard);
+        let mut monitored = self.directory.monitored.write().unwrap();
+        let mut indexes = (0..candidates.len()).map(|offset| (*next_index + offset) % candidates.len());
+        let index = indexes.find(|&index| !monitored.contains_key(&candidates[index].name))?;
+        *next_index = index + 1;
+        monitored.insert(candidates[index].name.clone(), Health::Unreachable);
+        Some(candidates[index].clone())
+    }
+
+    /// Returns the previous value.
+    fn record_health(&self, member: &Member, health: Health) -> Option<Health> {
+        self.directory.monitored.write().unwrap().insert(member.name.clone(), health)
+    }
+
+    /// Returns once `member` has changed, or another candidate should be tried.
+    async fn monitor_member(&self, member: &Arc<Member>) -> io::Result<()> {
+        let mut exchange = self.connect_exchange(&member.name, &member.peer_address).await?;
+        loop {
+            let next_request = sleep(MIN_REQUEST_INTERVAL);
+            let health = exchange.request_health(&member.name).await?;
+            let is_unchanged = self.record_health(member, health) == Some(health);
+            let is_current = self.directory.book.read().unwrap().find_member(&member.name) == Some(member);
+            if !is_current || health < Health::Ready && is_unchanged && self.is_replaceable(member, health) {
+                return Ok(());
+            }
+            next_request.await;
+        }
+    }
+
+    /// Whether the shard of `member` has a candidate without a monitor, and another target that is no worse meanwhile.
+    fn is_replaceable(&self, member: &Member, health: Health) -> bool {
+        let candidates = self.directory.list_candidates(member.shard);
+        let monitored = self.directory.monitored.read().unwrap();
+        let others = candidates.iter().filter(|other| other.name != member.name);
+        let mut healths = others.map(|other| monitored.get(&other.name).copied());
+        healths.clone().any(|other| other.is_none()) && healths.any(|other| other >= Some(health))
+    }
+
+    async fn connect_exchange(&self, name: &str, address: &str) -> io::Result<Exchange> {
+        let create_dialer = || Arc::new(Dialer::new(address, create_system_resolver()));
+        let dialer = self.dialers.lock().unwrap().entry(address.to_owned()).or_insert_with(create_dialer).clone();
+        timeout(REPORT_TIMEOUT, Exchange::connect(&self.transport, self.directory.clone(), &dialer, name)).await?
+    }
+
+    /// Monitors carry addresses within a region. This carries them between regions, and from this shard's catalog.
+    async fn gossip_addresses(self: Arc<Self>) {
+        loop {
+            if let Some((name, address)) = self.apply_catalog().or_else(|| self.choose_remote_member())
+                && let Ok(mut exchange) = self.connect_exchange(&name, &address).await
+            {
+                // The first reply brings the acceptor's book, and the second request delivers this replica's.
+                for _ in 0..2 {
+                    let Ok(_) = exchange.request_health(&name).await else { break };
+                }
+            }
+            sleep(GOSSIP_INTERVAL).await;
+        }
+    }
+
+    /// Records the removals from this shard. Returns the name and the peer address of a member that the book lacks.
+    fn apply_catalog(&self) -> Option<(String, String)> {
+        let (peer_addresses, mut book) = (self.transport.list_peer_addresses(), self.directory.book.write().unwrap());
+        let removed =
+            peer_addresses.iter().filter(|entry| entry.1.is_none()).filter_map(|entry| book.find_member(&entry.0));
+        let removed = Vec::from_iter(removed.map(|member| Member { is_removed: true, ..Member::clone(member) }));
+        book.join_members(removed);
+        let unknown = peer_addresses.into_iter().filter(|entry| book.find_member(&entry.0).is_none());
+        unknown.filter_map(|(name, address)| Some((name, address?))).choose(&mut rand::rng())
+    }
+
+    fn choose_remote_member(&self) -> Option<(String, String)> {
+        let book = self.directory.book.read().unwrap();
+        let remote_members = book.iter_members().filter(|member| member.region != self.directory.local.region);
+        remote_members.choose(&mut rand::rng()).map(|member| (member.name.clone(), member.peer_address.clone()))
+    }
+}

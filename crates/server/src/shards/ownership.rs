@@ -1,0 +1,103 @@
+//! Rejects every request for a key or a feed part of another shard.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::shards::compute_slot;
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, Query, ReasonCode};
+
+use super::{Health, ShardDirectory};
+use crate::metrics::Listener;
+
+/// The checks of one request. All its items of one shard get the same redirect, so a client keeps their order.
+pub(crate) struct OwnershipCheck<'a> {
+    directory: &'a ShardDirectory,
+    /// Selects the address that a redirect names.
+    listener: Listener,
+    /// The shards that were looked up, each with the address of a reachable replica.
+    addresses: Vec<(usize, Option<String>)>,
+}
+
+impl<'a> OwnershipCheck<'a> {
+    pub fn new(directory: &'a ShardDirectory, listener: Listener) -> OwnershipCheck<'a> {
+        OwnershipCheck { directory, listener, addresses: Vec::new() }
+    }
+
+    #[inline]
+    pub fn check_key(&mut self, key: &[u8]) -> Result<(), CommandError> {
+        if self.directory.assignment.owns_key(key) { Ok(()) } else { Err(self.build_redirect(compute_slot(key))) }
+    }
+
+    /// Checks the slots of a command that cannot be divided.
+    pub fn check_slots(&mut self, slots: impl IntoIterator<Item = u16>) -> Result<(), CommandError> {
+        let assignment = &self.directory.assignment;
+        let mut owners = slots.into_iter().map(|slot| (slot, assignment.map.find_slot_owner(slot)));
+        let Some((slot, shard)) = owners.next() else { return Ok(()) };
+        if let Some((_, other)) = owners.find(|owner| owner.1 != shard) {
+            let message =
+                format!("the keys belong to shards {shard} and {other}: divide the command, or give them one {{tag}}");
+            return Err(CommandError::new(ErrorCode::CrossSlot, message));
+        }
+        if shard == assignment.index { Ok(()) } else { Err(self.build_redirect(slot)) }
+    }
+
+    pub fn check_query(&mut self, query: &Query<'_>) -> Result<(), CommandError> {
+        if let Some(key) = query.get_single_key() {
+            return self.check_key(key);
+        }
+        if let Query::Feed { shard_index: part_index, shard_count: part_count, .. } = *query {
+            let shards = self.directory.assignment.map.get_shards();
+            let shard_count = shards.len();
+            if !(part_count as usize).is_multiple_of(shard_count) {
+                return Err(CommandError::new_malformed(format!(
+                    "this cluster has {shard_count} shards: FEED needs SHARD i n, where n is a multiple of {shard_count}, \
+                     and a consumer must read every i below n"
+                )));
+            }
+            return self.check_slots([shards[part_index as usize % shard_count].first_slot]);
+        }
+        let mut slots = Vec::new();
+        query.visit_keys(&mut |key| slots.push(compute_slot(key)));
+        self.check_slots(slots)
+    }
+
+    /// Converts a part of the deployment's feed, which `check_query` has accepted, to a part of this shard's feed.
+    pub fn localize_query<'q>(&self, mut query: Query<'q>) -> Query<'q> {
+        if let Query::Feed { shard_index: part_index, shard_count: part_count, .. } = &mut query {
+            let shard_count = self.directory.assignment.map.get_shard_count() as u32;
+            (*part_index, *part_count) = (*part_index / shard_count, *part_count / shard_count);
+        }
+        query
+    }
+
+    /// An import with any key of another shard is rejected as a whole.
+    pub fn check_admin(&mut self, request: &AdminRequest) -> Result<(), CommandError> {
+        match request {
+            AdminRequest::Explain { key } => self.check_key(key),
+            AdminRequest::ImportBaseline { updates } | AdminRequest::ImportUpdates { updates } => {
+                PackedUpdates::parse(updates.0.clone())?.iter().try_for_each(|update| self.check_key(update.key))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    #[cold]
+    fn build_redirect(&mut self, slot: u16) -> CommandError {
+        let shard = self.directory.assignment.map.find_slot_owner(slot);
+        let index = self.addresses.iter().position(|entry| entry.0 == shard).unwrap_or_else(|| {
+            let target = self.directory.list_targets(shard).into_iter().find(|target| target.1 > Health::Unreachable);
+            let address = target.map(|(member, _)| match self.listener {
+                Listener::Resp => member.resp_address.clone(),
+                Listener::Http => member.http_address.clone(),
+            });
+            self.addresses.push((shard, address));
+            self.addresses.len() - 1
+        });
+        match &self.addresses[index].1 {
+            Some(address) => CommandError::new(ErrorCode::Moved, format!("{slot} {address}")),
+            None => {
+                let message =
+                    format!("slot {slot} belongs to shard {shard}, of which no replica responds in this region");
+                CommandError::new(ErrorCode::Refused, message).with_reason(ReasonCode::ShardUnavailable)
+            }
+        }
+    }
+}
