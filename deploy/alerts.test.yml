@@ -104,6 +104,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="LatchdbSpanningSealsStalled"}', value: 1 }
 
+  - name: a healthy shard does not hide one that refuses updates
+    interval: 1m
+    input_series:
+      - { series: 'up{job="latchdb", region="eu", shard="0"}', values: 1x10 }
+      - { series: 'up{job="latchdb", region="eu", shard="1"}', values: 1x10 }
+      - { series: 'latchdb_ready{region="eu", shard="0"}', values: 1x10 }
+      - { series: 'latchdb_ready{region="eu", shard="1"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbRegionRefusesUpdates", shard="1"}', value: 1 }
+
   - name: failed updates alert above one percent
     interval: 1m
     input_series:

@@ -1,4 +1,4 @@
-# Example alert rules. They expect the job name and the region label of prometheus.yml.
+# Example alert rules. They expect the job name and the region and shard labels of prometheus.yml.
 # A critical alert needs action now. A warning can wait for working hours.
 groups:
   - name: latchdb-availability
@@ -12,8 +12,8 @@ groups:
 
       - alert: LatchdbRegionRefusesUpdates
         expr: >-
-          count by (region) (up{job="latchdb"})
-          unless count by (region) (latchdb_ready == 1 unless latchdb_spanning_member == 1)
+          count by (shard, region) (up{job="latchdb"})
+          unless count by (shard, region) (latchdb_ready == 1 unless latchdb_spanning_member == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -32,9 +32,9 @@ groups:
       # One alert for each keyspace that most replicas of some reachable region refuse.
       - alert: LatchdbKeyspaceRefusesUpdates
         expr: >-
-          count by (keyspace, reason) (
-            count by (keyspace, reason, region) (latchdb_keyspace_refusing_updates == 1)
-            > on (region) group_left count by (region) (latchdb_ready) / 2
+          count by (shard, keyspace, reason) (
+            count by (shard, keyspace, reason, region) (latchdb_keyspace_refusing_updates == 1)
+            > on (shard, region) group_left count by (shard, region) (latchdb_ready) / 2
             unless on (region)
             label_replace(ALERTS{alertname="LatchdbRegionUnreachable"}, "region", "$1", "peer_region", "(.*)")
           )
@@ -59,18 +59,18 @@ groups:
 
       - alert: LatchdbOverloaded
         expr: >
-          sum by (region, reason)
+          sum by (shard, region, reason)
           (rate(latchdb_refusals_total{
             reason=~"update_queue|backlogged|log_full|minority_backlog|memory_limit|waiting_limit"
           }[2m])) > 0
-          and on (region) latchdb_alarms > 0
+          and on (shard, region) latchdb_alarms > 0
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.region }} is overloaded: {{ $labels.reason }}. See docs/runbook.md#overload."
 
       - alert: LatchdbRequestsRefused
-        expr: sum by (region, reason) (rate(latchdb_refusals_total[2m])) > 0
+        expr: sum by (shard, region, reason) (rate(latchdb_refusals_total[2m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -78,7 +78,7 @@ groups:
 
       # The median ignores replicas that have restarted, or are cut off from the acknowledgements.
       - alert: LatchdbFeedStalled
-        expr: quantile by (region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds) > 300
+        expr: quantile by (shard, region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds) > 300
         labels: { severity: critical }
         annotations:
           summary: >-
@@ -87,8 +87,8 @@ groups:
 
       - alert: LatchdbUpdatesFailing
         expr: >-
-          sum by (region) (rate(latchdb_refused_updates_total[2m]) + rate(latchdb_unknown_updates_total[2m]))
-          > 0.01 * sum by (region) (rate(latchdb_acknowledged_updates_total[2m]))
+          sum by (shard, region) (rate(latchdb_refused_updates_total[2m]) + rate(latchdb_unknown_updates_total[2m]))
+          > 0.01 * sum by (shard, region) (rate(latchdb_acknowledged_updates_total[2m]))
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -112,7 +112,7 @@ groups:
     rules:
       - alert: LatchdbSealsStalled
         expr: >-
-          min by (region) (latchdb_closed_keys) > 0 and min by (region) (latchdb_seal_lag_seconds) > 0
+          min by (shard, region) (latchdb_closed_keys) > 0 and min by (shard, region) (latchdb_seal_lag_seconds) > 0
           unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 1m
         labels: { severity: critical }
@@ -121,7 +121,7 @@ groups:
 
       # The median ignores a region that is cut off.
       - alert: LatchdbSpanningSealsStalled
-        expr: quantile(0.5, latchdb_spanning_seal_lag_seconds) > 0
+        expr: quantile by (shard) (0.5, latchdb_spanning_seal_lag_seconds) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -129,7 +129,7 @@ groups:
 
       - alert: LatchdbMembersUnreachable
         expr: >-
-          max by (region) (latchdb_unreachable_members) > 0
+          max by (shard, region) (latchdb_unreachable_members) > 0
           unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 5m
         labels: { severity: warning }
@@ -138,7 +138,7 @@ groups:
 
       - alert: LatchdbReplicationLagging
         expr: >-
-          max by (region) (latchdb_member_lag_seconds) > 10
+          max by (shard, region) (latchdb_member_lag_seconds) > 10
           unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 5m
         labels: { severity: warning }

@@ -8,7 +8,7 @@ rule_files:
   - connect-alerts.yml
 
 scrape_configs:
-  # The alert rules rely on this job name and on the region label.
+  # The alert rules rely on this job name and on the region label. With several shards, add a shard label too.
   - job_name: latchdb
     scheme: https
     tls_config:

@@ -73,7 +73,8 @@ function renderStatus(status) {
   setContent("replica-name", status.name);
   setContent(
     "replica-location",
-    `region ${status.region} · failure group ${status.failure_group} · cluster ${status.cluster_id}`,
+    `region ${status.region} · failure group ${status.failure_group} · cluster ${status.cluster_id}` +
+      (status.shard ? ` · shard ${status.shard.index} of ${status.shard.map.length}` : ""),
   );
   setContent(
     "notices",
