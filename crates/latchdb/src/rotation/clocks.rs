@@ -2,14 +2,12 @@
 
 use anyhow::{Context, ensure};
 use chrono::{DateTime, Utc};
-
-use crate::connection::Connection;
+use latchdb_command::admin::Status;
 
 /// Returns the earlier time of two replicas. It fails unless they are in different failure groups.
-pub fn fetch_earliest_time(connection: &Connection, witness: Option<&Connection>) -> anyhow::Result<DateTime<Utc>> {
-    let status = connection.get_status()?;
+pub fn select_earliest_time(status: &Status, witness_status: Option<&Status>) -> anyhow::Result<DateTime<Utc>> {
     let mut time_ms = status.wall_time_ms;
-    if let Some(other) = witness.map(Connection::get_status).transpose()? {
+    if let Some(other) = witness_status {
         ensure!(
             (&other.region, &other.failure_group) != (&status.region, &status.failure_group),
             "--witness-address leads to {:?}, which is in the failure group of {:?}: expected another one",

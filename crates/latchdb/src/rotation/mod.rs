@@ -11,7 +11,7 @@ use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, TimeDelta, Utc};
 use latchdb_command::admin::AdminRequest;
 use latchdb_schema::Schema;
 
-use self::clocks::fetch_earliest_time;
+use self::clocks::select_earliest_time;
 use self::period::{PeriodLength, YEARS};
 use crate::connection::ConnectionArguments;
 use crate::schema::read_schema_file;
@@ -88,9 +88,12 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     let now = time.unwrap_or_else(Utc::now);
     ensure!(YEARS.contains(&now.year()), "the time is {now}: expected a year in {YEARS:?}");
     let shards = Shards::discover(connection_arguments)?;
-    let witness =
-        witness_address.map(|address| connection_arguments.open_connection_to_address(&address)).transpose()?;
-    let replica_time = fetch_earliest_time(shards.get_connection(shards.get_addressed_index())?, witness.as_ref())?;
+    // Without a witness, the new periods are still created.
+    let witness_status = witness_address
+        .context("pass --witness-address to confirm the time")
+        .and_then(|address| connection_arguments.open_connection_to_address(&address)?.get_status());
+    let status = shards.get_connection(shards.get_addressed_index())?.get_status()?;
+    let replica_time = select_earliest_time(&status, witness_status.as_ref().ok())?;
     let retirement_limit = now.min(Utc::now()).min(replica_time) - TimeDelta::hours(grace_hours.into());
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
 
@@ -130,10 +133,9 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     for keyspace @ (name, _) in
         keyspaces.iter().filter(|&&(_, start_date)| is_past_grace(period.compute_end_date(start_date)))
     {
-        ensure!(
-            witness.is_some(),
-            "the new periods exist, but keyspace {name:?} is not retired: pass --witness-address to confirm the time"
-        );
+        if let Err(error) = &witness_status {
+            anyhow::bail!("the new periods exist, but keyspace {name:?} is not retired: {error:#}");
+        }
         change_count += 1;
         let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
         let indexes = periods.iter().filter(|(_, keyspaces)| keyspaces.contains(keyspace)).map(|&(index, _)| index);
