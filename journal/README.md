@@ -613,6 +613,8 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Signals for load balancers and operators](signals.md)
 - [Connectors](connectors.md)
+- [Shards](shards.md), and [routing in the libraries](client-shard-routing.md)
+- [Many threads on the Python client](python-threads.md)
 
 <details><summary>Bugs</summary>
 

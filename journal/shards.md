@@ -1,0 +1,32 @@
+# Shards
+
+**Problem.** Every replica applies every update, so 200 replicas carry no more than three.
+
+**Decision.** Shards are unchanged clusters that divide Redis Cluster's slots. An earlier prototype of threads inside a replica joined two to
+three times as fast on eight cores, and gained nothing on two.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the map lives | In the genesis, hashed into every file's owner and the peer handshake | A setting. An edited file would make two shards own a key. |
+| Where keys are checked | In the gateway, on the network threads | In the engine, which is the bottleneck. |
+| Readiness of other shards | Three monitors for each shard in the region, over the peer port | Probing all replicas, which grows with the region. |
+| Added and removed replicas | An address book that is gossiped as a lattice | A file on each replica, which every change would outdate. |
+| Feed event IDs | One `event_seed` for all shards | One for each. A division would pay prizes again. |
+| A dead shard in `CLUSTER INFO` | `cluster_state:ok` | `fail`, after which ioredis uses no shard. |
+
+These reasons are arguments: only the chosen designs were built. The key check is the only safety rule. It lies outside the simulator, so
+fault scripts and the tests of the libraries cover it.
+
+## Online splitting, not built
+
+A split is a move of some slots to a new cluster, and can reuse the steps of `schema move`:
+
+1. The new shard starts with a genesis that names its range and its parent. It refuses every key.
+2. It installs filtered state deltas of the parent until they are small.
+3. A catalog change of the parent closes the range. After its barrier, every accepted update of that range is applied everywhere.
+4. The last delta follows, with the dots, acknowledgements and finality. Once every region has it on two disks, the new shard's catalog opens the range.
+5. The parent's catalog records the successor, replies `MOVED`, and deletes the keys.
+
+At no time do both accept a key. The range refuses updates during steps 3 and 4, and a dark region extends that pause. A token with only the parent's
+part is valid at the child, which starts from a state that covers it. The map becomes versioned, so the libraries would have to follow `MOVED`.
+A cancellation must be decided in the child's catalog, against its opening. That needs a model first.
