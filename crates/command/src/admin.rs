@@ -46,6 +46,8 @@ pub enum AdminRequest {
     /// Moves every key and trigger of `source` to the new keyspace `destination` of the TOML text `schema`, and retires
     /// `source`. Returns `Done`.
     MoveKeyspace { source: String, destination: String, schema: String },
+    /// Validates like `MoveKeyspace`, and changes nothing. Returns `Done`.
+    PlanMove { source: String, destination: String, schema: String },
     /// Reopens `source` if its move has not finished, and retires the destination. Returns `Done`.
     CancelMove { source: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.

@@ -302,20 +302,23 @@ fn connect_to_neighbour(
     cluster_directory: Option<&Path>,
 ) -> anyhow::Result<Option<Connection>> {
     let Status { cluster_id, region, members, .. } = connection.get_status()?;
-    let (leaving, mut neighbours): (Vec<_>, Vec<_>) = members.iter().partition(|member| names.contains(&member.name));
-    neighbours.retain(|member| {
-        member.is_reachable == Some(true)
-            && member.region != region
-            && leaving.iter().any(|other| other.region == member.region)
-    });
-    let mut addresses = BTreeMap::new();
-    if let Some(path) = cluster_directory.filter(|_| !neighbours.is_empty()) {
-        let recorded = open_cluster_directory(connection, path)?.load_members()?.replicas;
-        addresses.extend(recorded.into_iter().map(|replica| (replica.name, replica.resp_address)));
+    // The region and the address of each replica. A repeated removal names one that is no longer a member.
+    let mut locations = BTreeMap::new();
+    if let Some(path) = cluster_directory {
+        let recorded = open_cluster_directory(connection, path)?.load_members()?.replicas.into_iter();
+        locations
+            .extend(recorded.map(|replica| (replica.name.clone(), (replica.to_member().region, replica.resp_address))));
     }
-    addresses.extend(shards.get_replicas().iter().map(|replica| (replica.name.clone(), replica.resp_address.clone())));
-    let addresses = neighbours.iter().filter_map(|member| addresses.get(&member.name));
-    Ok(shards.connect_to_any_replica(&cluster_id, addresses.map(String::as_str)).ok())
+    for replica in shards.get_replicas() {
+        let region = if replica.is_spanning { SPANNING_REGION_NAME } else { &replica.region };
+        locations.insert(replica.name.clone(), (region.to_owned(), replica.resp_address.clone()));
+    }
+    let leaving_regions = Vec::from_iter(names.iter().filter_map(|name| Some(&locations.get(name)?.0)));
+    let neighbours = members.iter().filter(|member| {
+        member.is_reachable == Some(true) && member.region != region && leaving_regions.contains(&&member.region)
+    });
+    let addresses = neighbours.filter_map(|member| Some(locations.get(&member.name)?.1.as_str()));
+    Ok(shards.connect_to_any_replica(&cluster_id, addresses).ok())
 }
 
 fn remove_replicas(

@@ -71,6 +71,9 @@ fn check_change(connection: &Connection, request: &AdminRequest) -> anyhow::Resu
         AdminRequest::ApplySchema { schema, backfill } => {
             connection.retry_request(&AdminRequest::PlanSchema { schema, backfill })?;
         }
+        AdminRequest::MoveKeyspace { source, destination, schema } => {
+            connection.retry_request(&AdminRequest::PlanMove { source, destination, schema })?;
+        }
         AdminRequest::RetireKeyspace { keyspace: name, discard_events: false } => {
             let schema = connection.fetch_schema()?;
             let Some(keyspace) = schema.find_keyspace(name.as_bytes()) else { return Ok(()) };

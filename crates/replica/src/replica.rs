@@ -425,6 +425,7 @@ impl Replica {
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::SealKeyspace { .. }
             | AdminRequest::MoveKeyspace { .. }
+            | AdminRequest::PlanMove { .. }
             | AdminRequest::CancelMove { .. }
             | AdminRequest::AcceptLoss
             | AdminRequest::ActivateWireVersion { .. }

@@ -10,6 +10,7 @@
 
 use std::ops::ControlFlow;
 
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
 use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
@@ -65,6 +66,10 @@ impl CatalogOperation {
         {
             return reject("an earlier release has restored it amid a move: run `schema cancel-move`".to_owned());
         }
+        let is_dry_run = matches!(self.request, AdminRequest::PlanMove { .. });
+        if is_dry_run && changes.is_empty() {
+            return Ok(Step::Done);
+        }
         self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
         if changes.is_empty() {
             return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its move"));
@@ -99,9 +104,15 @@ impl CatalogOperation {
                 destination.lattice_type
             )),
             (_, Some(names)) => wait(format!("a move needs these replicas: {names}. Start or remove them")),
-            // `KeyMover` checks every key, so this search need not reach the end of a large keyspace.
-            (ControlFlow::Continue(()), None) if state.get_time() + OPERATION_TIMEOUT / 2 < self.deadline => {
+            // `KeyMover` checks every key, so only a dry run must reach the end of a large keyspace.
+            (ControlFlow::Continue(()), None)
+                if is_dry_run || state.get_time() + OPERATION_TIMEOUT / 2 < self.deadline =>
+            {
                 wait("the keys are being checked".to_owned())
+            }
+            _ if is_dry_run => {
+                self.awaited_changes.clear();
+                Ok(Step::Done)
             }
             _ => Ok(propose_schema_changes(changes)),
         }

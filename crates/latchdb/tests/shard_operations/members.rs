@@ -1,0 +1,60 @@
+//! `replica`.
+
+use latchdb_cluster::{Placement, WAIT_TIMEOUT};
+use latchdb_server::{Topology, TopologyReplica};
+
+use crate::common::{SCHEMA, assert_contains};
+use crate::harness::ShardedCluster;
+
+/// Each of `replicas` is a name, a failure group, and the shard that the command is expected to select.
+async fn add_replicas(cluster: &ShardedCluster, replicas: &[(&str, &str, usize)]) {
+    let mut topology = Topology::default();
+    topology.settings.checkpoint_interval_ms = 500;
+    for &(name, group, shard) in replicas {
+        let placement = Placement {
+            name: name.into(),
+            region: "us".into(),
+            failure_group: group.into(),
+            is_spanning: false,
+            shard,
+        };
+        let replica = cluster.allocate_replica(placement).await.unwrap().to_topology_replica();
+        topology.replicas.push(TopologyReplica { shard: None, ..replica });
+    }
+    cluster.write_file("added.toml", &toml::to_string(&topology).unwrap());
+    let command = "replica add --topology added.toml --cluster-directory deployment";
+    let output = cluster.run_command(command).unwrap();
+    replicas
+        .iter()
+        .for_each(|(name, _, shard)| assert_contains(&output, &format!("shard {shard}: added replica {name} ")));
+    assert!(!cluster.run_command(command).unwrap().contains("added replica"));
+    let names = Vec::from_iter(replicas.iter().map(|replica| replica.0));
+    cluster.spawn_replicas(&names).await.unwrap();
+    cluster.wait_until_ready(&names, WAIT_TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_members_of_other_shards_and_regions() {
+    let cluster = ShardedCluster::start(&["eu"], 2, SCHEMA).await;
+    add_replicas(
+        &cluster,
+        &[("a0", "a", 0), ("a1", "a", 1), ("b0", "b", 0), ("b1", "b", 1), ("c0", "c", 0), ("c1", "c", 1)],
+    )
+    .await;
+    add_replicas(&cluster, &[("d0", "a", 0), ("d1", "a", 1)]).await;
+    cluster.stop_replicas(&["d1"]).await.unwrap();
+    for _ in 0..2 {
+        let output = cluster.run_command("replica remove d1 --cluster-directory deployment").unwrap();
+        assert_contains(&output, "shard 1: removed replica d1");
+    }
+    cluster.kill_replicas(&["d0"]).unwrap();
+    let declare_destroyed = |names: &str| {
+        cluster.run_command(&format!("replica declare-destroyed {names} --yes --cluster-directory deployment"))
+    };
+    assert_contains(&declare_destroyed("d0 absent").unwrap_err(), "no replica is named \"absent\"");
+    assert_contains(&declare_destroyed("d0 d1").unwrap(), "shard 0: removed replica d0");
+    cluster.run_command("replica remove-region us --yes --cluster-directory deployment").unwrap();
+    for connection in &cluster.connections {
+        assert_eq!(cluster.get_status(&connection.replica_name, false).await.unwrap().members.len(), 3);
+    }
+}

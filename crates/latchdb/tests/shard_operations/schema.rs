@@ -1,0 +1,78 @@
+//! `status`, `explain` and `schema`.
+
+use crate::common::{SCHEMA, assert_contains};
+use crate::harness::ShardedCluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_failed_shard_and_resumes_interrupted_change() {
+    let mut cluster = ShardedCluster::start(&["eu"], 3, SCHEMA).await;
+    let key = cluster.find_key("rounds:#", 2);
+    cluster.write_update(&format!("FILL {key} 0 ada")).await;
+    assert_contains(&cluster.run_command(&format!("explain {key}")).unwrap(), "Missing slots: 1-63");
+    let status: serde_json::Value = serde_json::from_str(&cluster.run_command("status --json").unwrap()).unwrap();
+    assert_eq!(status["name"], cluster.connections[0].replica_name);
+    assert_eq!([0, 1, 2].map(|index| status["shards"][index]["status"]["key_count"].clone()), [0, 0, 1]);
+
+    cluster.kill_replicas(&["shard-1"]).unwrap();
+    assert_contains(
+        &cluster.run_command("status").unwrap_err(),
+        "1 of 3 shards failed:\n  shard 1: no replica answers",
+    );
+    assert_contains(&cluster.run_command("status --shard 2").unwrap(), "eu-s2-");
+    cluster.write_file("added.toml", "keyspaces.goals.type = 'tally(5)'");
+    assert_contains(&cluster.run_command("schema apply added.toml").unwrap_err(), "the change is incomplete");
+    assert_contains(&cluster.run_command("schema seal best --yes").unwrap_err(), "shard 1: ");
+    assert_contains(&cluster.run_command("schema retire wins --yes").unwrap_err(), "nothing was changed");
+
+    cluster.restart_shard(1).await;
+    let differences = cluster.run_command("schema show").unwrap_err();
+    assert_contains(&differences, "only shards 0, 2: added keyspace goals: tally(5)");
+    assert_contains(&differences, "only shards 0, 2: [keyspaces.best] # sealed");
+    cluster.write_file("rival.toml", "keyspaces.goals.type = 'tally(6)'");
+    assert_contains(&cluster.run_command("schema apply rival.toml").unwrap_err(), "nothing was changed");
+    assert_contains(
+        &cluster.run_command("schema apply added.toml").unwrap(),
+        "shard 1: added keyspace goals: tally(5)",
+    );
+    cluster.run_command("schema seal best --yes").unwrap();
+    assert_contains(&cluster.run_command("schema show").unwrap(), "[keyspaces.wins]");
+
+    cluster.write_file("daily.toml", "keyspaces.'quests_{period}'.type = 'max'");
+    let witness = cluster.find_replica("eu-s2-2").unwrap().resp_address;
+    let rotation = format!("schema rotate daily.toml --period day --grace-hours 1 --witness-address {witness} --time");
+    cluster.run_command(&format!("{rotation} 2025-01-01T12:00:00Z --shard 0")).unwrap();
+    cluster.run_command(&format!("{rotation} 2025-01-02T12:00:00Z")).unwrap();
+    assert_eq!(cluster.run_command("schema show").unwrap().matches("[keyspaces.quests_").count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retires_and_moves_on_no_shard_unless_all_allow_it() {
+    let cluster = ShardedCluster::start(&["eu"], 2, SCHEMA).await;
+    let winner = cluster.find_key("wins:#", 1);
+    cluster.write_update(&format!("TALLY {winner} season 100")).await;
+    assert_contains(
+        &cluster.run_command("schema retire wins --yes").unwrap_err(),
+        "shard 1: keyspace \"wins\" has 1 unack",
+    );
+    cluster.write_file("moved.toml", "keyspaces.won.type = 'tally(100)'\nkeyspaces.top.type = 'max'");
+    assert_contains(
+        &cluster.run_command("schema move wins won --schema moved.toml --yes").unwrap_err(),
+        "nothing was changed",
+    );
+    cluster.write_update(&format!("TALLY {} match 1", cluster.find_key("wins:#", 0))).await;
+    cluster.write_update(&format!("FEEDACK prize payer {winner}")).await;
+    cluster.run_command("schema retire wins --yes").unwrap();
+
+    let keys = [0, 1].map(|shard| cluster.find_key("best:{#}", shard));
+    for key in &keys {
+        cluster.write_update(&format!("MAX {key} 7")).await;
+    }
+    // This is the state after an interruption.
+    cluster.run_command("schema move best top --schema moved.toml --yes --shard 0").unwrap();
+    assert_contains(&cluster.run_command("schema cancel-move best").unwrap_err(), "sent to no other shard");
+    cluster.run_command("schema move best top --schema moved.toml --yes").unwrap();
+    for key in keys.map(|key| key.replace("best", "top")) {
+        assert!(cluster.find_connection(&key).is_at_least(&key, 7).await);
+    }
+    cluster.run_command("schema show").unwrap();
+}
