@@ -17,3 +17,16 @@
 | 20010471 | `d0034f9` | 10.2 s | The replacement of a stream after two failure groups were destroyed |
 
 Two more occurred between commits, and were not traced: a replacement took 13.2 s, and a new feed group beside an added replica 14.0 s.
+
+## Three traces
+
+Seeds 60012276, 60017261 and 60019020 at `d7b751b4` took 10.4 to 10.8 s. Each had three or four operator requests open at the heal, and then decided five to nine catalog versions in turn.
+
+| Part | Time |
+|---|---|
+| From a proposal to its decision | 0.5 to 1.1 s |
+| Conflicts of two or three proposers, which decide nothing | One to three versions in each schedule |
+| Pauses without any proposal, before a change of the voters or the activation of a group | 2.0 to 2.6 s, one to three times in each |
+
+The pauses match the backoff of 1.5 to 3 s after a conflict, and the checkpoints that those changes await. Two remedies were considered, and neither was tried. A shorter
+backoff risks repeated conflicts between distant proposers. A barrier could outlive a change of the voters, but the replay of a loss relies on each barrier belonging to one catalog version.
