@@ -1,12 +1,13 @@
-# The timeouts of a mixed pipeline add up during a partition
+# The timeouts of a mixed pipeline added up during a partition
 
-**Symptom.** While a region is cut off, 4 or 5 of 100 pipelines of 150 mixed updates got their last reply after over 6 s, and the slowest after 8.1 s.
-The promise is 5 s. Without the partition, the slowest took 1.1 s. Release 0.3.0 gives the same times.
+**Symptom.** While a region was cut off, 4 to 35 of 100 pipelines of 150 mixed updates got their last reply after over 6 s, and the slowest after 9.1 s.
+The promise is 5 s. Release 0.3.0 has the same bug.
 
-**Cause.** It is unknown. The times repeat closely, at 6.3, 7.0 or 8.1 s, so they are probably sums of timeouts.
+**Cause.** A connection holds a group of updates that conflicts with one in flight, and adds all later updates to it, so that they share one timeout. A `FEEDACK`
+instead stopped the reading of commands, in case its keys did not fit that group. Each one therefore started a new group with a new timeout.
 
-**Attempts to reduce it.** Deleting random updates left slow pipelines of 30 and of 24. Both had a late update to a closed key, a `FEEDACK` that got
-`LAGGING`, and increments whose writer belongs to another replica. The shorter one was not slow in a new cluster. Neither was any of 64 combinations of
-those parts before a late fill. No fix was attempted.
+**Fix.** It stops the connection only if it does not fit. The slowest pipeline then took 4.5 s, in each of three runs.
 
-**Test.** `ordering/mixed_pipeline_timeouts_add_up`, which is expected to fail.
+**Method.** Deleting random updates from a slow pipeline had found nothing. Printing the time of each reply showed steps about 20 commands apart, which is the frequency of `FEEDACK` in the script.
+
+**Test.** `ordering/mixed_pipeline_timeouts_add_up`.

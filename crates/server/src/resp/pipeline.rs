@@ -150,8 +150,17 @@ impl Pipeline {
 
     /// Whether `push_combined_updates` has to wait for a response.
     pub fn are_combined_updates_blocked(&mut self, context: &Context<'_>, updates: &[Update<'_>]) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held())
+        self.open_updates.is_some_and(|open| open.is_held() && self.can_pack_updates(updates) == Ok(false))
             || updates.iter().any(|update| self.is_read_pending(context, update.key))
+    }
+
+    /// Whether the open group has room for all `updates`. Fails if no request has.
+    fn can_pack_updates(&self, updates: &[Update<'_>]) -> Result<bool, CommandError> {
+        let mut packer = UpdatePacker::default();
+        updates.iter().try_for_each(|update| packer.push(update))?;
+        Ok(!self.updates.is_full()
+            && self.updates.get_count() + packer.get_count() <= MAX_REQUEST_ITEMS
+            && packer.get_byte_count() <= MAX_ITEM_BYTES)
     }
 
     #[inline]
@@ -229,10 +238,8 @@ impl Pipeline {
         after: Option<ShardedToken>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
-        let mut packer = UpdatePacker::default();
-        updates.iter().try_for_each(|update| packer.push(update))?;
-        let count = packer.get_count();
-        if self.updates.get_count() + count > MAX_REQUEST_ITEMS || packer.get_byte_count() > MAX_ITEM_BYTES {
+        let count = updates.len() as u32;
+        if !self.can_pack_updates(updates)? {
             self.submit_updates(context);
         }
         check_session(context, &after)?;
