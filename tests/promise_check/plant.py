@@ -181,7 +181,7 @@ SHARD_MUTATIONS: list[Mutation] = [
     (
         "a feed has another shard's event",
         "H2",
-        select_step("FEED", "wins_t", has_events),
+        select_step("FEED", "", has_events),
         replace_event_field(0, "wins:k0{k0}"),
     ),
 ]
