@@ -532,6 +532,7 @@ A file in this directory records one design decision: the problem, each option w
 - [second_restore_reopens_final_keys](bugs/second_restore_reopens_final_keys.md)
 - [local_cluster_is_restored_from_s3](bugs/local_cluster_is_restored_from_s3.md)
 - [spanning_backup_is_restored](bugs/spanning_backup_is_restored.md)
+- [late_key_splits_move](bugs/late_key_splits_move.md)
 - [backup_precedes_lossy_close](bugs/backup_precedes_lossy_close.md)
 
 </details>

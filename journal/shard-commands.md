@@ -11,18 +11,17 @@ requests that cannot be rejected. It is not enough where one shard can make an i
 |---|---|
 | Two operators, or an interrupted command and an edited file, give one name two types. Neither can be undone. | Shard 0 gets each addition first, and the others only after it has succeeded. |
 | One shard retires a keyspace, while another keeps it for its unacknowledged events. | No shard gets the request while any is down or reports a backlog. |
-| One shard finishes a move that another refuses for one of its keys. | Every shard checks its keys first, through `PlanMove`. |
-| `cancel-move` reopens the source on the slow shards only. | Shard 0 finishes a move before the others start, and gets a cancellation first. |
+| One shard finishes a move that another refuses for one of its keys. | Every shard [stops the updates and checks its keys](bugs/late_key_splits_move.md) before any copies them. |
+| `cancel-move` reopens the source on the slow shards only. | Shard 0 finishes a move before the others copy, and gets a cancellation first. |
 
 | Option for the order | Verdict |
 |---|---|
-| Two-phase commit between the catalogs | Not built. It needs a prepared state in each catalog and a rule for a lost coordinator. |
+| Two-phase commit of every change | Not built. It needs a prepared state in each catalog and a rule for a lost coordinator. |
 | The first *reachable* shard goes first | Written first, and wrong. A definition that reached only shard 0 is invisible while that is down, so shard 1 accepts a rival. |
 | Shard 0 always goes first | Chosen. It adds no protocol. Nothing can be added while shard 0 is down, and a move takes twice as long. |
 
-The checks precede the change, so two windows remain. An event that fires in between leaves a keyspace retired on some shards only, and a repetition
-ends that. A key without a `{tag}` that is written in between makes its shard refuse the move for good. Closing that window needs a move that pauses
-after it has stopped the updates and checked the keys.
+The check of a retirement precedes it. An event that fires in between leaves the keyspace retired on some shards only. No event is lost, and a
+repetition ends that state.
 
 ## Backups
 

@@ -48,6 +48,9 @@ pub enum AdminRequest {
     MoveKeyspace { source: String, destination: String, schema: String },
     /// Validates like `MoveKeyspace`, and changes nothing. Returns `Done`.
     PlanMove { source: String, destination: String, schema: String },
+    /// Begins a move in one of several shards. Returns `Done` once `source` refuses updates, and all its keys can be moved.
+    /// The move then waits for `MoveKeyspace` or `CancelMove`.
+    PrepareMove { source: String, destination: String, schema: String },
     /// Reopens `source` if its move has not finished, and retires the destination. Returns `Done`.
     CancelMove { source: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.

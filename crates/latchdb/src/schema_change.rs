@@ -47,6 +47,9 @@ pub fn change_schema(
         }
         results.errors.extend(checks.errors.extract_if(.., |(index, _)| pending.contains(index)));
         pending.retain(|index| checks.values.contains(&(*index, ())));
+        if let AdminRequest::MoveKeyspace { source, destination, schema } = request.clone() {
+            prepare_move(shards, &source.clone(), &AdminRequest::PrepareMove { source, destination, schema })?;
+        }
         if needs_arbiter && pending.first() == Some(&ARBITER_INDEX) {
             let first = shards.run_on_shards([pending.remove(0)], change_shard);
             results.values = first.require_success().context("the request was sent to no other shard")?;
@@ -58,6 +61,25 @@ pub fn change_schema(
         Err(error) if is_partial => Err(error.context("the change is incomplete, so repeat the command")),
         result => Ok(result?.iter().map(|(_, change_count)| change_count).sum()),
     }
+}
+
+/// Succeeds once no shard accepts updates to `source`, and each can finish the move. If one cannot, all cancel it.
+fn prepare_move(shards: &Shards<'_>, source: &str, request: &AdminRequest) -> anyhow::Result<()> {
+    let (arbiter, others): (Vec<_>, Vec<_>) =
+        shards.list_selected().into_iter().partition(|&index| index == ARBITER_INDEX);
+    for indexes in [arbiter, others] {
+        let results = shards.run_on_shards(indexes, |_, connection| Ok(connection.retry_request(request)?));
+        let cancellation = AdminRequest::CancelMove { source: source.to_owned() };
+        let is_cancelled = results.errors.iter().any(|(_, error)| is_rejection(error))
+            && change_schema(shards, shards.list_selected(), &cancellation, |_| {}).is_ok();
+        results.require_success().with_context(|| match is_cancelled {
+            true => format!("the move is cancelled, and keyspace {source:?} accepts updates again"),
+            false => format!(
+                "keyspace {source:?} may refuse updates until you repeat the command, or run `schema cancel-move`"
+            ),
+        })?;
+    }
+    Ok(())
 }
 
 /// Whether a shard has answered with an error that a repetition would get too.

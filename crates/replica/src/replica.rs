@@ -426,6 +426,7 @@ impl Replica {
             | AdminRequest::SealKeyspace { .. }
             | AdminRequest::MoveKeyspace { .. }
             | AdminRequest::PlanMove { .. }
+            | AdminRequest::PrepareMove { .. }
             | AdminRequest::CancelMove { .. }
             | AdminRequest::AcceptLoss
             | AdminRequest::ActivateWireVersion { .. }

@@ -1,5 +1,8 @@
 //! `status`, `explain` and `schema`.
 
+use latchdb_client::AdminRequest;
+use latchdb_cluster::wait_until;
+
 use crate::common::{SCHEMA, assert_contains};
 use crate::harness::ShardedCluster;
 
@@ -67,7 +70,18 @@ async fn retires_and_moves_on_no_shard_unless_all_allow_it() {
     for key in &keys {
         cluster.write_update(&format!("MAX {key} 7")).await;
     }
-    // This is the state after an interruption.
+    // A command that is interrupted after this request leaves the keyspace open in shard 1.
+    let schema = "keyspaces.abandoned.type = 'max'".to_owned();
+    let request = AdminRequest::PrepareMove { source: "best".into(), destination: "abandoned".into(), schema };
+    let client = cluster.connect_pinned_client("eu-s0-1").await.unwrap();
+    wait_until("shard 0 is prepared", async || client.send_admin_request(request.clone()).await).await;
+    assert_contains(
+        &cluster.run_command("schema show").unwrap_err(),
+        "only shard 0: # destination of an unfinished move",
+    );
+    cluster.run_command("schema cancel-move best").unwrap();
+
+    // This is the state after a later interruption.
     cluster.run_command("schema move best top --schema moved.toml --yes --shard 0").unwrap();
     assert_contains(&cluster.run_command("schema cancel-move best").unwrap_err(), "sent to no other shard");
     cluster.run_command("schema move best top --schema moved.toml --yes").unwrap();

@@ -4,6 +4,9 @@
 //! to the source, and copies the keys. `FinishMove` deletes the source, so it is proposed only once every region has the
 //! copy on disk. After a restart the member copies the keys again, which changes nothing.
 //!
+//! One of several shards must not finish a move that another cancels. Between the check of its keys and the copy, the member
+//! therefore fills the catalog key of `MovePhase::Prepared`, and waits until `MoveKeyspace` has filled that of `Committed`.
+//!
 //! Until a loss is accepted, an origin accepts replays to the source while the next catalog version can be neither
 //! `FinishMove` nor the `Void` before it. Any later one follows a barrier, which shows that loss to the member. It then waits
 //! for the acceptance, and copies again.
@@ -15,19 +18,36 @@ use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
 use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
 use latchdb_replication::Micros;
-use latchdb_schema::SchemaChange;
-use latchdb_store::MoveCursor;
+use latchdb_schema::{Keyspace, SchemaChange};
+use latchdb_store::{CATALOG_KEYSPACE, MoveCursor};
 use rand_chacha::ChaCha8Rng;
 
 use super::checkpoint_barrier::CheckpointBarrier;
 use super::completion::is_completing_member;
 use super::keyspace_seal::has_open_stream_of_removed_origin;
+use super::loss_acceptance::plan_fills;
 use super::task::Task;
 use super::{CatalogOperation, OPERATION_TIMEOUT, Step, convert_schema_error, propose_schema_changes};
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
+
+#[derive(Clone, Copy)]
+enum MovePhase {
+    Prepared,
+    Committed,
+}
+
+/// Returns the catalog key that records `phase` of the move to `destination`, if this is a shard that has not reached it.
+fn find_unfilled_phase_key(state: &ReplicatedState, destination: &Keyspace, phase: MovePhase) -> Option<String> {
+    let key = match phase {
+        MovePhase::Prepared => format!("{CATALOG_KEYSPACE}:move-prepared-{}", destination.index),
+        MovePhase::Committed => format!("{CATALOG_KEYSPACE}:move-committed-{}", destination.index),
+    };
+    (state.get_catalog().is_sharded() && state.get_store().find_catalog_close_timestamp(key.as_bytes()).is_none())
+        .then_some(key)
+}
 
 impl CatalogOperation {
     /// Looks for every reason for a failure before the source stops accepting updates.
@@ -67,11 +87,22 @@ impl CatalogOperation {
             return reject("an earlier release has restored it amid a move: run `schema cancel-move`".to_owned());
         }
         let is_dry_run = matches!(self.request, AdminRequest::PlanMove { .. });
-        if is_dry_run && changes.is_empty() {
-            return Ok(Step::Done);
+        let is_preparation = matches!(self.request, AdminRequest::PrepareMove { .. });
+        if is_preparation && !state.get_catalog().is_sharded() {
+            return reject("prepare_move requires several shards".to_owned());
         }
-        self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
-        if changes.is_empty() {
+        if !is_dry_run && !is_preparation {
+            self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
+        }
+        if let Some(destination) = destination.filter(|_| changes.is_empty()) {
+            let [prepared_key, committed_key] = [MovePhase::Prepared, MovePhase::Committed]
+                .map(|phase| find_unfilled_phase_key(state, destination, phase));
+            if is_dry_run || is_preparation && (prepared_key.is_none() || committed_key.is_none()) {
+                return Ok(Step::Done);
+            }
+            if !is_preparation && committed_key.is_some() {
+                return plan_fills(committed_key, b"");
+            }
             return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its move"));
         }
         super::check_schema_changes(state, &changes)?;
@@ -104,16 +135,11 @@ impl CatalogOperation {
                 destination.lattice_type
             )),
             (_, Some(names)) => wait(format!("a move needs these replicas: {names}. Start or remove them")),
-            // `KeyMover` checks every key, so only a dry run must reach the end of a large keyspace.
-            (ControlFlow::Continue(()), None)
-                if is_dry_run || state.get_time() + OPERATION_TIMEOUT / 2 < self.deadline =>
-            {
+            // `KeyMover` checks every key, so this search need not reach the end of a large keyspace.
+            (ControlFlow::Continue(()), None) if state.get_time() + OPERATION_TIMEOUT / 2 < self.deadline => {
                 wait("the keys are being checked".to_owned())
             }
-            _ if is_dry_run => {
-                self.awaited_changes.clear();
-                Ok(Step::Done)
-            }
+            _ if is_dry_run => Ok(Step::Done),
             _ => Ok(propose_schema_changes(changes)),
         }
     }
@@ -227,6 +253,13 @@ impl KeyMover {
                     "cancelling a move, because a key is too long, lacks a hash tag, or has reached its cap or k"
                 );
                 self.cancel_move(state, source_name);
+            }
+            ControlFlow::Break(None) if find_unfilled_phase_key(state, destination, MovePhase::Committed).is_some() => {
+                if let Some(key) = find_unfilled_phase_key(state, destination, MovePhase::Prepared)
+                    && let Step::Submit(packed) = plan_fills([key], b"")?
+                {
+                    self.task.submit_updates(state, outbox, updates, packed);
+                }
             }
             ControlFlow::Break(None) => {
                 if progress.submitted_updates.is_none() || !self.task.have_updates_failed {

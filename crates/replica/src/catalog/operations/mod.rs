@@ -88,8 +88,6 @@ pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
     key_mover: KeyMover,
-    /// The last `PlanMove` that has timed out, its progress, and the time until which a repetition continues from there.
-    paused_move_check: Option<(AdminRequest, MoveCursor, Micros)>,
     seal_requests: SealRequestReader,
     pub relay: RequestRelay,
     memory_limit_bytes: Option<u64>,
@@ -102,7 +100,6 @@ impl Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
-            paused_move_check: None,
             seal_requests: SealRequestReader::default(),
             relay: RequestRelay::default(),
             memory_limit_bytes,
@@ -137,7 +134,6 @@ impl Operations {
         if matches!(request, AdminRequest::ApplySchema { .. }) && has_removed_voter(state) {
             task.delay_next_step(state.get_time() + VOTER_CHANGE_DELAY);
         }
-        let paused_check = self.paused_move_check.take_if(|(paused_request, ..)| *paused_request == request);
         self.running.push(CatalogOperation {
             id,
             request,
@@ -147,7 +143,7 @@ impl Operations {
             awaited_changes: Vec::new(),
             awaited_race_keyspaces: Vec::new(),
             collector: None,
-            move_cursor: paused_check.map(|(_, cursor, _)| cursor).unwrap_or_default(),
+            move_cursor: MoveCursor::default(),
             version_activation,
             finality_check_key: None,
             memory_limit_bytes: self.memory_limit_bytes,
@@ -215,19 +211,11 @@ impl Operations {
         {
             self.start_operation(state, None, request);
         }
-        self.paused_move_check.take_if(|(.., deadline)| state.get_time() >= *deadline);
         self.running.retain_mut(|operation| {
             let response = match operation.advance_operation(state, outbox, updates, &mut self.random) {
                 Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
                 Ok(false) if state.get_time() < operation.deadline => return true,
-                Ok(false) => {
-                    if matches!(operation.request, AdminRequest::PlanMove { .. }) {
-                        let cursor = std::mem::take(&mut operation.move_cursor);
-                        self.paused_move_check =
-                            Some((operation.request.clone(), cursor, state.get_time() + OPERATION_TIMEOUT));
-                    }
-                    Err(add_timeout_causes(state, &operation.request, &operation.timeout_error))
-                }
+                Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
                 Err(error) => Err(error),
             };
             let response = response.map_err(|error| adjust_error(state, &operation.request, error));
@@ -361,6 +349,7 @@ impl CatalogOperation {
                 self.plan_retirement(state, outbox, keyspace.clone(), *discard_events)
             }
             AdminRequest::MoveKeyspace { source, destination, schema }
+            | AdminRequest::PrepareMove { source, destination, schema }
             | AdminRequest::PlanMove { source, destination, schema } => {
                 let (source, destination, schema) = (source.clone(), destination.clone(), schema.clone());
                 self.plan_move(state, outbox, [&source, &destination], &schema)

@@ -56,7 +56,8 @@ fn is_change_of_request(change: &SchemaChange, request: &AdminRequest) -> bool {
     match (change, request) {
         (
             SchemaChange::BeginMove { source: proposed_source, destination: proposed_destination, .. },
-            AdminRequest::MoveKeyspace { source, destination, .. },
+            AdminRequest::MoveKeyspace { source, destination, .. }
+            | AdminRequest::PrepareMove { source, destination, .. },
         ) => proposed_source == source && proposed_destination == destination,
         (
             SchemaChange::BeginRetirement { keyspace: proposed } | SchemaChange::RetireKeyspace { keyspace: proposed },
