@@ -7,7 +7,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{
-    ClusterId, PackedQueries, PackedUpdates, QueryPacker, SessionToken, StreamId, UpdatePacker, UpdateTokens,
+    ClusterId, PackedQueries, PackedUpdates, QueryPacker, SessionToken, ShardedToken, StreamId, UpdatePacker,
+    UpdateTokens,
 };
 use latchdb_protocol::{
     BatchRequest, BatchRequestDecoder, BatchRequestEncoder, CommandParser, ReplyWriter, RequestParser, RespVersion,
@@ -156,21 +157,27 @@ fn build_token(stream_count: u64) -> SessionToken {
 /// The input is tried as token text, and as the bytes of a token before its checksum.
 pub(crate) fn check_session_token(input: &[u8]) -> bool {
     let checksummed = URL_SAFE_NO_PAD.encode([input, &crc32fast::hash(input).to_le_bytes()].concat());
-    let Ok(token) = SessionToken::parse_text(input).or_else(|_| SessionToken::parse_text(checksummed)) else {
+    let Ok(token) = ShardedToken::parse_text(input).or_else(|_| ShardedToken::parse_text(checksummed)) else {
         return false;
     };
-    assert_eq!(SessionToken::parse_text(token.format_text()).as_ref(), Ok(&token));
-    let mut joined = build_token(2);
-    joined.join(&token);
-    assert!(joined.covers(&token) && joined.covers(&build_token(2)));
+    assert_eq!(ShardedToken::parse_text(token.format_text()).as_ref(), Ok(&token));
+    for part in token.get_parts() {
+        assert_eq!(token.find_part(part.cluster_id), Some(part));
+        let mut joined = build_token(2);
+        joined.join(part);
+        assert!(joined.covers(part) && joined.covers(&build_token(2)));
+    }
     true
 }
 
 pub(crate) fn build_token_seeds() -> Vec<Vec<u8>> {
-    let encode_both_forms = |stream_count| {
-        let text = build_token(stream_count).format_text();
+    let encode_both_forms = |token: ShardedToken| {
+        let text = token.format_text();
         let bytes = URL_SAFE_NO_PAD.decode(&text).unwrap();
         [bytes[..bytes.len() - size_of::<u32>()].to_vec(), text.into_bytes()]
     };
-    [0, 1, 9].into_iter().flat_map(encode_both_forms).collect()
+    let sharded =
+        ShardedToken::from_iter([build_token(2), SessionToken { cluster_id: ClusterId(12), ..build_token(1) }]);
+    let tokens = [0, 1, 9].map(|stream_count| ShardedToken::from_iter([build_token(stream_count)]));
+    tokens.into_iter().chain([sharded]).flat_map(encode_both_forms).collect()
 }

@@ -73,12 +73,16 @@ pub(crate) const QUERIES: [&str; 20] = [
     "FEED disputed referee",
 ];
 
-pub(crate) const OTHER_COMMANDS: [&str; 8] = [
+pub(crate) const OTHER_COMMANDS: [&str; 12] = [
     "HELLO 3 AUTH default secret SETNAME game",
     "CLIENT SETINFO lib-name redis-py",
     "COMMAND DOCS",
     "SESSION NEW",
     "WRITER",
+    "WRITER shots:{ann}",
+    "CLUSTER SLOTS",
+    "CLUSTER KEYSLOT wins:{ann}",
+    "COMMAND GETKEYS ANYOF 1 ATLEAST wins:ann 2",
     "EXPLAIN rounds:1",
     r#"ADMIN '{"request":"get_status","include_digest":true}'"#,
     r#"ECHO "a\x00\n""#,

@@ -15,6 +15,7 @@ mod outcomes;
 mod readiness;
 mod resp;
 mod security;
+mod shards;
 mod status_page;
 mod surroundings;
 
