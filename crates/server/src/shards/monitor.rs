@@ -22,6 +22,15 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(3);
 
+/// The replicas among which one monitor chooses.
+#[derive(Clone, Copy)]
+struct Scope {
+    shard: usize,
+    /// Whether it has only the first candidate, or all others. The first is always monitored, so that clients return to
+    /// it after a failure. Otherwise a rolling restart would leave some replicas without clients.
+    is_preferred: bool,
+}
+
 struct Monitors {
     directory: Arc<ShardDirectory>,
     transport: Arc<Transport>,
@@ -35,8 +44,8 @@ pub(crate) fn start_monitors(runtime: &Handle, gateway: &Arc<Gateway>, transport
     let monitors =
         Arc::new(Monitors { directory: directory.clone(), transport: transport.clone(), dialers: Mutex::default() });
     for shard in 0..directory.assignment.map.get_shard_count() {
-        for _ in 0..MONITORS_PER_SHARD {
-            runtime.spawn(monitors.clone().monitor_shard(shard));
+        for index in 0..MONITORS_PER_SHARD {
+            runtime.spawn(monitors.clone().monitor_shard(Scope { shard, is_preferred: index == 0 }));
         }
     }
     runtime.spawn(monitors.gossip_addresses());
@@ -55,17 +64,17 @@ async fn publish_local_health(directory: Arc<ShardDirectory>, gateway: Arc<Gatew
 }
 
 impl Monitors {
-    /// Monitors one replica of `shard` at a time, and continues with the next whenever that one is not ready.
-    async fn monitor_shard(self: Arc<Self>, shard: usize) {
+    /// Monitors one replica of `scope` at a time, and continues with the next whenever that one is not ready.
+    async fn monitor_shard(self: Arc<Self>, scope: Scope) {
         let mut next_index = 0;
         loop {
-            let Some(member) = self.claim_candidate(shard, &mut next_index) else {
+            let Some(member) = self.claim_candidate(scope, &mut next_index) else {
                 sleep(GOSSIP_INTERVAL).await;
                 continue;
             };
-            if let Err(error) = self.monitor_member(&member).await {
+            if let Err(error) = self.monitor_member(scope, &member).await {
                 if self.record_health(&member, Health::Unreachable) > Some(Health::Unreachable) {
-                    tracing::info!(shard, name = member.name, %error, "clients are no longer redirected to a replica");
+                    tracing::info!(shard = scope.shard, name = member.name, %error, "clients are no longer redirected to a replica");
                 }
                 sleep(RECONNECT_DELAY).await;
             }
@@ -73,9 +82,15 @@ impl Monitors {
         }
     }
 
+    fn list_candidates(&self, scope: Scope) -> Vec<Arc<Member>> {
+        let mut preferred = self.directory.list_candidates(scope.shard);
+        let others = preferred.split_off(preferred.len().min(1));
+        if scope.is_preferred { preferred } else { others }
+    }
+
     /// Returns the first candidate from `next_index` on, cyclically, that no other monitor has.
-    fn claim_candidate(&self, shard: usize, next_index: &mut usize) -> Option<Arc<Member>> {
-        let candidates = self.directory.list_candidates(shard);
+    fn claim_candidate(&self, scope: Scope, next_index: &mut usize) -> Option<Arc<Member>> {
+        let candidates = self.list_candidates(scope);
         let mut monitored = self.directory.monitored.write().unwrap();
         let mut indexes = (0..candidates.len()).map(|offset| (*next_index + offset) % candidates.len());
         let index = indexes.find(|&index| !monitored.contains_key(&candidates[index].name))?;
@@ -90,14 +105,16 @@ impl Monitors {
     }
 
     /// Returns once `member` has changed, or another candidate should be tried.
-    async fn monitor_member(&self, member: &Arc<Member>) -> io::Result<()> {
+    async fn monitor_member(&self, scope: Scope, member: &Arc<Member>) -> io::Result<()> {
         let mut exchange = self.connect_exchange(&member.name, &member.peer_address).await?;
         loop {
             let next_request = sleep(MIN_REQUEST_INTERVAL);
             let health = exchange.request_health(&member.name).await?;
             let is_unchanged = self.record_health(member, health) == Some(health);
-            let is_current = self.directory.book.read().unwrap().find_member(&member.name) == Some(member);
-            if !is_current || health < Health::Ready && is_unchanged && self.is_replaceable(member, health) {
+            let is_current = self.list_candidates(scope).contains(member);
+            if !is_current
+                || !scope.is_preferred && health < Health::Ready && is_unchanged && self.is_replaceable(member, health)
+            {
                 return Ok(());
             }
             next_request.await;
