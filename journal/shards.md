@@ -15,7 +15,11 @@ three times as fast on eight cores, and gained nothing on two.
 | A dead shard in `CLUSTER INFO` | `cluster_state:ok` | `fail`, after which ioredis uses no shard. |
 
 These reasons are arguments: only the chosen designs were built. The key check is the only safety rule. It lies outside the simulator, so
-fault scripts and the tests of the libraries cover it.
+`crates/latchdb/tests/server/shards.rs` covers it on real processes. Those tests failed after each of five manual mutations, which removed the check of
+updates, of queries, of imports and of keys in several shards, and the map's part in the peer handshake.
+
+At first, all three monitors moved on from a failed replica and never returned. With more than three replicas of a shard in a region, a rolling
+restart would have left some without clients. One monitor now stays with the preferred replica.
 
 ## Online splitting, not built
 
