@@ -262,7 +262,9 @@ fn fetch_join_catalog(connection: &Connection) -> anyhow::Result<(Vec<u8>, Vec<S
 
 fn write_join_catalog(directory: &ClusterDirectory, catalog: &[u8]) -> anyhow::Result<()> {
     let path = directory.update_join_catalogs(&directory.extend_join_catalog(catalog)?)?;
-    println!("Copy {} into the directory of every other replica. None needs a restart.", path.display());
+    let scope =
+        directory.get_genesis().shard.as_ref().map(|shard| format!(" of shard {}", shard.index)).unwrap_or_default();
+    println!("Copy {} into the directory of every other replica{scope}. None needs a restart.", path.display());
     Ok(())
 }
 

@@ -130,6 +130,8 @@ async fn divides_backup_of_release_0_3_0_unless_its_race_is_undecided() {
     let remove_total =
         |row: String| row.split_once(",\"tally_total").map_or(row.clone(), |(start, _)| format!("{start}}}"));
     assert_eq!(serde_json::Value::from_iter(cluster.export_rows("").into_iter().map(remove_total)), expected["export"]);
+    let sharded_backup = fixtures.with_file_name("backup-version-3/cluster.backup");
+    assert_eq!(cluster.export_rows(&format!("--backup-file {}", sharded_backup.display())), cluster.export_rows(""));
     for (trigger, group) in [("prize", "payer"), ("race", "payer"), ("decided", "brackets")] {
         let event_ids = list_events(&cluster, &[trigger], group).await.into_iter().map(|event| event[2].clone());
         let expected_events = expected[format!("FEED {trigger} {group}")].as_array().unwrap();
