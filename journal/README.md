@@ -616,6 +616,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Connectors](connectors.md)
 - [Shards](shards.md), and [routing in the libraries](client-shard-routing.md)
 - [Many threads on the Python client](python-threads.md)
+- [Finding a slot in a packed round](slot-skip-table.md)
 
 <details><summary>Bugs</summary>
 

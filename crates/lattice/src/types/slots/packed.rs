@@ -18,14 +18,30 @@ const BOTTOM_ENCODING: &[u8] = &[0, 0];
 const LENGTH_BYTES: usize = size_of::<u16>();
 /// An array that is filled slot by slot doubles up to this size, and then grows by it.
 const CAPACITY_STEP: usize = 256;
+/// An array that is filled slot by slot gets a skip table at this many candidates. Its entry `i` is the offset in the
+/// encoding after all candidates with an index below `i * SKIP_INTERVAL`.
+const SKIP_TABLE_CANDIDATE_COUNT: u8 = 20;
+const SKIP_INTERVAL: usize = 8;
+const SKIP_ENTRY_COUNT: usize = 8;
+const SKIP_TABLE_BYTES: usize = SKIP_ENTRY_COUNT * size_of::<u16>();
+/// Set in the length of an array that has a skip table.
+const SKIP_TABLE_FLAG: u16 = 1 << 15;
 
-/// An array that has at most one value in each slot: the length of its canonical encoding, that encoding, and spare
-/// capacity. It is empty for bottom.
+/// An array that has at most one value in each slot: the length of its canonical encoding, that encoding, spare
+/// capacity, and any skip table. It is empty for bottom.
 #[derive(Clone, Debug, Default)]
 pub struct PackedSlots(Box<[u8]>);
 
+fn find_skip_entry(index: u32) -> usize {
+    (index as usize / SKIP_INTERVAL).min(SKIP_ENTRY_COUNT - 1)
+}
+
 #[inline(always)]
 fn read_valid_candidate<'a>(reader: &mut CandidateReader<'a>) -> Option<EncodedCandidate<'a>> {
+    // The count of a reader from `seek_reader` includes the skipped candidates.
+    if reader.input.is_empty() {
+        return None;
+    }
     reader.read_candidate().expect("a packed array is a valid encoding")
 }
 
@@ -48,9 +64,9 @@ impl PackedSlots {
 
     #[inline]
     pub fn get_encoding(&self) -> &[u8] {
-        self.0
-            .split_first_chunk()
-            .map_or(BOTTOM_ENCODING, |(&length, bytes)| &bytes[..u16::from_le_bytes(length).into()])
+        self.0.split_first_chunk().map_or(BOTTOM_ENCODING, |(&length, bytes)| {
+            &bytes[..(u16::from_le_bytes(length) & !SKIP_TABLE_FLAG).into()]
+        })
     }
 
     #[inline]
@@ -62,6 +78,36 @@ impl PackedSlots {
     fn create_reader(&self) -> CandidateReader<'_> {
         CandidateReader::new(Reader::new(self.get_encoding()), Slots::SLOT_LIMIT)
             .expect("a packed array has a valid header")
+    }
+
+    fn has_skip_table(&self) -> bool {
+        self.0.first_chunk().is_some_and(|&length| u16::from_le_bytes(length) & SKIP_TABLE_FLAG != 0)
+    }
+
+    /// Returns a reader that has skipped some or all of the candidates below `index`.
+    #[inline(always)]
+    fn seek_reader(&self, index: u32) -> CandidateReader<'_> {
+        let mut reader = self.create_reader();
+        if self.has_skip_table() {
+            let entries = self.0[self.0.len() - SKIP_TABLE_BYTES..].as_chunks().0;
+            reader.input =
+                Reader::new(&self.get_encoding()[u16::from_le_bytes(entries[find_skip_entry(index)]).into()..]);
+        }
+        reader
+    }
+
+    /// Returns the stored skip table, or else computes one.
+    fn read_skip_table(&self) -> [u16; SKIP_ENTRY_COUNT] {
+        if self.has_skip_table() {
+            let entries = self.0[self.0.len() - SKIP_TABLE_BYTES..].as_chunks().0;
+            return std::array::from_fn(|entry| u16::from_le_bytes(entries[entry]));
+        }
+        let mut reader = self.create_reader();
+        let mut offsets = [self.get_offset(&reader) as u16; SKIP_ENTRY_COUNT];
+        while let Some(encoded) = read_valid_candidate(&mut reader) {
+            offsets[find_skip_entry(encoded.candidate.index) + 1..].fill(self.get_offset(&reader) as u16);
+        }
+        offsets
     }
 
     /// Returns the offset in the encoding at which `reader` continues.
@@ -89,7 +135,7 @@ impl PackedSlots {
     }
 
     pub fn find_value(&self, index: u32) -> Option<&[u8]> {
-        let candidate = self.iter_candidates().find(|candidate| candidate.index >= index)?;
+        let candidate = PackedCandidates(self.seek_reader(index)).find(|candidate| candidate.index >= index)?;
         (candidate.index == index).then_some(candidate.value)
     }
 
@@ -115,8 +161,9 @@ impl PackedSlots {
 
     /// Returns whether `self` changed, or `None`, without a change, if the result cannot be packed.
     pub fn join_candidate(&mut self, new: Candidate<'_>) -> Option<bool> {
-        let mut reader = self.create_reader();
-        let (count_offset, has_timestamps) = (self.get_offset(&reader) - 1, reader.frozen_timestamp.is_none());
+        let mut reader = self.seek_reader(new.index);
+        let (count_offset, has_timestamps) =
+            (self.get_offset(&self.create_reader()) - 1, reader.frozen_timestamp.is_none());
         let replaced = loop {
             let start = self.get_offset(&reader);
             match read_valid_candidate(&mut reader).map(|encoded| encoded.candidate) {
@@ -134,25 +181,34 @@ impl PackedSlots {
         }
         let mut inserted = Vec::with_capacity(new.value.len() + 3 * MAX_VARINT_BYTES);
         new.encode(&mut inserted, has_timestamps);
-        self.replace_range(replaced, &inserted);
+        let skip_table = (candidate_count >= SKIP_TABLE_CANDIDATE_COUNT).then(|| {
+            let (offsets, growth) = (self.read_skip_table(), inserted.len().wrapping_sub(replaced.len()) as u16);
+            let is_after = |entry| entry > find_skip_entry(new.index);
+            std::array::from_fn(|entry| offsets[entry].wrapping_add(if is_after(entry) { growth } else { 0 }))
+        });
+        self.replace_range(replaced, &inserted, skip_table);
         self.0[LENGTH_BYTES + count_offset] = candidate_count;
         Some(true)
     }
 
     /// Replaces the bytes at `range` of the encoding with `inserted`.
-    fn replace_range(&mut self, range: Range<usize>, inserted: &[u8]) {
+    fn replace_range(&mut self, range: Range<usize>, inserted: &[u8], skip_table: Option<[u16; SKIP_ENTRY_COUNT]>) {
         let old_length = self.get_encoding().len();
         let length = old_length - range.len() + inserted.len();
-        let size = LENGTH_BYTES + length;
+        let size = LENGTH_BYTES + length + skip_table.map_or(0, |_| SKIP_TABLE_BYTES);
         if size > self.0.len() {
             let mut grown = vec![0; size.next_power_of_two().min(size.next_multiple_of(CAPACITY_STEP))];
             grown[LENGTH_BYTES..][..old_length].copy_from_slice(self.get_encoding());
             self.0 = grown.into();
         }
         let (length_bytes, encoding) = self.0.split_at_mut(LENGTH_BYTES);
-        length_bytes.copy_from_slice(&(length as u16).to_le_bytes());
+        length_bytes.copy_from_slice(&(length as u16 | skip_table.map_or(0, |_| SKIP_TABLE_FLAG)).to_le_bytes());
         encoding.copy_within(range.end..old_length, range.start + inserted.len());
         encoding[range.start..][..inserted.len()].copy_from_slice(inserted);
+        if let Some(offsets) = skip_table {
+            let table_start = encoding.len() - SKIP_TABLE_BYTES;
+            encoding[table_start..].copy_from_slice(offsets.map(u16::to_le_bytes).as_flattened());
+        }
     }
 
     /// Joins the candidates of `reader` in one pass, and returns whether `self` changed. Returns `None`, without a
@@ -198,5 +254,26 @@ impl PackedSlots {
             *self = PackedSlots::from_encoding(&joined);
         }
         Some(is_changed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn skip_table_changes_no_result(fills in prop::collection::vec((0..140u32, 0..60u32), 0..300)) {
+            let mut slots = PackedSlots::default();
+            for (index, timestamp_bits) in fills {
+                let candidate = Candidate { index, value: &[7; 9][..index as usize % 9], timestamp: 1 << timestamp_bits };
+                let mut plain = PackedSlots::from_encoding(slots.get_encoding());
+                prop_assert_eq!(slots.find_value(index), plain.find_value(index));
+                prop_assert_eq!(slots.join_candidate(candidate), plain.join_candidate(candidate));
+                prop_assert_eq!(slots.get_encoding(), plain.get_encoding());
+            }
+        }
     }
 }
