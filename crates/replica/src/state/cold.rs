@@ -59,7 +59,7 @@ impl ReplicatedState {
         let (own_table, membership) = (self.get_table(), self.get_membership());
         let table = own_table.build_peer_table(membership, &position.streams);
         let lossy_streams = table.list_lossy_closes().map(|close| close.descriptor.stream);
-        let lossy_streams = Vec::from_iter(lossy_streams.filter(|stream| !self.accepted_losses.contains(stream)));
+        let lossy_streams = Vec::from_iter(lossy_streams.filter(|&stream| !self.store.is_loss_accepted(stream)));
         let compute_watermark = |scope, region| {
             let limits = lossy_streams.iter().filter_map(|&stream| table.get_last_counted_bounds(stream, scope));
             limits.map(|bounds| bounds.watermark).fold(table.get_finality_watermark(scope, region), Timestamp::min)

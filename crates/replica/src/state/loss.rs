@@ -44,6 +44,15 @@ impl PairStatus {
     }
 }
 
+/// The signs of a loss that has no lossy `Close`. They raise alarms and delay operations, but limit no watermark.
+#[derive(Default)]
+pub(super) struct LossEvidence {
+    /// The open streams whose logs are lost according to a peer, each with the time at which that report expires.
+    reported_losses: BTreeMap<StreamId, Micros>,
+    rollback_evidence: Option<(ReplicaId, StreamId)>,
+    pair_status: PairStatus,
+}
+
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {
     format!("{CATALOG_KEYSPACE}:loss-{:x}", stream.0).into_bytes()
 }
@@ -61,27 +70,27 @@ impl ReplicatedState {
             loss => loss.is_some_and(Loss::needs_acceptance),
         };
         let descriptors = self.get_table().list_lossy_closes().filter(needs_acceptance).map(|close| close.descriptor);
-        descriptors.filter(|descriptor| !self.accepted_losses.contains(&descriptor.stream))
+        descriptors.filter(|descriptor| !self.store.is_loss_accepted(descriptor.stream))
     }
 
     /// Returns the open streams whose logs are lost, according to this replica or to a peer.
     pub fn list_unclosed_losses(&self) -> impl Iterator<Item = StreamId> {
-        let reported = self.reported_losses.iter().filter(|&(_, &expires_at)| self.now < expires_at);
+        let reported = self.loss_evidence.reported_losses.iter().filter(|&(_, &expires_at)| self.now < expires_at);
         (reported.map(|(&stream, _)| stream).filter(|&stream| !self.get_table().is_closed(stream)))
             .chain(self.replicator.list_unclosed_losses().map(|descriptor| descriptor.stream))
     }
 
     /// Whether a stream may be about to close with a loss.
     pub fn is_loss_suspected(&self) -> bool {
-        self.pair_status.loss_record.is_some() || self.has_unclosed_loss()
+        self.loss_evidence.pair_status.loss_record.is_some() || self.has_unclosed_loss()
     }
 
     pub fn get_pair_status(&self) -> &PairStatus {
-        &self.pair_status
+        &self.loss_evidence.pair_status
     }
 
     pub fn set_pair_status(&mut self, status: PairStatus) {
-        self.pair_status = status;
+        self.loss_evidence.pair_status = status;
     }
 
     /// Whether a known stream may be about to close with a loss.
@@ -90,9 +99,11 @@ impl ReplicatedState {
     }
 
     pub fn handle_loss_report(&mut self, mut streams: Vec<StreamId>) {
-        self.reported_losses.retain(|_, expires_at| self.now < *expires_at);
+        self.loss_evidence.reported_losses.retain(|_, expires_at| self.now < *expires_at);
         streams.retain(|&stream| self.get_membership().is_valid_stream(stream));
-        self.reported_losses.extend(streams.into_iter().map(|stream| (stream, self.now + LOSS_REPORT_LIFETIME)));
+        self.loss_evidence
+            .reported_losses
+            .extend(streams.into_iter().map(|stream| (stream, self.now + LOSS_REPORT_LIFETIME)));
     }
 
     /// Notes if `peer` has applied `frontier` beyond a `Close` without a loss. Two holders then had old disks.
@@ -101,13 +112,13 @@ impl ReplicatedState {
             self.get_table().get_close(stream).is_some_and(|close| close.loss.is_none() && sequence > close.length + 1)
         };
         if let Some(&(stream, _)) = frontier.get_positions().iter().find(is_beyond_close) {
-            self.rollback_evidence.get_or_insert((peer, stream));
+            self.loss_evidence.rollback_evidence.get_or_insert((peer, stream));
         }
     }
 
     /// Returns a peer that has applied more of a stream than its `Close` here includes, and that stream.
     pub fn get_rollback_evidence(&self) -> Option<(ReplicaId, StreamId)> {
-        self.rollback_evidence
+        self.loss_evidence.rollback_evidence
     }
 
     fn find_acceptance_timestamp(&self, stream: StreamId) -> Option<Timestamp> {
@@ -150,7 +161,7 @@ impl ReplicatedState {
             self.store.enable_ruling_replacement();
             self.store.set_loss_watermarks(self.compute_loss_watermarks());
         }
-        self.accepted_losses.extend(acceptances.into_keys());
+        self.store.accept_losses(acceptances.into_keys());
     }
 
     fn list_catalog_releases(&self, streams: &[StreamId]) -> BTreeMap<StreamId, Timestamp> {

@@ -33,7 +33,6 @@ mod read;
 mod ruling_copies;
 mod sections;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, StreamId, Timestamp};
@@ -44,6 +43,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
+use self::loss::LossEvidence;
 pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, PairStatus};
 use self::merge::PendingMerge;
 use self::orphans::OrphanState;
@@ -73,12 +73,7 @@ pub(crate) struct ReplicatedState {
     orphans: OrphanState,
     is_installing: bool,
     merges: Vec<PendingMerge>,
-    /// The streams whose loss no longer holds finality back.
-    accepted_losses: BTreeSet<StreamId>,
-    /// The open streams whose logs are lost according to a peer, each with the time at which that report expires.
-    reported_losses: BTreeMap<StreamId, Micros>,
-    rollback_evidence: Option<(ReplicaId, StreamId)>,
-    pair_status: PairStatus,
+    loss_evidence: LossEvidence,
     /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
     payload: PayloadBuilder,
     /// The position of this replica's last batch with claims.
@@ -126,10 +121,7 @@ impl ReplicatedState {
             orphans: OrphanState::default(),
             is_installing: false,
             merges: Vec::new(),
-            accepted_losses: BTreeSet::new(),
-            reported_losses: BTreeMap::new(),
-            rollback_evidence: None,
-            pair_status: PairStatus::default(),
+            loss_evidence: LossEvidence::default(),
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
             ruling_copies: RulingCopies::new(),

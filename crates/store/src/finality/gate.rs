@@ -2,7 +2,9 @@
 //!
 //! A restore and a loss of logs can overlap. Each has the phases of `SuspensionPhase`, in that order.
 
-use latchdb_command::Timestamp;
+use std::collections::BTreeSet;
+
+use latchdb_command::{StreamId, Timestamp};
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use crate::keyspace::cell::Cell;
@@ -82,6 +84,8 @@ pub(crate) struct FinalityGate {
     restore: Option<RestoreSuspension>,
     /// `None` unless a loss is in `SuspensionPhase::Replaying`. The caller limits `watermarks` until it has ended.
     loss: Option<LossWatermarks>,
+    /// The lossy streams that are in `SuspensionPhase::Ended`.
+    ended_losses: BTreeSet<StreamId>,
 }
 
 impl FinalityGate {
@@ -98,6 +102,14 @@ impl FinalityGate {
 
     pub fn set_loss_watermarks(&mut self, watermarks: Option<LossWatermarks>) {
         self.loss = watermarks;
+    }
+
+    pub fn end_losses(&mut self, streams: impl IntoIterator<Item = StreamId>) {
+        self.ended_losses.extend(streams);
+    }
+
+    pub fn has_loss_ended(&self, stream: StreamId) -> bool {
+        self.ended_losses.contains(&stream)
     }
 
     pub fn begin_restore(&mut self, release_key: Vec<u8>, backup_watermarks: Vec<Timestamp>) {

@@ -10,7 +10,7 @@
 //! That key can be lost together with its region, which must not bring the suspension back. So from wire version 5 on, the suspension
 //! ends only once the catalog has the timestamp of the final key.
 
-use latchdb_command::Timestamp;
+use latchdb_command::{StreamId, Timestamp};
 use latchdb_lattice::Value;
 use latchdb_schema::Keyspace as Definition;
 
@@ -86,6 +86,16 @@ impl Store {
     /// Call it with `None` as soon as the store has the acceptance of every loss.
     pub fn set_loss_watermarks(&mut self, watermarks: Option<LossWatermarks>) {
         self.gate.set_loss_watermarks(watermarks);
+    }
+
+    /// Call it once the acceptance of the loss of each of `streams` has taken effect.
+    pub fn accept_losses(&mut self, streams: impl IntoIterator<Item = StreamId>) {
+        self.gate.end_losses(streams);
+    }
+
+    /// Whether the lossy `stream` no longer limits finality.
+    pub fn is_loss_accepted(&self, stream: StreamId) -> bool {
+        self.gate.has_loss_ended(stream)
     }
 
     /// Whether `cell`, a key of `keyspace`, accepts updates on a globally admitted stream even if it is closed. One that
