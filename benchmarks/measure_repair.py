@@ -135,7 +135,7 @@ def run_load(cluster: Cluster, duration_s: float) -> Iterator[None]:
 
 
 def print_result(cluster: Cluster, description: str) -> None:
-    names = ["state_deltas", "state_delta_bytes", "fetched_batches", "refused_updates"]
+    names = ["state_deltas", "state_delta_bytes", "fetched_batches", "refused_updates", "cold_flushed_bytes"]
     totals = ", ".join(f"{name} {sum_counter(cluster.replicas, name)}" for name in names)
     print(f"{description}; totals since the start: {totals}", flush=True)
 

@@ -147,9 +147,11 @@ impl Download {
             owners.push(host.get_id());
         }
         let shard_indexes = [None].into_iter().chain((0..).map(Some));
-        let snapshot_shards = offer.list_sources().zip(shard_indexes).map(|(source, shard_index)| {
-            let progressed_at = get_start_time(host, source);
-            (DeltaId { source, ..offer.id }, SnapshotShardProgress { shard_index, progressed_at, ..Default::default() })
+        let ids =
+            [offer.id].into_iter().chain(offer.secondary_sources.iter().map(|&source| offer.get_shard_id(source)));
+        let snapshot_shards = ids.zip(shard_indexes).map(|(id, shard_index)| {
+            let progressed_at = get_start_time(host, id.source);
+            (id, SnapshotShardProgress { shard_index, progressed_at, ..Default::default() })
         });
         Download {
             byte_count: 0,

@@ -13,6 +13,7 @@ pub trait Host {
     fn get_time(&self) -> Micros;
     fn get_id(&self) -> ReplicaId;
     fn get_member_name(&self, replica: ReplicaId) -> &str;
+    fn get_wire_version(&self) -> u16;
     fn get_replicator(&self) -> &Replicator;
     fn get_store(&self) -> &Store;
     /// Reports that `peer` has applied `frontier`, so that the batches missing here are fetched.

@@ -44,6 +44,7 @@ pub struct DeltaOffer {
     /// The owners in the first request from each region. A chunk for which two members chose different owners would
     /// cross twice.
     pub(crate) owners: Vec<ReplicaId>,
+    /// From wire version 6 on, they may include the source.
     #[serde(rename = "assistants")]
     pub(crate) secondary_sources: Vec<ReplicaId>,
     /// The regions in which every snapshot shard dominates `position`. No other may be adopted.
@@ -53,6 +54,12 @@ pub struct DeltaOffer {
 impl DeltaOffer {
     pub(crate) fn list_sources(&self) -> impl Iterator<Item = ReplicaId> {
         [self.id.source].into_iter().chain(self.secondary_sources.iter().copied())
+    }
+
+    /// Returns the ID of the snapshot shard of `secondary_source`. The numbers after that of the offer are for replacements.
+    pub(crate) fn get_shard_id(&self, secondary_source: ReplicaId) -> DeltaId {
+        let number = self.id.number.wrapping_sub((secondary_source == self.id.source).into());
+        DeltaId { source: secondary_source, number }
     }
 
     /// Returns the `ShardAssignment::base` for a receiver at `full_frontier`.

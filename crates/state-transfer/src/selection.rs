@@ -78,6 +78,11 @@ fn select_local_sources(host: &impl Host, peers: Vec<ReplicaId>) -> Option<(Repl
     };
     let requesters = Vec::from_iter(host.get_local_members().iter().copied().filter(is_requester));
     let rank = requesters.iter().position(|&member| member == host.get_id())?;
+    if let ([_, _, _], &[first, second]) = (host.get_local_members(), &peers[..]) {
+        // The only two sources also carry the updates of this replica, so neither has time for the whole scan.
+        let is_first_fitter = rank_source(host, first) <= rank_source(host, second);
+        return Some(if is_first_fitter { (first, vec![second]) } else { (second, vec![first]) });
+    }
     let mut fittest = select_fittest(host, peers);
     fittest.sort_unstable();
     let mut sources = fittest.iter().copied().skip(rank % fittest.len()).step_by(requesters.len());

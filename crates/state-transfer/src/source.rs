@@ -17,6 +17,8 @@ use crate::timing::{EVENT_SPREAD, REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
+/// From this wire version on, a source can be its own secondary source.
+const OWN_SHARD_WIRE_VERSION: u16 = 6;
 
 struct Snapshot {
     offer: DeltaOffer,
@@ -164,8 +166,15 @@ impl DeltaSource {
         // The regions whose batches the requester has were on its side, and need a delta too.
         let receiver_count =
             host.get_membership().list_regions().filter(|&region| !request.regions.contains(region)).count();
-        let secondary_sources =
-            select_secondary_sources(host, host.get_id(), &request.secondary_source_candidates, receiver_count);
+        let mut secondary_sources = match request.secondary_source_candidates[..] {
+            // A paced scan yields to joins, so even a busy peer shortens it.
+            [peer] if !is_remote && peer != host.get_id() && host.get_local_members().contains(&peer) => vec![peer],
+            ref candidates => select_secondary_sources(host, host.get_id(), candidates, receiver_count),
+        };
+        // Counters are a small part of a delta, so a single secondary source would scan nearly all of it.
+        if secondary_sources.len() == 1 && receiver_count <= 1 && host.get_wire_version() >= OWN_SHARD_WIRE_VERSION {
+            secondary_sources.push(host.get_id());
+        }
         let (snapshot_shard, complete_regions) = match secondary_sources.is_empty() {
             true => (SnapshotShard::Everything, RegionSet::ALL),
             false => (SnapshotShard::Counters, request.regions.union(host.get_absent_regions())),
@@ -180,7 +189,13 @@ impl DeltaSource {
             complete_regions,
         };
         self.snapshot_shards.begin_scan(host, offer.id, (epoch, base), snapshot_shard);
-        assign_shards(host, &offer, &request.frontier, if is_remote { &request.owners } else { &[] });
+        assign_shards(
+            host,
+            &mut self.snapshot_shards,
+            &offer,
+            &request.frontier,
+            if is_remote { &request.owners } else { &[] },
+        );
         self.snapshots.push(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
             offer,
@@ -213,18 +228,27 @@ fn select_regions(host: &impl Host, mut frontier: Frontier, regions: RegionSet) 
     frontier
 }
 
-fn assign_shards(host: &mut impl Host, offer: &DeltaOffer, requester_frontier: &Frontier, owners: &[ReplicaId]) {
+fn assign_shards(
+    host: &mut impl Host,
+    own_shards: &mut SnapshotShardServer,
+    offer: &DeltaOffer,
+    requester_frontier: &Frontier,
+    owners: &[ReplicaId],
+) {
     let required = select_regions(host, host.get_table().get_frontier(), offer.complete_regions);
     let base = offer.get_shard_base(requester_frontier);
     for (shard_index, &secondary_source) in (0..).zip(&offer.secondary_sources) {
         let assignment = ShardAssignment {
-            number: offer.id.number,
+            number: offer.get_shard_id(secondary_source).number,
             shard_index,
             shard_count: offer.secondary_sources.len() as u32,
             required: required.clone(),
             base: base.clone(),
             owners: owners.to_vec(),
         };
-        host.send_message(secondary_source, DeltaMessage::Assign(assignment));
+        match secondary_source == host.get_id() {
+            true => own_shards.handle_assignment(host, assignment),
+            false => host.send_message(secondary_source, DeltaMessage::Assign(assignment)),
+        }
     }
 }

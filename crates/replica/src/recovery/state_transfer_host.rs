@@ -27,6 +27,10 @@ impl Host for RepairHost<'_> {
         self.state.get_member_name(replica)
     }
 
+    fn get_wire_version(&self) -> u16 {
+        self.state.get_wire_version()
+    }
+
     fn get_replicator(&self) -> &Replicator {
         self.state.get_replicator()
     }

@@ -6,7 +6,7 @@ use latchdb_replica::{Lane, Settings};
 
 use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
-use crate::cluster::{Conditions, NodeIndex};
+use crate::cluster::{Conditions, NodeIndex, StopKind};
 use crate::random::Random;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -279,5 +279,30 @@ fn second_cut_after_a_delta_with_keys_of_a_third_region_blocks_no_session() {
         assert_sessions_continue(script);
         script.heal(&RECEIVERS, &[SOURCES, third].concat());
         script.wait_for_keys();
+    });
+}
+
+#[test]
+fn both_peers_in_a_region_of_three_send_about_half_of_a_delta() {
+    let mut settings = Settings::default();
+    settings.replication.state_delta_threshold_bytes = Some(16 << 10);
+    run_scripts(&[3], &settings, |script| {
+        script.cluster.stop_process(2, StopKind::Kill).unwrap();
+        script.run_for(2 * SECOND);
+        script.submit_scores(0, 20_000);
+        script.wait_for_keys();
+        let count_sent_bytes = |script: &Script| [0, 1].map(|node| script.get_status(node).counters.peer_bytes_sent);
+        let initial_bytes = count_sent_bytes(script);
+        script.cluster.start_process(2, 0).unwrap();
+        // A fetch would otherwise deliver the batch before a state delta is requested.
+        let end = script.cluster.get_time() + 400 * MILLISECOND;
+        (0..2).for_each(|node| script.cluster.network.stall_lane((node, 2), Lane::Repair, end));
+        script.wait_for_keys();
+        let (delta_bytes, final_bytes) = (script.get_status(2).counters.state_delta_bytes, count_sent_bytes(script));
+        let sent_bytes = [0, 1].map(|node| final_bytes[node] - initial_bytes[node]);
+        assert!(
+            delta_bytes > 0 && sent_bytes.iter().all(|&bytes| bytes > delta_bytes * 2 / 5),
+            "{sent_bytes:?} of {delta_bytes}"
+        );
     });
 }
