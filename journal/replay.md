@@ -72,3 +72,27 @@ On 15 real processes in 3 regions at 400,000/s, on a machine with five runnable 
   had fallen behind, and 5 probes a second instead of 100 removed the effect.
 
 `GraceEstimator` stays. It handles late frames under overload, which replay does not change, and its removal was not measured.
+
+## Seals in the second after a heal (open)
+
+`seals_take_under_250_ms_in_the_second_after_a_heal` fails because its replicas have almost no network capacity to spare. Without any fault, their network
+cores are 85% busy on average, and the busiest 99%. The backlog gets only the rest, and a seal needs all of it at every origin. A replica receives
+27 MB/s for 17 MB/s of new batches, because both relays of a region of three pass on nearly every entry.
+
+Each row has the slowest seal of that second for seeds 0 to 5, in ms, and the traffic of seed 0.
+
+| Variant | Slowest seal | MB/s received |
+|---|---|---|
+| Unchanged | 434, 676, 604, 199, 531, 298 | 24.1 |
+| The second relay waits 5 ms | 203, 252, 342, 244, 198, 525 | 22.8 |
+| It waits 20 ms | 305, 226, 164, 260, 242, 196 | 21.0 |
+| Each relay sends half at once, and the rest after 5 ms (`experiments/replay/delayed-duplicates.patch`) | 194, 267, 185, 269, 212, 361 | 22.6 |
+| The same after 20 ms | 163, 259, 242, 155, 195, 171 | 21.0 |
+| The same after 16 times the excess of the local round trip over 1 ms | 330, 562, 214, 189, 532, 180 | 21.8 |
+
+None was adopted. None meets 250 ms on every seed, and a fixed delay adds that much to every answer whose first copy needs a retransmission. The
+average round trip was the wrong signal: it follows the load over 10 s. A delay that applies only during a replay was not tried.
+
+Five regions of 13 at peak, with `--cut-s 6 --cost-percent 100 --cost-spread-percent 30 --shared-cores` and one seed, refused nothing. The seal p99 was
+3.1, 2.0, 1.0 and 0.3 s in the first four seconds after the heal, and the worst acknowledgement p99 13 ms. The simulator has been optimistic before,
+and 200 machines were not measured again.
