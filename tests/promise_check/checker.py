@@ -415,7 +415,14 @@ class Checker:
         if "SEAL" not in verbs or self.has_old_release:
             return
         codes, index = list(map(get_error_code, exchange["replies"][: len(verbs)])), verbs.index("SEAL")
-        if RETRYABLE_CODES.intersection(codes[:index]) or "EXPIRED" in codes[:index]:
+        # A library reports UNKNOWN if the seal of the keyspace rejects its retry. No retry then remains to overtake.
+        is_sealing = self.get_keyspace(normalize_key(exchange["commands"][0][1])).name in self.sealing_names
+        earlier_codes = {
+            code
+            for code, reply in zip(codes[:index], exchange["replies"], strict=False)
+            if not (is_sealing and code == "UNKNOWN" and "; then: SEALED" in reply["message"])
+        }
+        if earlier_codes & {*RETRYABLE_CODES, "EXPIRED"}:
             self.require(codes[index], "Q35-seal-after-transient-error", verbs, codes, exchange)
         for later_index in range(index + 1, len(codes)) if codes[index] in RETRYABLE_CODES else ():
             if exchange["interface"] != "resp" or self.was_sent_before_error(exchange, later_index, index):
