@@ -20,6 +20,8 @@ const GATHER_INTERVAL: Micros = 300;
 const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
 /// Bounds the queries per second in a large region.
 const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
+/// See `ClusterView::scale_routine_interval`.
+const MAX_UNSCALED_MEMBER_COUNT: usize = 64;
 /// The distance to another site until a probe has measured it.
 const UNMEASURED_DISTANCE: Micros = 250 * MILLISECOND;
 
@@ -230,6 +232,20 @@ impl ClusterView {
         self.settings
             .batch_interval_us
             .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
+    }
+
+    /// Returns the interval between the timer runs of an idle replica. In a large region, a learner wakes only to gossip.
+    pub fn get_max_timer_interval(&self) -> Micros {
+        let settings = &self.settings;
+        let is_learner = !self.status.role.is_origin && self.get_grid().has_forwarders();
+        let interval_ms = if is_learner { settings.gossip_interval_ms.min(settings.probe_interval_ms / 2) } else { 0 };
+        interval_ms.max(settings.timer_interval_ms) * MILLISECOND
+    }
+
+    /// Lengthens the `interval` of a learner's routine work in an overloaded region whose size makes that work costly.
+    pub fn scale_routine_interval(&self, interval: Micros) -> Micros {
+        let is_costly = self.membership.get_region_members(self.region).len() > MAX_UNSCALED_MEMBER_COUNT;
+        if is_costly && !self.status.role.is_origin { self.overload.scale_interval(interval) } else { interval }
     }
 
     /// Returns the interval between two queries to every member of this region.

@@ -3,7 +3,7 @@
 //! The request, the offer and the first request for chunks would otherwise each open a connection in turn, for two
 //! round trips each. These connections all open at the heal, together with the one whose gossip reports it.
 
-use latchdb_command::{RegionId, ReplicaId};
+use latchdb_command::{RegionId, RegionSet, ReplicaId};
 use latchdb_replication::Micros;
 
 use crate::host::Host;
@@ -11,9 +11,14 @@ use crate::message::DeltaMessage;
 use crate::selection::{find_shared_source, predict_sources};
 use crate::timing::ROUND_TRIP;
 
+/// The members of a larger region are dialed only if it has been reached before.
+const MAX_UNREACHED_MEMBER_COUNT: usize = 64;
+
 #[derive(Default)]
 pub(crate) struct KeepaliveSender {
     next_send_at: Micros,
+    /// The regions that this process has reached. Any other may not have started, and would refuse every connection.
+    reached_regions: RegionSet,
 }
 
 impl KeepaliveSender {
@@ -31,9 +36,13 @@ impl KeepaliveSender {
             *region != own_region && !membership.get_region_members(*region).iter().any(is_reachable)
         };
         let regions = Vec::from_iter(membership.list_regions().filter(is_cut_off));
+        let reachable_regions = membership.list_regions().filter(|region| !regions.contains(region));
+        self.reached_regions = self.reached_regions.union(reachable_regions.collect());
         for &region in &regions {
             sources.extend(find_shared_source(membership, region, own_region, 0));
-            if predict_sources(host, region, regions.len()).contains(&host.get_id()) {
+            let may_dial_members = self.reached_regions.contains(region)
+                || membership.get_region_members(region).len() <= MAX_UNREACHED_MEMBER_COUNT;
+            if may_dial_members && predict_sources(host, region, regions.len()).contains(&host.get_id()) {
                 receivers.extend(membership.get_region_members(region));
             }
         }

@@ -311,7 +311,12 @@ impl Origin {
                 && can_mirror(view, mirror)
                 && !view.detector.is_confirmed_since(mirror.replica, since)
         });
-        let awaited = unconfirmed.filter(|_| rating.working_count > 0).map(|mirror| mirror.replica);
+        // In a large region, leases outlast a cut by many seconds, for which a stream with such a mirror would commit nothing.
+        let unheard = Some(replacements[0]).filter(|mirror| {
+            view.get_grid().has_forwarders()
+                && view.now > view.detector.get_status_time(mirror.replica) + view.get_failure_timeout()
+        });
+        let awaited = unconfirmed.filter(|_| rating.working_count > 0).or(unheard).map(|mirror| mirror.replica);
         if awaited.is_none() {
             self.open_stream(view, random, 0);
         }

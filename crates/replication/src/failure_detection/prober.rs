@@ -68,9 +68,10 @@ impl Prober {
         self.anchors.iter().copied().min_by_key(|&anchor| view.detector.is_overdue(anchor, view.now))
     }
 
-    /// Whether this replica is a learner with a reporter, and none of its regular probes is overdue.
+    /// Whether this replica is a learner with a reporter, and none of its regular probes in its region is overdue.
     pub fn has_only_timely_replies(&self, view: &ClusterView) -> bool {
-        !self.anchors.is_empty() && !self.regular_peers.iter().any(|&peer| view.detector.is_overdue(peer, view.now))
+        !self.anchors.is_empty()
+            && !self.regular_peers.iter().any(|&peer| view.is_local(peer) && view.detector.is_overdue(peer, view.now))
     }
 
     pub fn get_regular_peers(&self) -> &[ReplicaId] {

@@ -77,7 +77,7 @@ impl Gossiper {
         if view.now < self.next_gossip_at {
             return;
         }
-        self.next_gossip_at = view.now + view.settings.gossip_interval_ms * MILLISECOND;
+        self.next_gossip_at = view.now + view.scale_routine_interval(view.settings.gossip_interval_ms * MILLISECOND);
         self.gossip_count += 1;
         // Only probed peers have a connection anyway. Each member also hears from its predecessor, which is seldom an
         // origin, and therefore a better source of repairs.

@@ -37,7 +37,7 @@ impl Replicator {
             Message::Probe { incarnation, .. } => {
                 !self.view.is_local(source) || *incarnation == self.view.get_last_incarnation(source)
             }
-            Message::ProbeReply { unreachable, .. } => unreachable.is_empty(),
+            Message::ProbeReply { unreachable, .. } => unreachable.is_empty() || !self.view.is_local(source),
             Message::Gossip(_)
             | Message::ReportMemberChanges { .. }
             | Message::QueryCheckpoint { is_urgent: false, .. } => true,

@@ -17,14 +17,12 @@ const RETIREMENT_INTERVAL_PER_STREAM: Micros = 500 * MILLISECOND;
 const IDLE_DELAY: Micros = 2 * SECOND;
 
 impl Replicator {
-    /// An idle learner has no timeout pending, and runs its timers only as often as it gossips.
     pub fn get_timer_interval(&self) -> Micros {
-        let (settings, is_idle) = (&self.view.settings, self.view.now >= self.active_at + IDLE_DELAY);
-        settings.timer_interval_ms.max(if is_idle {
-            settings.gossip_interval_ms.min(settings.probe_interval_ms / 2)
-        } else {
-            0
-        }) * MILLISECOND
+        let (view, max_interval) = (&self.view, self.view.get_max_timer_interval());
+        if view.now >= self.active_at + IDLE_DELAY {
+            return max_interval;
+        }
+        view.scale_routine_interval(view.settings.timer_interval_ms * MILLISECOND).min(max_interval)
     }
 
     /// Call it for each input that is no routine exchange between healthy replicas.

@@ -3,7 +3,7 @@
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_stream::{LogHistory, Record};
 
-use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::clock::{Micros, SECOND};
 use crate::outbox::{Outbox, SyncTicket};
 use crate::view::ClusterView;
 
@@ -82,7 +82,7 @@ impl DiskState {
     }
 
     pub fn request_checkpoint(&mut self, view: &ClusterView) {
-        self.checkpoint_urgent_until = view.now + 2 * view.settings.timer_interval_ms * MILLISECOND;
+        self.checkpoint_urgent_until = view.now + 2 * view.get_max_timer_interval();
     }
 
     pub fn is_checkpoint_urgent(&self, now: Micros) -> bool {

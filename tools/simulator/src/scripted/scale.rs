@@ -215,3 +215,14 @@ fn repeated_increment_does_not_wait_for_the_lease_of_a_failed_learner() {
     commit_increment(&mut script, 0, dot);
     assert!(script.cluster.get_time() - started_at < 600 * MILLISECOND);
 }
+
+#[test]
+fn two_learners_that_are_cut_off_together_commit_before_the_other_leases_end() {
+    let (LargeRegion { mut script, .. }, _) = LargeRegion::start_replicas(REGION_SIZE, &Settings::default());
+    let pair = [OBSERVER, OTHER_LEARNER + 6];
+    script.cut(&pair, &Vec::from_iter((0..REGION_SIZE).filter(|node| !pair.contains(node))));
+    script.run_for(1600 * MILLISECOND);
+    let update = script.submit_scores(OBSERVER, 1);
+    assert!(script.wait_until(|script| script.has_reply(update)) <= 100 * MILLISECOND);
+    script.wait_for_acknowledgement(update);
+}
