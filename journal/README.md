@@ -10,6 +10,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Broadcast shape, ticks and the number of packets](broadcast.md)
 - [Bugs in the replication protocol, and what found them](bugs.md)
 - [Closed streams and removed members](closed-streams.md)
+- [Costs that grew with a region](large-regions.md)
 - [Dialing](dialing.md)
 - [Few origins](few-origins.md)
 - [An old copy of `peer_logs`](outdated-peer-logs.md)
@@ -26,6 +27,7 @@ A file in this directory records one design decision: the problem, each option w
 
 <details><summary>Bugs</summary>
 
+- [audit_waits_for_unasked_members](bugs/audit_waits_for_unasked_members.md)
 - [ballot_backoff_delays_seals](bugs/ballot_backoff_delays_seals.md)
 - [broken_link_refuses_sealable_updates](bugs/broken_link_refuses_sealable_updates.md)
 - [busy_engine_resets_peer_connections](bugs/busy_engine_resets_peer_connections.md)
@@ -640,6 +642,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [access_token_in_errors](bugs/access_token_in_errors.md)
 - [altered_preamble_removes_member](bugs/altered_preamble_removes_member.md)
+- [certificates_use_p384](bugs/certificates_use_p384.md)
 - [chosen_event_ids_count_once](bugs/chosen_event_ids_count_once.md)
 - [colliding_key_names_crash_every_replica](bugs/colliding_key_names_crash_every_replica.md)
 - [colliding_members_stall_every_replica](bugs/colliding_members_stall_every_replica.md)

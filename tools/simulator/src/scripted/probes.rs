@@ -89,31 +89,47 @@ fn starting_region_takes_the_median_of_its_wall_clocks() {
     check_clocks_after_restart(&SECOND_REGION, -WALL_CLOCK_ERROR);
 }
 
+fn open_stream_with_learners_as_mirrors(script: &mut Script) {
+    let (origin, [observer, reporter]) = (0, [7, 8]);
+    let other_origins = [1, 2, 4, 5];
+    stop_nodes(script, &[origin]);
+    script.run_for(3 * SECOND);
+    // A new process probes every member.
+    script.restart_node(observer);
+    script.run_for(3 * SECOND);
+    script.cluster.start_process(origin, 0).unwrap();
+    script.run_for(3 * SECOND);
+    // That leaves a vacancy in its failure group.
+    script.restart_node(3);
+    script.run_for(3 * SECOND);
+    script.cut(&[origin], &other_origins);
+    script.wait_until(|script| {
+        let table = script.cluster.get_replica(observer).unwrap().get_replicator().get_table();
+        table.list_open_streams(RegionId(0)).any(|state| {
+            state.descriptor.holders.map(|holder| NodeIndex::from(holder.replica.0)) == [origin, observer, reporter]
+        })
+    });
+    script.heal(&[origin], &other_origins);
+}
+
+#[test]
+fn learner_keeps_probing_a_mirror_that_names_an_unreachable_member() {
+    run_scripts(&[REGION_SIZE], &Settings::default(), |script| {
+        stop_nodes(script, &[10]);
+        open_stream_with_learners_as_mirrors(script);
+        for _ in 0..8 {
+            let started_at = script.cluster.get_time();
+            script.run_for(250 * MILLISECOND);
+            assert!(list_control_peers(script, 8, started_at).contains(&7));
+        }
+    });
+}
+
 /// The sequence of seed 512234 at `297f2a2`. Reports replace the probes between two learners, but name no unreachable member.
 #[test]
 fn outdated_reply_of_another_mirror_does_not_block_the_restart_of_a_learner() {
     run_scripts(&[REGION_SIZE], &Settings::default(), |script| {
-        let (origin, [observer, reporter]) = (0, [7, 8]);
-        let other_origins = [1, 2, 4, 5];
-        stop_nodes(script, &[origin]);
-        script.run_for(3 * SECOND);
-        // A new process probes every member.
-        script.restart_node(observer);
-        script.run_for(3 * SECOND);
-        script.cluster.start_process(origin, 0).unwrap();
-        script.run_for(3 * SECOND);
-        // That leaves a vacancy in its failure group.
-        script.restart_node(3);
-        script.run_for(3 * SECOND);
-        script.cut(&[origin], &other_origins);
-        script.wait_until(|script| {
-            let table = script.cluster.get_replica(observer).unwrap().get_replicator().get_table();
-            table.list_open_streams(RegionId(0)).any(|state| {
-                state.descriptor.holders.map(|holder| NodeIndex::from(holder.replica.0)) == [origin, observer, reporter]
-            })
-        });
-        script.heal(&[origin], &other_origins);
-
+        open_stream_with_learners_as_mirrors(script);
         script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
     });
 }
