@@ -1,6 +1,7 @@
 //! `replica`.
 
-use latchdb_cluster::{Placement, WAIT_TIMEOUT};
+use latchdb_client::{AdminRequest, AdminResponse};
+use latchdb_cluster::{Placement, WAIT_TIMEOUT, wait_until};
 use latchdb_server::{Topology, TopologyReplica};
 
 use crate::common::{SCHEMA, assert_contains};
@@ -57,4 +58,44 @@ async fn changes_members_of_other_shards_and_regions() {
     for connection in &cluster.connections {
         assert_eq!(cluster.get_status(&connection.replica_name, false).await.unwrap().members.len(), 3);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_finds_another_shard_after_all_its_seeds_are_replaced() {
+    let cluster = ShardedCluster::start(&["us"], 2, SCHEMA).await;
+    add_replicas(
+        &cluster,
+        &[
+            ("a0", "us-a", 0),
+            ("a1", "us-a", 1),
+            ("b0", "us-b", 0),
+            ("b1", "us-b", 1),
+            ("c0", "us-c", 0),
+            ("c1", "us-c", 1),
+        ],
+    )
+    .await;
+    for name in ["us-s1-1", "us-s1-2", "us-s1-3"] {
+        cluster.stop_replicas(&[name]).await.unwrap();
+        let client = cluster.connect_client(&["a1"]).await.unwrap();
+        client.send_admin_request(AdminRequest::RemoveReplica { name: name.to_owned() }).await.unwrap();
+    }
+    let wait_for_listing = || {
+        wait_until("shard 1 has only its new replicas", async || {
+            let client = cluster.connect_pinned_client("us-s0-1").await.unwrap();
+            let Ok(AdminResponse::Shards(listing)) = client.send_admin_request(AdminRequest::ListShards).await else {
+                return Err("ListShards has failed".to_owned());
+            };
+            let replicas = listing.replicas.iter().filter(|replica| replica.shard == 1);
+            let actual = Vec::from_iter(replicas.map(|replica| (replica.name.as_str(), replica.is_ready)));
+            if actual == ["a1", "b1", "c1"].map(|name| (name, Some(true))) {
+                Ok(())
+            } else {
+                Err(format!("{actual:?}"))
+            }
+        })
+    };
+    wait_for_listing().await;
+    cluster.restart_replicas(&["us-s0-1"]).await.unwrap();
+    wait_for_listing().await;
 }
