@@ -527,6 +527,10 @@ class Run:
                 {"request": "retire_keyspace", "keyspace": name}, is_abandonable=True
             )
         self.recorder.record_event("checked_retirement", keyspace=name, is_retired=is_retired)
+        if not is_retired and self.cluster.shard_map.shard_count > 1:  # A shard without events may have retired it.
+            self.changing_names.add(name)
+            request = {"request": "retire_keyspace", "keyspace": name, "discard_events": True}
+            is_retired = await self.repeat_admin_request(request)
         if is_retired:
             self.retired_names.add(name)
             self.workload.active_names = [active for active in self.workload.active_names if active != name]

@@ -8,6 +8,7 @@ from cluster import Cluster, Replica
 from items import build_error
 
 COMMAND_TIMEOUT_S = 4
+REJECTED_PATTERN = re.compile(r"\bERR\b|unacknowledged events")
 UNDECIDED_PATTERN = re.compile(r"\b(UNKNOWN|REFUSED|LAGGING|OVERLOADED)\b")
 
 
@@ -46,5 +47,5 @@ async def run_schema_command(cluster: Cluster, replica: Replica, request: dict[s
     if status != 1:
         raise RuntimeError(f"the command for {request} exited with {status}: {output}")
     reason = output.rpartition("error:")[2]
-    is_rejected = "ERR " in reason and not UNDECIDED_PATTERN.search(reason)
+    is_rejected = REJECTED_PATTERN.search(reason) and not UNDECIDED_PATTERN.search(reason)
     return build_error("ERR" if is_rejected else "UNKNOWN", output)
