@@ -172,6 +172,7 @@ A file in this directory records one design decision: the problem, each option w
 - [The encoding of deltas and snapshots](delta-encoding.md)
 - [Replaying short cuts](replay.md)
 - [State deltas](state-deltas.md)
+- [State deltas on two cores](parallel-repair.md)
 
 <details><summary>Bugs</summary>
 
