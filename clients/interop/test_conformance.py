@@ -35,8 +35,9 @@ TIMEOUT_SECONDS = 60
 TIMED_COMMAND_COUNT = 300
 
 
-def start_suite_cluster(arguments: list[str]) -> contextlib.AbstractContextManager[LocalCluster]:
-    return start_cluster(DIRECTORY / "schema.toml", ["eu", "us"], arguments=["--tls", *arguments])
+def start_suite_cluster(case: Step) -> contextlib.AbstractContextManager[LocalCluster]:
+    schema_file = DIRECTORY / case.get("schema_file", "schema.toml")
+    return start_cluster(schema_file, ["eu", "us"], arguments=["--tls", *case["cluster_arguments"]])
 
 
 def get_token_file(cluster: LocalCluster, token_name: str) -> Path:
@@ -116,7 +117,7 @@ class CaseRunner:
 @pytest.mark.parametrize("interface", DRIVERS)
 @pytest.mark.parametrize("case_name", SUITE)
 def test_interface_returns_the_expected_results(case_name: str, interface: str) -> None:
-    with start_suite_cluster(SUITE[case_name]["cluster_arguments"]) as cluster, contextlib.ExitStack() as stack:
+    with start_suite_cluster(SUITE[case_name]) as cluster, contextlib.ExitStack() as stack:
         runner = CaseRunner(cluster, interface, stack)
         mismatches = [mismatch for step in SUITE[case_name]["steps"] if (mismatch := runner.run_step(step)) is not None]
         assert not mismatches, "\n".join(mismatches)
@@ -129,7 +130,7 @@ def test_suite_expects_every_error_code() -> None:
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[LocalCluster]:
-    with start_suite_cluster(["--round-trip-ms", "200"]) as started_cluster:
+    with start_suite_cluster({"cluster_arguments": ["--round-trip-ms", "200"]}) as started_cluster:
         yield started_cluster
 
 

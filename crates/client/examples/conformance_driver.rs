@@ -293,6 +293,7 @@ async fn run_steps(client: &Client, steps: &[Step]) -> Vec<Result<Value, Command
 async fn run_request(shared_client: &OnceCell<Client>, request: &Request) -> Value {
     let connect = || {
         let options = ClientOptions {
+            is_shard_routing_enabled: true,
             auth_token: request.auth_token.clone(),
             request_timeout: Duration::from_secs(request.timeout_seconds),
             ..ClientOptions::new(&request.addresses)
