@@ -212,8 +212,9 @@ impl ReplicatedState {
 
     fn append_payload(&mut self) -> (StreamId, u64) {
         let has_sealable_update = self.payload.has_sealable_update();
-        let (stream, sequence) =
-            self.replicator.append_batch(Bytes::from(self.payload.take_payload()), has_sealable_update);
+        let payload = Bytes::from(self.payload.take_payload());
+        self.bulk.record_append(&payload);
+        let (stream, sequence) = self.replicator.append_batch(payload, has_sealable_update);
         self.payload.get_unapplied_dots().record_append(stream, sequence);
         self.payload.get_unapplied_gains().record_append(stream, sequence);
         (stream, sequence)

@@ -24,6 +24,8 @@ pub(super) enum Selection {
 struct StreamQueue {
     region: RegionId,
     batches: VecDeque<Batch>,
+    /// For each of `batches`, the value of `BulkQueue::appended_bytes` when it was queued.
+    appended_offsets: VecDeque<u64>,
     claimed_count: usize,
     /// Tokens imply a retired stream without naming it, so every frontier counts as covering a closed one. The same
     /// holds for a stale one, which they name under an alias.
@@ -46,6 +48,8 @@ pub(super) struct BulkQueue {
     /// The number of queued sections that change each keyspace.
     section_counts: BTreeMap<u32, usize>,
     byte_count: usize,
+    /// The total size of the bulk sections that this replica has appended to its own streams.
+    appended_bytes: u64,
     version: u64,
 }
 
@@ -56,6 +60,16 @@ impl BulkQueue {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn record_append(&mut self, payload: &[u8]) {
+        self.appended_bytes += Sections::split_payload(payload).bulk.len() as u64;
+    }
+
+    /// Returns the size of the bulk sections that this replica has appended since the oldest one of `regions` was queued.
+    pub fn count_overtaking_bytes(&self, regions: RegionSet) -> u64 {
+        let queues = self.queues.values().filter(|queue| regions.contains(queue.region));
+        queues.map(|queue| self.appended_bytes - queue.appended_offsets[0]).max().unwrap_or(0)
     }
 
     /// Returns a number that increases with every change that the stream table does not share.
@@ -112,10 +126,12 @@ impl BulkQueue {
         let queue = self.queues.entry(batch.stream).or_insert_with(|| StreamQueue {
             region,
             batches: VecDeque::new(),
+            appended_offsets: VecDeque::new(),
             claimed_count: 0,
             is_closed: false,
         });
         queue.batches.push_back(batch);
+        queue.appended_offsets.push_back(self.appended_bytes);
         if may_claim && queue.batches.len() <= MAX_CLAIMED_LENGTH {
             queue.claimed_count = queue.batches.len();
         }
@@ -144,6 +160,7 @@ impl BulkQueue {
         let stream = self.find_next_stream(selection, own_region)?;
         let queue = self.queues.get_mut(&stream)?;
         let (region, batch) = (queue.region, queue.batches.pop_front().expect("a queue is never empty"));
+        queue.appended_offsets.pop_front();
         queue.claimed_count = queue.claimed_count.saturating_sub(1);
         if queue.batches.is_empty() {
             self.queues.remove(&stream);

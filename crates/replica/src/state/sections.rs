@@ -18,7 +18,7 @@ use std::sync::Arc;
 use latchdb_command::{
     Answer, CommandError, Frontier, PackedQueries, RegionId, RegionSet, ReplicaId, SessionToken, StreamId, Timestamp,
 };
-use latchdb_replication::{Micros, SECOND};
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{Sections, UpdateBatch};
 use latchdb_stream::{Batch, Entry};
 
@@ -31,6 +31,12 @@ const APPLY_BYTES_PER_TURN: usize = 32 << 10;
 const BULK_SHARE_DIVISOR: usize = 4;
 /// No checkpoint starts while sections are queued, so they may be queued without a break for only this long.
 const DEFERRAL_TIMEOUT: Micros = 30 * SECOND;
+/// An overloaded replica always has a short queue. It joins that in one turn at this interval, so that snapshots can start.
+const SHORT_QUEUE_TIMEOUT: Micros = 200 * MILLISECOND;
+const MAX_SHORT_QUEUE_BYTES: usize = 512 << 10;
+/// An origin appends at most this many bytes of bulk sections ahead of one that it has queued. Its rate thus falls as its
+/// joins get late, and the excess waits in the update queue, where it can still be refused. See `journal/bulk-window.md`.
+const BULK_WINDOW_BYTES: u64 = 128 << 10;
 /// How much later than an origin the other members of its region may finish a replay.
 const REPLAY_SPREAD: Micros = 3 * SECOND;
 
@@ -84,11 +90,15 @@ impl ReplicatedState {
     pub fn join_queued_bulk(&mut self, regions: RegionSet) -> bool {
         let is_queued = self.bulk.has_any_region(regions);
         if is_queued {
-            let mut joins = Vec::new();
-            self.take_bulk_sections(Selection::All, APPLY_BYTES_PER_TURN, &mut joins);
-            self.join_sections(&joins);
+            self.join_bulk_sections(Selection::All, APPLY_BYTES_PER_TURN);
         }
         is_queued
+    }
+
+    fn join_bulk_sections(&mut self, selection: Selection, max_bytes: usize) {
+        let mut joins = Vec::new();
+        self.take_bulk_sections(selection, max_bytes, &mut joins);
+        self.join_sections(&joins);
     }
 
     fn take_bulk_sections(&mut self, selection: Selection, max_bytes: usize, joins: &mut Vec<Join>) {
@@ -142,15 +152,22 @@ impl ReplicatedState {
     /// Call it with the timers, which start the snapshots that are due.
     pub fn update_deferral(&mut self) {
         self.update_replay_period();
+        if self.now > self.deferral.empty_at + SHORT_QUEUE_TIMEOUT
+            && self.bulk.get_byte_count() <= MAX_SHORT_QUEUE_BYTES
+            && self.has_joinable_sections()
+        {
+            self.join_bulk_sections(self.select_joinable_sections(), MAX_SHORT_QUEUE_BYTES);
+        }
         if self.bulk.is_empty() {
             self.deferral.empty_at = self.now;
             self.deferral.is_suspended &= self.replicator.is_falling_behind();
         }
     }
 
-    /// Returns how long entries or bulk sections have been waiting without a break that a run of the timers has noticed.
-    pub fn get_backlog_duration(&self) -> Micros {
-        self.now - self.deferral.empty_at.min(self.replicator.get_backlog_start().unwrap_or(self.now))
+    /// Whether this replica must join queued sections before it appends more bulk updates. A replay does not count.
+    pub fn is_bulk_window_full(&self) -> bool {
+        let regions = if self.is_in_replay_period() { RegionSet::from_iter([self.region]) } else { RegionSet::ALL };
+        !self.deferral.is_paused && self.bulk.count_overtaking_bytes(regions) >= BULK_WINDOW_BYTES
     }
 
     fn update_replay_period(&mut self) {

@@ -302,8 +302,10 @@ impl UpdatePipeline {
                 self.shed_queued_sub_requests(state, outbox);
             }
             self.append_batch(state, outbox);
-            self.shedder.record_queue(state.get_time(), self.queue.front().map(|first| first.received_at));
+        } else if !state.is_bulk_window_full() {
+            return;
         }
+        self.shedder.record_queue(state.get_time(), self.queue.front().map(|first| first.received_at));
     }
 
     fn forward_queued_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
@@ -329,17 +331,22 @@ impl UpdatePipeline {
     }
 
     fn needs_batch(&self, state: &ReplicatedState) -> bool {
-        !self.queue.is_empty()
-            || self.writer_issuer.needs_batch()
-            || state.has_due_claims()
-            || state.has_due_ruling_copies()
+        !self.queue.is_empty() || self.has_due_records(state)
+    }
+
+    /// Whether a batch is needed even without an update.
+    fn has_due_records(&self, state: &ReplicatedState) -> bool {
+        self.writer_issuer.needs_batch() || state.has_due_claims() || state.has_due_ruling_copies()
     }
 
     fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
         let is_throttled = state.get_replicator().has_applicable_entries()
             && (self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT
                 || self.pending.iter().map(|batch| batch.byte_count).sum::<usize>() >= MAX_UNAPPLIED_BYTES);
-        state.get_replicator().get_append_time().filter(|_| self.needs_batch(state) && !is_throttled)
+        let is_ready =
+            self.queue.front().is_some_and(|first| !first.needs_bulk_window() || !state.is_bulk_window_full())
+                || self.has_due_records(state);
+        state.get_replicator().get_append_time().filter(|_| is_ready && !is_throttled)
     }
 
     fn get_retry_time(&self, state: &ReplicatedState) -> Option<Micros> {
@@ -398,11 +405,13 @@ impl UpdatePipeline {
         let max_bytes = if is_busy { MAX_BUSY_BATCH_BYTES } else { MAX_BATCH_BYTES };
         let max_bytes = max_bytes.min(state.get_replicator().get_window_bytes());
         let (proposal_target, mut proposals) = (state.find_proposal_target(), Vec::new());
+        let is_window_full = state.is_bulk_window_full();
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
             while validated.len() < sub_request_count
                 && (update_count == 0 || batch.get_size() < max_bytes)
-                && let Some(sub_request) = self.dequeue_sub_request(|_| true)
+                && let Some(sub_request) =
+                    self.dequeue_sub_request(|first| !is_window_full || !first.needs_bulk_window())
             {
                 if let Some(target) = proposal_target
                     && sub_request.is_spanning_proposal()
@@ -626,7 +635,7 @@ impl UpdatePipeline {
         let now = state.get_time();
         let (timeouts, mut retained) = (self.shedder.get_queue_timeouts(now), Vec::new());
         while let Some(sub_request) = self.dequeue_sub_request(|first| now >= first.received_at + timeouts.bulk) {
-            let is_new = sub_request.is_new() && !sub_request.is_privileged() && !sub_request.is_backdated;
+            let is_new = sub_request.is_sheddable();
             if now >= sub_request.received_at + if is_new { timeouts.urgent } else { REQUEST_TIMEOUT } {
                 self.open.fail_sub_request(state, outbox, &sub_request, &QUEUE_TIMED_OUT);
             } else if is_new {

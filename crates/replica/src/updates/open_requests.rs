@@ -134,9 +134,14 @@ impl SubRequest {
         self.indexes.is_none()
     }
 
-    /// Whether no update of its request has been validated.
-    pub fn is_new(&self) -> bool {
-        self.is_original() || self.is_urgent_remainder
+    /// Whether no update of its request has been validated, and its time in the queue shows overload.
+    pub fn is_sheddable(&self) -> bool {
+        (self.is_original() || self.is_urgent_remainder) && !self.is_privileged() && !self.is_backdated
+    }
+
+    /// Whether it waits while the bulk window is full.
+    pub fn needs_bulk_window(&self) -> bool {
+        self.is_sheddable() && !self.is_urgent_remainder
     }
 
     /// Removes the update at `offset`, which must exceed every offset excluded before. The caller either rejects

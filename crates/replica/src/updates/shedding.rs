@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Queue size | From `BULK_QUEUE_PERCENT` of its limit | At its limit |
 //! | Queue time | After `overload_timeout`, under sustained overload | After `QUEUE_TIMEOUT`, or sooner if they alone overload it |
-//! | Joins | While bulk sections stay queued | While urgent sections do |
+//! | Joins | By their time in the queue, or while the backlog grows | While that of urgent sections grows |
 //! | Log | Gradually, as `Replicator::get_bulk_log_percent` falls | At its limit, by `Refusal::LogFull` |
 //! | A minority's backlog | From 80% of its limit | At its limit, by `Refusal::MinorityBacklog` |
 //! | Memory | By validation, with `MemoryPressure::High` | With `MemoryPressure::Exhausted` |
@@ -25,10 +25,6 @@ const RECOVERY_DURATION: Micros = SECOND;
 /// An update that has waited this long for a batch is shed, even without sustained overload.
 const QUEUE_TIMEOUT: Micros = SECOND;
 const BULK_QUEUE_PERCENT: usize = 75;
-/// While joins are overloaded, a backlog that has lasted this long is drained before more bulk updates are accepted.
-const MAX_BACKLOG_DURATION: Micros = 50 * MILLISECOND;
-/// A backlog that lasts this long nevertheless shows that the overload continues.
-const OVERLOADED_BACKLOG_DURATION: Micros = 90 * MILLISECOND;
 
 /// The updates of a request that are refused, with their error.
 pub(super) enum Shedding {
@@ -64,11 +60,20 @@ impl<const MAX_BURST_DURATION: Micros> OverloadDetector<MAX_BURST_DURATION> {
     }
 }
 
+/// The bulk window keeps the backlog of an origin short. One that grows nevertheless has its cause at other origins.
+fn check_joins(state: &ReplicatedState) -> Option<Shedding> {
+    let replicator = state.get_replicator();
+    replicator.is_region_backlogged().then(|| {
+        // The other replicas have capacity, and the libraries limit only their retries after `OVERLOADED`.
+        let error = if replicator.is_lagging_after_absence() { Refusal::CatchingUp.to_error() } else { BACKLOGGED };
+        if replicator.is_inbox_backlogged() { Shedding::All(error) } else { Shedding::Bulk(error) }
+    })
+}
+
 pub(super) struct LoadShedder {
     queue_overload: OverloadDetector<BURST_DURATION>,
     /// Sees only the urgent updates that have outlasted the bulk ones of their time.
     urgent_overload: OverloadDetector<QUEUE_TIMEOUT>,
-    joins_overloaded_until: Micros,
     /// Each request adds `get_bulk_log_percent`, and one whose bulk updates are accepted takes 100.
     log_credit_percent: usize,
     max_queue_bytes: usize,
@@ -81,7 +86,6 @@ impl LoadShedder {
         LoadShedder {
             queue_overload: OverloadDetector::default(),
             urgent_overload: OverloadDetector::default(),
-            joins_overloaded_until: 0,
             log_credit_percent: 0,
             max_queue_bytes: settings.update_queue_bytes,
             overload_timeout: settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT),
@@ -104,31 +108,7 @@ impl LoadShedder {
         }
         let is_in_reserve =
             queue_bytes > 0 && queue_bytes + request_bytes > self.max_queue_bytes / 100 * BULK_QUEUE_PERCENT;
-        self.check_joins(state)
-            .or(is_in_reserve.then_some(Shedding::Bulk(QUEUE_FULL)))
-            .or_else(|| self.check_log(state))
-    }
-
-    /// It takes a second to tell a growing backlog from a burst, and as long to drain it. From then on, the backlog is
-    /// drained several times a second, so that every second has about the same throughput.
-    fn check_joins(&mut self, state: &ReplicatedState) -> Option<Shedding> {
-        let (now, replicator) = (state.get_time(), state.get_replicator());
-        let is_region_backlogged = replicator.is_region_backlogged();
-        let select_updates =
-            |error| if replicator.is_inbox_backlogged() { Shedding::All(error) } else { Shedding::Bulk(error) };
-        // The other replicas have capacity, and the libraries limit only their retries after `OVERLOADED`.
-        if is_region_backlogged && replicator.is_lagging_after_absence() {
-            return Some(select_updates(Refusal::CatchingUp.to_error()));
-        }
-        let is_limited = now < self.joins_overloaded_until && !replicator.is_replaying();
-        let backlog_duration = if is_limited { state.get_backlog_duration() } else { 0 };
-        if is_region_backlogged || self.is_queue_saturated(now) || backlog_duration >= OVERLOADED_BACKLOG_DURATION {
-            self.joins_overloaded_until = now + RECOVERY_DURATION;
-        }
-        if is_region_backlogged {
-            return Some(select_updates(BACKLOGGED));
-        }
-        (backlog_duration > MAX_BACKLOG_DURATION).then_some(Shedding::Bulk(BACKLOGGED))
+        check_joins(state).or(is_in_reserve.then_some(Shedding::Bulk(QUEUE_FULL))).or_else(|| self.check_log(state))
     }
 
     fn check_log(&mut self, state: &ReplicatedState) -> Option<Shedding> {
@@ -145,7 +125,7 @@ impl LoadShedder {
         is_refused.then_some(Shedding::Bulk(LOG_NEARLY_FULL))
     }
 
-    /// Call after each batch, and whenever the queue is found empty, with the arrival time of the first queued request.
+    /// Call after each batch, and whenever the queue is empty or waits for joins, with the arrival time of the first queued request.
     pub fn record_queue(&mut self, now: Micros, first_received_at: Option<Micros>) {
         self.queue_overload.record_queue(now, first_received_at.is_none());
         let bulk_timeout = self.get_queue_timeouts(now).bulk;

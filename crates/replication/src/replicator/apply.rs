@@ -86,11 +86,6 @@ impl Replicator {
         status.health == Health::Congested && applied_bytes.saturating_sub(status.joined_bytes) > max_bytes as u64
     }
 
-    /// Returns since when applying has had no break.
-    pub fn get_backlog_start(&self) -> Option<Micros> {
-        self.backlogged_since
-    }
-
     /// Whether applying has had no break for long enough to delay answers.
     pub fn is_falling_behind(&self) -> bool {
         self.backlogged_since.is_some_and(|since| self.view.now > since + FALLING_BEHIND_TIMEOUT)
