@@ -19,6 +19,8 @@ const SEALED_EVICTION_WIRE_VERSION: u16 = 5;
 const NUMBER_EVICTION_WIRE_VERSION: u16 = 6;
 /// A smaller store is checkpointed and loaded within a fraction of a second, so it gains nothing from cold files.
 const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
+/// About 25,000 keys a second, for 6% of the engine thread. See `journal/background-pacing.md`.
+const ROUTINE_EVICTION_STEP_INTERVAL: Timestamp = 2_000;
 
 impl ReplicatedState {
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
@@ -27,6 +29,7 @@ impl ReplicatedState {
         let is_default = settings.eviction_threshold_bytes.is_none();
         if is_default {
             self.store.enable_routine_eviction(MIN_ROUTINE_EVICTION_BYTES);
+            self.store.pace_routine_eviction(ROUTINE_EVICTION_STEP_INTERVAL);
         }
         if settings.memory_limit_bytes.is_some() {
             // The default threshold follows the machine's memory, and says nothing of how large a small store will be.

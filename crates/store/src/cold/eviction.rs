@@ -164,7 +164,9 @@ impl Store {
             Phase::Writing(task) => task.is_finished(),
             Phase::Selecting { .. } | Phase::Releasing(_) | Phase::Compacting => true,
         };
-        let is_ready = is_ready && !self.is_waiting_for_scan();
+        let is_ready = is_ready
+            && !self.is_waiting_for_scan()
+            && (self.cold.is_over_threshold() || self.cold.routine.take_step(self.wall_clock));
         self.cold.eviction.phase = match is_ready.then(|| std::mem::take(&mut self.cold.eviction.phase))? {
             Phase::Idle => self.begin_batch(),
             Phase::Writing(task) => self.finish_flush(task.take_result()?),

@@ -23,6 +23,8 @@ const MAX_VALUE_BYTES: usize = 1 << 20;
 /// The eviction of a tally rewrites its record, so above this total it waits until the later events are this fraction.
 const SMALL_TALLY_TOTAL: u32 = 512;
 const TALLY_GROWTH_DIVISOR: i64 = 16;
+/// Steps that an idle engine has not taken stay available for this long.
+const MAX_STEP_DELAY: Timestamp = 20_000;
 
 #[derive(Default)]
 pub struct Routine {
@@ -32,11 +34,22 @@ pub struct Routine {
     period_epochs: VecDeque<Epoch>,
     period_end: Timestamp,
     is_rotation_due: bool,
+    step_interval: Timestamp,
+    next_step_at: Timestamp,
 }
 
 impl Routine {
     pub fn is_rotation_due(&self) -> bool {
         self.is_rotation_due
+    }
+
+    /// Returns whether a rotation may take a step at `now`, and counts that step.
+    pub fn take_step(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.next_step_at;
+        if is_due {
+            self.next_step_at = self.next_step_at.max(now.saturating_sub(MAX_STEP_DELAY)) + self.step_interval;
+        }
+        is_due
     }
 
     pub fn finish_rotation(&mut self) {
@@ -68,6 +81,11 @@ impl Store {
     /// Makes the store evict idle data below its threshold too, while it has `min_memory_bytes` or more.
     pub fn enable_routine_eviction(&mut self, min_memory_bytes: u64) {
         self.cold.routine.min_memory_bytes = Some(min_memory_bytes);
+    }
+
+    /// Limits eviction below the threshold to one step, of about 100 microseconds, in each `step_interval`.
+    pub fn pace_routine_eviction(&mut self, step_interval: Timestamp) {
+        self.cold.routine.step_interval = step_interval;
     }
 
     pub(super) fn advance_routine_period(&mut self) {
