@@ -153,20 +153,30 @@ impl SubRequest {
     /// Returns a new sub-request with the updates at the sorted `offsets`. Adds those that do not fit it to `failures`.
     /// `SubRequestOrder` must count the result, so other modules call `OpenRequests::select_updates`.
     pub(super) fn select_updates(&self, offsets: &[u32], failures: &mut Vec<(u32, CommandError)>) -> SubRequest {
-        let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
-        let mut result = Ok(());
         let mut remaining_offsets = offsets.iter().peekable();
-        for (update, offset) in self
-            .updates
-            .iter()
-            .zip(0..)
-            .filter(|(_, offset)| remaining_offsets.next_if(|&next| next == offset).is_some())
-        {
+        self.filter_updates(|offset, _| remaining_offsets.next_if_eq(&&offset).is_some(), failures)
+    }
+
+    /// Like `select_updates`, for the updates whose offset and key satisfy `is_selected`.
+    fn filter_updates(
+        &self,
+        mut is_selected: impl FnMut(u32, &[u8]) -> bool,
+        failures: &mut Vec<(u32, CommandError)>,
+    ) -> SubRequest {
+        let (mut packer, mut offsets) = (UpdatePacker::default(), Vec::new());
+        let mut result = Ok(());
+        let mut updates = self.updates.iter();
+        // An iterator adapter would keep the decoder from being inlined.
+        for offset in 0.. {
+            let Some(update) = updates.next() else { break };
+            if !is_selected(offset, update.key) {
+                continue;
+            }
             // A selection can be larger than the whole, since it breaks runs of dots. No later update overtakes one that
             // does not fit.
             result = result.and_then(|()| packer.push(&update));
             match result.clone() {
-                Ok(()) => indexes.push(self.get_index(offset)),
+                Ok(()) => offsets.push(offset),
                 Err(error) => failures.push((
                     self.get_index(offset),
                     CommandError::new(ErrorCode::Refused, error.message).with_reason(ReasonCode::RequestBudget),
@@ -176,7 +186,7 @@ impl SubRequest {
         SubRequest {
             updates: packer.finish(),
             tokens: self.tokens.select_tokens(offsets.iter().copied()),
-            indexes: Some(indexes),
+            indexes: Some(offsets.into_iter().map(|offset| self.get_index(offset)).collect()),
             excluded: Vec::new(),
             after: self.after.clone(),
             is_awaiting_finality: false,
@@ -306,7 +316,10 @@ impl OpenRequests {
         if sub_request.is_urgent_remainder {
             return Some(sub_request);
         }
-        let urgent_offsets = state.get_store().list_urgent_offsets(&sub_request.updates);
+        // Under overload this runs for most updates, so it decodes them only once.
+        let (store, mut urgent_offsets, mut failures) = (state.get_store(), Vec::new(), Vec::new());
+        let is_urgent = |offset, key: &[u8]| store.is_key_urgent(key).then(|| urgent_offsets.push(offset)).is_some();
+        let urgent = sub_request.filter_updates(is_urgent, &mut failures);
         let bulk_count = sub_request.count_updates() - urgent_offsets.len() as u32;
         if bulk_count == 0 {
             return Some(SubRequest { is_urgent_remainder: true, ..sub_request });
@@ -315,12 +328,19 @@ impl OpenRequests {
             self.fail_sub_request(state, outbox, &sub_request, error);
             return None;
         }
-        let urgent = self.select_updates(&sub_request, &urgent_offsets);
-        let mut urgent_offsets = urgent_offsets.into_iter().peekable();
-        let bulk_offsets = sub_request.list_offsets().filter(|offset| urgent_offsets.next_if_eq(offset).is_none());
         outbox.count_refusals(error, bulk_count);
-        self.get_request(&sub_request).failures.reserve(bulk_count as usize);
-        self.resolve_sub_request(state, outbox, &sub_request, bulk_offsets.map(|offset| (offset, error.clone())));
+        failures.reserve(bulk_count as usize);
+        // The offsets of a new sub-request are the indexes of its request.
+        let mut start = 0;
+        for end in urgent_offsets.into_iter().chain([sub_request.count_updates()]) {
+            failures.extend((start..end).map(|index| (index, error.clone())));
+            start = end + 1;
+        }
+        let request = self.get_request(&sub_request);
+        failures.append(&mut request.failures);
+        request.failures = failures;
+        request.order.add_running_sub_request();
+        self.resolve_sub_request(state, outbox, &sub_request, []);
         Some(SubRequest { is_urgent_remainder: true, ..urgent })
     }
 

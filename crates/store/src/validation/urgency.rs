@@ -1,6 +1,6 @@
 //! Which keyspaces are urgent, and which ones a request accesses.
 
-use latchdb_command::{PackedUpdates, Query};
+use latchdb_command::Query;
 
 use crate::Store;
 use crate::keyspace::{Keyspace, Keyspaces};
@@ -15,11 +15,9 @@ impl Keyspace {
 }
 
 impl Store {
-    /// Returns the offsets of those of `updates` whose keyspace is urgent.
-    pub fn list_urgent_offsets(&self, updates: &PackedUpdates) -> Vec<u32> {
-        let is_urgent = |key| self.keyspaces.split_key(key, true).is_some_and(|(keyspace, _)| keyspace.is_urgent());
-        let urgent = updates.iter().zip(0..).filter(|(update, _)| is_urgent(update.key));
-        urgent.map(|(_, offset)| offset).collect()
+    #[inline(always)]
+    pub fn is_key_urgent(&self, key: &[u8]) -> bool {
+        self.keyspaces.split_key(key, true).is_some_and(|(keyspace, _)| keyspace.is_urgent())
     }
 
     /// Whether `query` reads a keyspace whose index, as a batch has it, satisfies `is_selected`.
