@@ -244,6 +244,8 @@ impl Checkpointer {
             || self.log_growth >= self.checkpoint_log_bytes.max(LOG_GROWTH_FACTOR * self.checkpointed_bytes);
         if is_due && state.can_take_snapshot() {
             self.begin_checkpoint(state, outbox, deltas);
+        } else if is_due {
+            state.drain_short_bulk_queue();
         }
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use latchdb_command::{
     Answer, CommandError, Frontier, PackedQueries, RegionId, RegionSet, ReplicaId, SessionToken, StreamId, Timestamp,
 };
-use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_replication::{Micros, SECOND};
 use latchdb_store::{Sections, UpdateBatch};
 use latchdb_stream::{Batch, Entry};
 
@@ -31,8 +31,7 @@ const APPLY_BYTES_PER_TURN: usize = 32 << 10;
 const BULK_SHARE_DIVISOR: usize = 4;
 /// No checkpoint starts while sections are queued, so they may be queued without a break for only this long.
 const DEFERRAL_TIMEOUT: Micros = 30 * SECOND;
-/// An overloaded replica always has a short queue. It joins that in one turn at this interval, so that snapshots can start.
-const SHORT_QUEUE_TIMEOUT: Micros = 200 * MILLISECOND;
+/// About 10 ms of joins, by which a checkpoint may delay urgent sections.
 const MAX_SHORT_QUEUE_BYTES: usize = 512 << 10;
 /// An origin appends at most this many bytes of bulk sections ahead of one that it has queued. Its rate thus falls as its
 /// joins get late, and the excess waits in the update queue, where it can still be refused. See `journal/bulk-window.md`.
@@ -56,6 +55,8 @@ pub(super) struct DeferralState {
     /// Set when the queue is full or too old. No entry is applied until it is empty, and then whole batches, until the
     /// replica has caught up. It lags like one without a queue, so a state delta can replace its backlog.
     is_suspended: bool,
+    /// Like `is_suspended`, but only until the timers find the queue empty.
+    is_draining: bool,
     /// See `Replica::pause_bulk_joins`.
     is_paused: bool,
     replay: Option<ReplayPeriod>,
@@ -90,15 +91,17 @@ impl ReplicatedState {
     pub fn join_queued_bulk(&mut self, regions: RegionSet) -> bool {
         let is_queued = self.bulk.has_any_region(regions);
         if is_queued {
-            self.join_bulk_sections(Selection::All, APPLY_BYTES_PER_TURN);
+            let mut joins = Vec::new();
+            self.take_bulk_sections(Selection::All, APPLY_BYTES_PER_TURN, &mut joins);
+            self.join_sections(&joins);
         }
         is_queued
     }
 
-    fn join_bulk_sections(&mut self, selection: Selection, max_bytes: usize) {
-        let mut joins = Vec::new();
-        self.take_bulk_sections(selection, max_bytes, &mut joins);
-        self.join_sections(&joins);
+    /// Empties the queue within the next turns if it is short, as that of an overloaded origin stays indefinitely.
+    pub fn drain_short_bulk_queue(&mut self) {
+        self.deferral.is_draining |=
+            self.has_joinable_sections() && self.bulk.get_byte_count() <= MAX_SHORT_QUEUE_BYTES;
     }
 
     fn take_bulk_sections(&mut self, selection: Selection, max_bytes: usize, joins: &mut Vec<Join>) {
@@ -127,15 +130,17 @@ impl ReplicatedState {
     fn apply_urgent_sections(&mut self, max_bytes: usize) -> Vec<Join> {
         self.deferral.is_suspended |= self.replicator.is_bulk_backlog_full()
             || !self.bulk.is_empty() && self.now > self.deferral.empty_at + DEFERRAL_TIMEOUT;
-        let max_bytes = if self.deferral.is_suspended && !self.bulk.is_empty() { 0 } else { max_bytes };
-        let may_defer = self.replicator.is_caught_up() && !self.deferral.is_suspended;
+        let is_suspended = self.deferral.is_suspended || self.deferral.is_draining;
+        let max_bytes = if is_suspended && !self.bulk.is_empty() { 0 } else { max_bytes };
+        let may_defer = self.replicator.is_caught_up() && !is_suspended;
         let mut joins: Vec<Join> = Vec::new();
         self.replicator.apply_entries(max_bytes, |region, entry| match entry {
             Entry::Batch(batch) => {
                 let bulk_bytes = Sections::split_payload(&batch.payload).bulk.len();
                 if bulk_bytes == 0 || !may_defer || batch.stream.get_origin() == self.id {
                     joins.push((region, batch, |payload| payload));
-                    return 0;
+                    // Otherwise each own batch would end the turn, and the urgent sections of other streams would pile up.
+                    return if may_defer { bulk_bytes } else { 0 };
                 }
                 self.bulk.push_batch(region, batch.clone(), !self.deferral.is_paused);
                 joins.push((region, batch, |payload| Sections::split_payload(payload).urgent));
@@ -152,14 +157,8 @@ impl ReplicatedState {
     /// Call it with the timers, which start the snapshots that are due.
     pub fn update_deferral(&mut self) {
         self.update_replay_period();
-        if self.now > self.deferral.empty_at + SHORT_QUEUE_TIMEOUT
-            && self.bulk.get_byte_count() <= MAX_SHORT_QUEUE_BYTES
-            && self.has_joinable_sections()
-        {
-            self.join_bulk_sections(self.select_joinable_sections(), MAX_SHORT_QUEUE_BYTES);
-        }
         if self.bulk.is_empty() {
-            self.deferral.empty_at = self.now;
+            (self.deferral.empty_at, self.deferral.is_draining) = (self.now, false);
             self.deferral.is_suspended &= self.replicator.is_falling_behind();
         }
     }
@@ -206,7 +205,7 @@ impl ReplicatedState {
 
     /// The transfer of a replay delays urgent sections, and costs about as much CPU as its joins. So it goes first.
     fn select_joinable_sections(&self) -> Selection {
-        if self.deferral.is_suspended {
+        if self.deferral.is_suspended || self.deferral.is_draining {
             Selection::All
         } else if self.deferral.is_paused {
             Selection::None

@@ -104,8 +104,8 @@ impl Replicator {
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
-    /// joins the urgent sections into its state before it reads the table again. `visit` returns the size of the bulk
-    /// section if it defers that, which does not count toward `max_bytes`.
+    /// joins the urgent sections into its state before it reads the table again. `visit` returns the size of a bulk
+    /// section that does not count toward `max_bytes`.
     pub fn apply_entries(&mut self, max_bytes: usize, mut visit: impl FnMut(RegionId, Entry) -> usize) {
         self.serve_deferred_fetches();
         let mut byte_count = 0;
