@@ -188,6 +188,11 @@ impl Replica {
             || replicator.is_backlogged() && !replicator.is_region_backlogged()
     }
 
+    /// Lets checkpoints time their steps with a monotonic clock. Without one, all steps count as equally long.
+    pub fn set_step_clock(&mut self, read_clock: impl Fn() -> Micros + Send + 'static) {
+        self.checkpointer.read_step_clock = Some(Box::new(read_clock));
+    }
+
     /// Reports whether a client listener refuses connections, which makes other replicas preferable.
     pub fn set_connection_limit_reached(&mut self, is_reached: bool) {
         self.is_at_connection_limit = is_reached;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{EncodedChange, check_encoded_changes};
 use crate::monitoring::alarms::Alarms;
 use crate::outbox::Outbox;
-use crate::persistence::checkpoint_pacer::{CheckpointPacer, Demand};
+use crate::persistence::checkpoint_pacer::{CheckpointPacer, Demand, NOMINAL_STEP_DURATION};
 use crate::persistence::disk::CheckpointAction;
 use crate::persistence::startup::build_mismatch_error;
 use crate::settings::Settings;
@@ -134,6 +134,8 @@ pub(crate) struct Checkpointer {
     checkpoint_interval_ms: u64,
     checkpoint_log_bytes: u64,
     random: ChaCha8Rng,
+    /// See `Replica::set_step_clock`.
+    pub read_step_clock: Option<Box<dyn Fn() -> Micros + Send>>,
 }
 
 impl Checkpointer {
@@ -159,6 +161,7 @@ impl Checkpointer {
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
             checkpoint_log_bytes: settings.checkpoint_log_bytes,
             random,
+            read_step_clock: None,
         }
     }
 
@@ -311,8 +314,10 @@ impl Checkpointer {
         };
         let has_backlog = state.get_replicator().has_applicable_entries();
         let demand = Demand { is_awaited: self.is_awaited, log_fill_percent: self.log_fill_percent, has_backlog };
-        for _ in 0..running.pacer.take_due_steps(state.get_time(), demand) {
-            let Some(scan) = running.find_runnable_scan() else { return };
+        let (mut pacer, read_clock) = (running.pacer, self.read_step_clock.as_ref());
+        pacer.run_due_steps(state.get_time(), demand, || {
+            let (scan, start) =
+                (running.find_runnable_scan()?, read_clock.map(|read_clock| (read_clock, read_clock())));
             match state.poll_snapshot(scan) {
                 SnapshotStep::InProgress => {}
                 SnapshotStep::Chunk(chunk) => {
@@ -324,7 +329,9 @@ impl Checkpointer {
                     running.issue_command(outbox, CheckpointAction::Finish);
                 }
             }
-        }
+            Some(start.map_or(NOMINAL_STEP_DURATION, |(read_clock, start_time)| read_clock() - start_time))
+        });
+        running.pacer = pacer;
     }
 
     pub fn handle_completion(

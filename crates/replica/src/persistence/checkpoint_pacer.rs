@@ -1,16 +1,19 @@
-//! Divides the engine thread between the scan of a checkpoint and the updates. See `journal/endurance.md`.
+//! Divides the engine thread between the scan of a checkpoint and the updates. See `journal/background-pacing.md`.
 
 use latchdb_replication::{MILLISECOND, Micros};
 
-/// Holds a scan to between a tenth and a quarter of the engine thread.
+/// Holds a scan to a fifth of the engine thread, if its steps take `NOMINAL_STEP_DURATION`.
 pub(crate) const STEP_INTERVAL: Micros = 900;
+pub(crate) const NOMINAL_STEP_DURATION: Micros = 180;
+/// A longer step was interrupted, and counts as this long.
+const MAX_STEP_DURATION: Micros = 4 * NOMINAL_STEP_DURATION;
 /// Between these values of `Demand::log_fill_percent`, the interval falls from `STEP_INTERVAL` to `MIN_STEP_INTERVAL`.
-const ACCELERATION_START_PERCENT: u64 = 60;
-const ACCELERATION_END_PERCENT: u64 = 80;
+const ACCELERATION_START_PERCENT: u64 = 70;
+const ACCELERATION_END_PERCENT: u64 = 90;
 const MIN_STEP_INTERVAL: Micros = 300;
 /// While received batches wait, a checkpoint that nothing awaits takes only enough steps to finish at all.
 const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
-/// A saturated engine runs few and long turns, so one turn takes up to this many overdue steps.
+/// A saturated engine runs few and long turns, so one turn takes up to this many overdue nominal steps.
 const MAX_STEPS_PER_TURN: u64 = 8;
 
 /// What competes for the engine thread in one turn.
@@ -24,21 +27,36 @@ pub(crate) struct Demand {
     pub has_backlog: bool,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct CheckpointPacer {
     next_step_at: Micros,
+    /// How much longer than their budgets the steps of the earlier turns have taken.
+    excess_duration: Micros,
 }
 
 impl CheckpointPacer {
     pub fn new(now: Micros) -> CheckpointPacer {
-        CheckpointPacer { next_step_at: now }
+        CheckpointPacer { next_step_at: now, excess_duration: 0 }
     }
 
     pub fn get_deadline(&self) -> Micros {
         self.next_step_at
     }
 
-    /// Returns the number of steps that the scan takes in the turn at `now`.
-    pub fn take_due_steps(&mut self, now: Micros, demand: Demand) -> u64 {
+    /// Spends the budget of the turn at `now` on calls of `run_step`, which returns its duration, or `None` if it has no work.
+    pub fn run_due_steps(&mut self, now: Micros, demand: Demand, mut run_step: impl FnMut() -> Option<Micros>) {
+        let budget = self.take_due_steps(now, demand) * NOMINAL_STEP_DURATION;
+        let mut duration = self.excess_duration;
+        while duration < budget
+            && let Some(step_duration) = run_step()
+        {
+            duration += step_duration.clamp(1, MAX_STEP_DURATION);
+        }
+        self.excess_duration = duration.saturating_sub(budget);
+    }
+
+    /// Returns the number of nominal steps that are due in the turn at `now`.
+    fn take_due_steps(&mut self, now: Micros, demand: Demand) -> u64 {
         let Some(delay) = now.checked_sub(self.next_step_at) else { return 0 };
         let excess_percent =
             demand.log_fill_percent.min(ACCELERATION_END_PERCENT).saturating_sub(ACCELERATION_START_PERCENT);
@@ -84,10 +102,24 @@ mod tests {
 
     #[test]
     fn rate_triples_as_the_log_fills() {
-        let step_counts = [60, 70, 200].map(|log_fill_percent| {
+        let step_counts = [70, 80, 200].map(|log_fill_percent| {
             count_steps(1_000, Demand { log_fill_percent, has_backlog: false, is_awaited: true })
         });
         assert_eq!(step_counts, [1_000, 1_500, 3_000]);
+    }
+
+    #[test]
+    fn share_of_the_engine_does_not_depend_on_the_duration_of_a_step() {
+        for step_duration in [20, 180, 600] {
+            let (mut pacer, mut total_duration) = (CheckpointPacer::new(1), 0);
+            for now in (0..=900 * MILLISECOND).step_by(1_000) {
+                pacer.run_due_steps(now, Demand { is_awaited: true, ..SATURATED }, || {
+                    total_duration += step_duration;
+                    Some(step_duration)
+                });
+            }
+            assert_eq!(total_duration, 180 * MILLISECOND, "step_duration {step_duration}");
+        }
     }
 
     #[test]

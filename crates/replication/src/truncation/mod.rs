@@ -136,7 +136,7 @@ impl Truncator {
             || !forgetter.get_local_streams().is_empty()
             || held.has_truncatable_records(&view.table, &view.table.expand_frontier(checkpoint, held.list_streams()))
         {
-            let is_urgent = is_log_nearly_full(view, held);
+            let is_urgent = is_rotation_too_slow(view, held);
             outbox.multicast_message(members, Message::QueryCheckpoint { round: self.poll.get_round_id(), is_urgent });
         }
     }
@@ -149,10 +149,10 @@ pub(crate) fn compute_log_fill_percent(view: &ClusterView, held: &HeldStreams) -
     sizes.max().unwrap_or(0) as u64 * 100 / (view.settings.log_limit_bytes as u64 / 3).max(1)
 }
 
-/// The rotation is then too slow, or a member cannot checkpoint, so all members are asked at once.
-fn is_log_nearly_full(view: &ClusterView, held: &HeldStreams) -> bool {
+/// All members are then asked at once. That also happens if the oldest one cannot checkpoint.
+fn is_rotation_too_slow(view: &ClusterView, held: &HeldStreams) -> bool {
     let limit_bytes = view.settings.log_limit_bytes;
-    held.get_byte_count(|origin| origin == view.replica) > limit_bytes / 4
+    held.get_byte_count(|origin| origin == view.replica) > limit_bytes / 300 * OVERDUE_PERCENT as usize
         || held.get_byte_count(|_| true) > limit_bytes / 4 * 3
 }
 

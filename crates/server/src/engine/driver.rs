@@ -88,6 +88,8 @@ pub(crate) fn start_engine(
         permit,
         wake_time: 0,
     };
+    let start = Instant::now();
+    driver.replica.set_step_clock(move || start.elapsed().as_micros() as Micros);
     driver.dispatch_outputs();
     handle.router.get_or_init(|| driver.replica.get_frame_router());
     assert!(handle.driver.set(Mutex::new(driver)).is_ok(), "the engine is started once");
