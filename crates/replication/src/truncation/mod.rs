@@ -152,7 +152,9 @@ pub(crate) fn compute_log_fill_percent(view: &ClusterView, held: &HeldStreams) -
 /// All members are then asked at once. That also happens if the oldest one cannot checkpoint.
 fn is_rotation_too_slow(view: &ClusterView, held: &HeldStreams) -> bool {
     let limit_bytes = view.settings.log_limit_bytes;
-    held.get_byte_count(|origin| origin == view.replica) > limit_bytes / 300 * OVERDUE_PERCENT as usize
+    // Each origin of a region of three logs a third of its updates, and a majority is nearly all members anyway.
+    let max_percent = if view.membership.get_region_members(view.region).len() <= 3 { OVERDUE_PERCENT } else { 75 };
+    held.get_byte_count(|origin| origin == view.replica) > limit_bytes / 300 * max_percent as usize
         || held.get_byte_count(|_| true) > limit_bytes / 4 * 3
 }
 
