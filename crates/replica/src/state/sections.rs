@@ -27,6 +27,8 @@ use super::bulk_queue::Selection;
 
 /// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
 const APPLY_BYTES_PER_TURN: usize = 32 << 10;
+/// A larger bulk section of an own batch, which only a large request causes, ends its turn.
+const MAX_UNCOUNTED_BULK_BYTES: usize = 256 << 10;
 /// Urgent sections leave this fraction of a turn to bulk ones, which therefore never starve.
 const BULK_SHARE_DIVISOR: usize = 4;
 /// No checkpoint starts while sections are queued, so they may be queued without a break for only this long.
@@ -140,7 +142,7 @@ impl ReplicatedState {
                 if bulk_bytes == 0 || !may_defer || batch.stream.get_origin() == self.id {
                     joins.push((region, batch, |payload| payload));
                     // Otherwise each own batch would end the turn, and the urgent sections of other streams would pile up.
-                    return if may_defer { bulk_bytes } else { 0 };
+                    return if may_defer && bulk_bytes <= MAX_UNCOUNTED_BULK_BYTES { bulk_bytes } else { 0 };
                 }
                 self.bulk.push_batch(region, batch.clone(), !self.deferral.is_paused);
                 joins.push((region, batch, |payload| Sections::split_payload(payload).urgent));
