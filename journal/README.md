@@ -486,6 +486,8 @@ A file in this directory records one design decision: the problem, each option w
 - [Overload](overload.md)
 - [Reason codes](reason-codes.md)
 - [Statistics are shed first](shedding.md)
+- [A window on bulk updates](bulk-window.md): An origin appends statistics no faster than it joins those of others.
+- [Pacing eviction and checkpoints](background-pacing.md): Each gets a fixed share of the engine.
 
 <details><summary>Bugs</summary>
 
