@@ -28,7 +28,7 @@ from model import (
 )
 from outages import Outages
 from recorder import Recorder, Session, get_error_code
-from schema_commands import run_schema_command
+from schema_commands import send_to_all_shards
 from shards import ShardMap
 from workload import Workload, build_state_queries
 
@@ -460,10 +460,7 @@ class Run:
         """Repeats `request` at random replicas until it succeeds, or if `is_abandonable`, until it gets ERR."""
         while True:
             replica = self.workload.select_replica()
-            if self.cluster.shard_map.shard_count > 1:
-                reply = await run_schema_command(self.cluster, replica, request)
-            else:
-                reply = await self.recorder.send_admin_request(replica, request)
+            reply = await send_to_all_shards(self.recorder, replica, request)
             self.recorder.record_event("admin", replica=replica.name, request=request, reply=reply)
             if "error" not in reply or (is_abandonable and reply["error"] == "ERR"):
                 return "error" not in reply
