@@ -38,6 +38,15 @@ replica. It is now a list of periods for each peer.
 At 5,000 updates/s those 12 cores are saturated. Lengthening a learner's timer and gossip intervals with the overload took the sealed p99 from
 2.0 and 8.4 s to 1.2 s. No update was refused in any of the three runs.
 
+## 1,000 replicas
+
+Five regions of 200 do not start on one machine with 32 cores, which are busy throughout. Without the longer intervals under overload, `cluster start` had not
+returned after 330 s. With them, it spawned all processes in 3 minutes, and gave up a minute later, when a learner still had no origin.
+The machine then had 30 GB in use, and 231,000 TCP sockets. No load has run on them.
+
+One of 2,000 schedules of that build sealed after 10.4 s instead of 10, after a split in regions of 14 and 15. Its cause is unknown. None of 3,600 was slow before
+the last change.
+
 ## Options and wrong guesses
 
 - **Extending the leases of unprobed members** bounds the probes too, but delays the detection of a minority. A learner instead probes just before a lease ends.
