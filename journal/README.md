@@ -538,6 +538,7 @@ A file in this directory records one design decision: the problem, each option w
 - [local_cluster_is_restored_from_s3](bugs/local_cluster_is_restored_from_s3.md)
 - [spanning_backup_is_restored](bugs/spanning_backup_is_restored.md)
 - [late_key_splits_move](bugs/late_key_splits_move.md)
+- [interrupted_move_blocks_other_move](bugs/interrupted_move_blocks_other_move.md)
 - [backup_precedes_lossy_close](bugs/backup_precedes_lossy_close.md)
 
 </details>

@@ -61,3 +61,18 @@ index, and divides each interval's updates among the shards. A replica gets as m
 
 The guess for the CRC was 50 ns, and it took 80, all on the thread that paces a lane. One thread can model 12 million updates a second, so the model
 now has one for every 6 million.
+
+## Measurements
+
+These are single runs. `measure_shards.py` had idle cores, one for each replica, a million keys for each shard, trials of 5 s, and a resolution of 10%.
+
+| Million updates a second | 1 shard | 2 shards | Ratio |
+|---|---|---|---|
+| The default mix | 2.48 | 3.55 | 1.43 |
+| Without the leaderboard, which is one key | 2.32 | 4.26 | 1.84 |
+
+The generator took about 0.9 cores for each million updates a second, with its final audit, and no function had over 7% of that. Its eight cores on a
+32-core machine may therefore limit four shards with two cores a replica.
+
+On shared cores, two shards with 6 million keys took 1.2 s to back up, 6.8 s to export, and 7.7 s to restore as four shards of three replicas. A backup of
+212 keys took 0.08 s. An import of a million rows into four shards took 4.2 s.

@@ -52,6 +52,10 @@ pub fn change_schema(
         }
         if needs_arbiter && pending.first() == Some(&ARBITER_INDEX) {
             let first = shards.run_on_shards([pending.remove(0)], change_shard);
+            // A concurrent `cancel-move` may have reached the other shards before they were prepared.
+            if let AdminRequest::MoveKeyspace { source, .. } = request {
+                cancel_rejected_move(shards, source, &first.errors);
+            }
             results.values = first.require_success().context("the request was sent to no other shard")?;
         }
     }
@@ -69,9 +73,7 @@ fn prepare_move(shards: &Shards<'_>, source: &str, request: &AdminRequest) -> an
         shards.list_selected().into_iter().partition(|&index| index == ARBITER_INDEX);
     for indexes in [arbiter, others] {
         let results = shards.run_on_shards(indexes, |_, connection| Ok(connection.retry_request(request)?));
-        let cancellation = AdminRequest::CancelMove { source: source.to_owned() };
-        let is_cancelled = results.errors.iter().any(|(_, error)| is_rejection(error))
-            && change_schema(shards, shards.list_selected(), &cancellation, |_| {}).is_ok();
+        let is_cancelled = cancel_rejected_move(shards, source, &results.errors);
         results.require_success().with_context(|| match is_cancelled {
             true => format!("the move is cancelled, and keyspace {source:?} accepts updates again"),
             false => format!(
@@ -80,6 +82,13 @@ fn prepare_move(shards: &Shards<'_>, source: &str, request: &AdminRequest) -> an
         })?;
     }
     Ok(())
+}
+
+/// Cancels the move of `source` on every shard if one of `errors` is a rejection. Returns whether it is cancelled.
+fn cancel_rejected_move(shards: &Shards<'_>, source: &str, errors: &[(usize, anyhow::Error)]) -> bool {
+    let request = AdminRequest::CancelMove { source: source.to_owned() };
+    errors.iter().any(|(_, error)| is_rejection(error))
+        && change_schema(shards, shards.list_selected(), &request, |_| {}).is_ok()
 }
 
 /// Whether a shard has answered with an error that a repetition would get too.

@@ -105,6 +105,10 @@ impl CatalogOperation {
             }
             return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its move"));
         }
+        // Moves run one at a time, and a prepared one can wait indefinitely.
+        if let Some((other, _)) = store.find_unfinished_move().filter(|_| state.get_catalog().is_sharded()) {
+            return reject(format!("the move of keyspace {:?} is unfinished: repeat or cancel it first", other.name));
+        }
         super::check_schema_changes(state, &changes)?;
         let mut planned = schema.clone();
         changes.iter().try_for_each(|change| planned.apply_change(change)).map_err(convert_schema_error)?;
