@@ -19,6 +19,10 @@ pub(super) fn write_cluster_report(writer: &mut ReplyWriter<'_>, directory: &Sha
     let shards = directory.assignment.map.get_shards().iter().enumerate().map(|(index, &definition)| {
         let mut nodes = directory.list_targets(index);
         nodes.truncate(nodes.partition_point(|node| node.1 == Health::Ready).max(1));
+        if nodes.is_empty() && report == ClusterReport::Slots {
+            // The shard has no member in this region. This replica refuses its keys with `shard_unavailable`.
+            nodes.push((directory.local.clone(), Health::Unreachable));
+        }
         ShardNodes { definition, nodes }
     });
     let shards = Vec::from_iter(shards.filter(|shard| !shard.nodes.is_empty()));
