@@ -637,6 +637,7 @@ A file in this directory records one design decision: the problem, each option w
 - [ready_metric_ignores_refusals](bugs/ready_metric_ignores_refusals.md)
 - [replaced_authority_issues_invalid_certificates](bugs/replaced_authority_issues_invalid_certificates.md)
 - [sealed_keyspace_keeps_ready_metric_at_zero](bugs/sealed_keyspace_keeps_ready_metric_at_zero.md)
+- [stock_client_starts_without_lost_shard](bugs/stock_client_starts_without_lost_shard.md)
 
 </details>
 
