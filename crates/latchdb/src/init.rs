@@ -36,15 +36,21 @@ pub struct DeploymentArguments {
     shards: Option<NonZeroUsize>,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let schema = read_schema_file(&arguments.schema)?;
-    create_deployment(&arguments.deployment, InitOptions { schema, ..InitOptions::default() })
+impl DeploymentArguments {
+    pub fn load_topology(&self) -> anyhow::Result<Topology> {
+        Ok(Topology::load(&InputFile::open(&self.topology)?.path)?)
+    }
 }
 
-/// `content` gives the schema or the backup.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let schema = read_schema_file(&arguments.schema)?;
+    let topology = arguments.deployment.load_topology()?;
+    create_deployment(&arguments.deployment, InitOptions { topology, schema, ..InitOptions::default() })
+}
+
+/// `content` gives the topology, and the schema or the backup.
 pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) -> anyhow::Result<ExitCode> {
     let options = InitOptions {
-        topology: Topology::load(&InputFile::open(&arguments.topology)?.path)?,
         is_secure: !arguments.insecure,
         shard_count: arguments.shards.map_or(0, NonZeroUsize::get),
         ..content

@@ -26,6 +26,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    // Its errors must not wait for the download of a backup.
+    let topology = arguments.deployment.load_topology()?;
     let input = InputFile::open_backup(&arguments.backup_file)?;
     let fallback = arguments.fallback_backup.as_deref().map(InputFile::open_backup).transpose()?;
     let mut backup = Backup::open(&input.path)?;
@@ -46,8 +48,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             header.create_store()?.get_schema().format_toml(),
         ));
     }
-    let exit_code =
-        create_deployment(&arguments.deployment, InitOptions { backup: Some(backup), ..InitOptions::default() })?;
+    let exit_code = create_deployment(
+        &arguments.deployment,
+        InitOptions { topology, backup: Some(backup), ..InitOptions::default() },
+    )?;
     if let Err(error) = require_equal_schemas(&schemas) {
         eprintln!("warning: {error:#}");
     }
