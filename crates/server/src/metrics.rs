@@ -160,16 +160,10 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
     let build = Family::<_, Gauge>::default();
     build.get_or_create(&[("release", status.release.clone())]).set(1);
     registry.register("build_info", "1, with the version of the executable", build);
-    if let Some(assignment) = &status.shard {
-        let shard = Family::<_, Gauge>::default();
-        shard
-            .get_or_create(&[
-                ("index", assignment.index as u64),
-                ("shard_count", assignment.map.get_shard_count() as u64),
-            ])
-            .set(1);
-        registry.register("shard_info", "1, with the shard of the replica", shard);
-    }
+    let (index, shard_count) = status.shard.as_ref().map_or((0, 1), |shard| (shard.index, shard.map.get_shard_count()));
+    let shard = Family::<_, Gauge>::default();
+    shard.get_or_create(&[("index", index as u64), ("shard_count", shard_count as u64)]).set(1);
+    registry.register("shard_info", "1, with the shard of the replica", shard);
     let lags = [
         (
             "seal_lag_seconds",
