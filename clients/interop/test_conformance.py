@@ -178,7 +178,7 @@ def test_every_http_path_replies_as_documented(token_name: str | None) -> None:
         "/v1/queries": {"queries": [{"command": "progress", "key": "wins:ada"}], "after": "new"},
         "/v1/feeds/{trigger}/{group}": None,
     }
-    with start_suite_cluster([]) as cluster:
+    with start_suite_cluster({"cluster_arguments": []}) as cluster:
         for path, body in bodies.items():
             # A replica may close a connection whose request it has refused without reading the body.
             driver = HttpDriver(build_endpoint(cluster, "eu-1", token_name), None)
