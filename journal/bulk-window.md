@@ -38,6 +38,9 @@ With the window, a burst of 14 million updates/s for 15 s had a median of 2.6 mi
 
 ## Still open
 
+- A store aged for 12 minutes at 8 GiB acknowledged everything only after 1.6 million refused attempts. Its threshold p99 was 96 ms against 14 ms when new, and it wrote 47 MB/s.
+  At 4 GiB and 18 minutes, an earlier build refused 2.5%. Each is one run on a busy machine, with the patch below.
+- Aging with `--retry` left 59 to 69 wins and results unacknowledged in each of three runs. The cause is unknown.
 - One slow replica of three still limits statistics. `experiments/shed-nothing-for-one-slow-replica.patch` ends that. With it, the peers of a throttled replica refused nothing, and
   that replica took 110 MiB more memory. But its simulator test, in which the replica stays slow, fails once it requires readiness and equal digests 10 s after the load.
 - Shedding because most of the region is backlogged changed nothing in the scenario above. The patch deletes that rule too.

@@ -21,6 +21,23 @@ updates, of queries, of imports and of keys in several shards, and the map's par
 At first, all three monitors moved on from a failed replica and never returned. With more than three replicas of a shard in a region, a rolling
 restart would have left some without clients. One monitor now stays with the preferred replica.
 
+## Capacity
+
+`benchmarks/measure_shards.py --repeats 1 --duration-s 6 --resolution-percent 12 --keys-per-shard 2000000` ran three times at `04191a3d`, on an idle
+machine with 32 cores. Each replica had two cores, and the generator eight. These trials are shorter and smaller than the script's defaults.
+
+| Million updates/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 1 shard | 4.57 | 4.20 | 4.57 |
+| 4 shards | 10.14 | 7.88 | 9.32 |
+| Ratio, against a target of 3.5 | 2.22 | 1.88 | 2.04 |
+
+**The generator limited four shards.** They acknowledged all of 12 million updates/s in each run, but the generator's own delay had a p99 of 0.5 to 0.9 s,
+which was nearly the whole latency. So the capacity of four shards is unknown. The leaderboard is one key, and will load one shard more than the others.
+
+An idle replica of a debug build took 2.08, 2.36 and 2.60% of a core with one shard, and 2.62, 2.85 and 2.64% with 16, on a busy machine.
+The cost of the key check is not measured.
+
 ## Online splitting, not built
 
 A split is a move of some slots to a new cluster, and can reuse the steps of `schema move`:

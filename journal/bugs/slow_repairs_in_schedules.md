@@ -30,3 +30,6 @@ Seeds 60012276, 60017261 and 60019020 at `d7b751b4` took 10.4 to 10.8 s. Each ha
 
 The pauses match the backoff of 1.5 to 3 s after a conflict, and the checkpoints that those changes await. Two remedies were considered, and neither was tried. A shorter
 backoff risks repeated conflicts between distant proposers. A barrier could outlive a change of the voters, but the replay of a loss relies on each barrier belonging to one catalog version.
+
+At `7b63084f`, 16,989 schedules from seed 70000000 had no safety failure, one hang (70012020), and three slow ones: 70003399 and 70010614 took 14.4 s after a split,
+and 70009358 took 11 s for its schema changes.
