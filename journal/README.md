@@ -693,6 +693,7 @@ A file in this directory records one design decision: the problem, each option w
 - [relaxed_tests](bugs/relaxed_tests.md)
 - [resend_check_excused_a_forward](bugs/resend_check_excused_a_forward.md)
 - [schedules_omit_operations](bugs/schedules_omit_operations.md)
+- [simulator_rejects_second_loss_record](bugs/simulator_rejects_second_loss_record.md)
 - [simulator_stops_checking_after_loss](bugs/simulator_stops_checking_after_loss.md)
 - [slow_repairs_in_schedules](bugs/slow_repairs_in_schedules.md)
 - [tests_need_manual_setup](bugs/tests_need_manual_setup.md)

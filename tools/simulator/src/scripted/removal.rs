@@ -9,6 +9,7 @@ use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::list_links;
+use crate::simulation::removal::are_losses_of_unchecked_witnesses;
 use crate::time::{MILLISECOND, SECOND};
 
 const MAJORITY: [usize; 4] = [1, 2, 3, 5];
@@ -178,6 +179,47 @@ fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
         script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
         assert_eq!(script.get_status(2).key_count, 0);
         script.wait_until(|script| count_loss_alarms(script) == 5);
+    });
+}
+
+/// The loss records of seed 70012020 at `7b63084f`.
+#[test]
+fn loss_between_the_checks_of_a_removal_is_accepted_if_two_members_record_it() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let incarnations =
+            [0, 4].map(|node| script.cluster.get_replica(node).unwrap().get_replicator().get_incarnation());
+        stop_nodes(script, &[0]);
+        script.run_for(5 * SECOND);
+        script.cut(&[2], &[1]);
+        script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() });
+        script.run_for(SECOND / 5);
+        script.cut(&[2], &[4]);
+        script.heal(&[2], &[1]);
+        script.run_for(5 * SECOND);
+        stop_nodes(script, &[4]);
+        wipe_disk(script, 4);
+        script.heal(&[2], &[4]);
+        start_nodes(script, &[4]);
+        script.wait_until(|script| count_loss_alarms(script) == 5);
+        script.run_for(SECOND);
+
+        let table = script.cluster.get_replica(2).unwrap().get_replicator().get_table();
+        let mut losses = Vec::from_iter(table.list_lossy_closes().map(|close| close.descriptor));
+        assert_eq!(losses.len(), 1, "{losses:?}");
+        // A second record is closed only if two proposals race, so the test builds it.
+        losses.push(losses[0]);
+        [losses[1].holders[0].incarnation, losses[1].holders[1].incarnation] = incarnations;
+        let is_expected = |losses: &[_]| are_losses_of_unchecked_witnesses(losses, &[0], &[0, 1, 4]);
+        assert!(is_expected(&losses), "the Removal round would not accept {losses:?}");
+        // The second record is unexpected on its own, and so is a record of another pair.
+        assert!(!is_expected(&losses[1..]));
+        let mut unrelated_losses = losses.clone();
+        unrelated_losses[1].holders[1..].iter_mut().for_each(|holder| holder.replica.0 = 1);
+        assert!(!is_expected(&unrelated_losses));
+
+        accept_loss(script, 2);
+        script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
+        assert_eq!(count_loss_alarms(script), 0);
     });
 }
 

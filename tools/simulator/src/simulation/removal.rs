@@ -21,6 +21,19 @@ fn is_removed_writer_record(descriptor: &Descriptor) -> bool {
         .all(|holder| LogId::from_incarnation(holder.incarnation) == LogId::from_random_bits(u64::MAX))
 }
 
+/// Whether `losses` is not empty, and names only pairs that the second check of a removal has recorded, with both nodes in `lost`
+/// and one in `removed`. A member that reached neither node closes a second record for the same pair, with their real log IDs.
+pub(crate) fn are_losses_of_unchecked_witnesses(
+    losses: &[Descriptor],
+    removed: &[NodeIndex],
+    lost: &[NodeIndex],
+) -> bool {
+    let get_nodes = |descriptor: &Descriptor| descriptor.holders.map(|holder| usize::from(holder.replica.0));
+    let mut pairs = Vec::from_iter(losses.iter().filter(|loss| is_removed_writer_record(loss)).map(get_nodes));
+    pairs.retain(|pair| pair.iter().all(|node| lost.contains(node)) && pair.iter().any(|node| removed.contains(node)));
+    !losses.is_empty() && losses.iter().all(|loss| loss.generation == 1 && pairs.contains(&get_nodes(loss)))
+}
+
 impl Simulation {
     /// Requests the removal of one or two replicas that run, are cut off together, or are down for a while.
     pub(super) fn run_removal_round(&mut self) -> Result<(), Violation> {
@@ -65,7 +78,7 @@ impl Simulation {
         self.finish_round()
     }
 
-    /// A witness that loses its disk between the two checks of a removal is the second of two lost disks. Only that loss record is
+    /// A witness that loses its disk between the two checks of a removal is the second of two lost disks. Only that loss is
     /// accepted, and only if it names one of `removed` and a disk that was lost since `started_at`.
     fn accept_loss_of_unchecked_witness(
         &mut self,
@@ -79,15 +92,9 @@ impl Simulation {
             return Ok(());
         }
         self.run_for(ALARM_DELAY)?;
-        let is_expected = |descriptor: &Descriptor| {
-            let nodes = descriptor.holders.map(|holder| usize::from(holder.replica.0));
-            is_removed_writer_record(descriptor)
-                && nodes.iter().all(|node| lost.contains(node))
-                && nodes.iter().any(|node| removed.contains(node))
-        };
         let losses =
             Vec::from_iter(self.list_lossy_streams().into_iter().filter(|loss| !earlier_losses.contains(loss)));
-        if !losses.is_empty() && losses.iter().all(is_expected) { self.accept_loss() } else { Ok(()) }
+        if are_losses_of_unchecked_witnesses(&losses, removed, &lost) { self.accept_loss() } else { Ok(()) }
     }
 
     fn list_lossy_streams(&self) -> Vec<Descriptor> {
