@@ -276,7 +276,7 @@ fn rollback_of_a_process_that_a_survivor_has_seen_only_briefly_raises_the_alarm(
 /// member knows both wait for the last member.
 #[test]
 fn loss_record_with_an_accepted_close_is_not_closed_as_unknown() {
-    for heal_delay in (0..600).step_by(50).map(|delay_ms| delay_ms * SECOND / 1000) {
+    for heal_delay in (0..800).step_by(50).map(|delay_ms| delay_ms * SECOND / 1000) {
         run_scripts(&[9, 3], &Settings::default(), |script| {
             let (pair, others) = ([6, 7], [0, 1, 2, 3, 4, 5, 8, 9, 10]);
             stop_nodes(script, &pair);
