@@ -36,6 +36,23 @@ The second build has [the pacing](background-pacing.md) too, **and the patch bel
 
 With the window, a burst of 14 million updates/s for 15 s had a median of 2.6 million, and 2 seconds under the peak, on a contended host. Its backlog took 99 s, and 1.9 billion attempts were refused.
 
+## Against 0.3.0
+
+`measure_endurance.py statistics --time-scale 0.5` offered 10 million updates/s for 45 s, on an idle machine with 32 cores. Release 0.3.0 and `7cc1a4fc`, which
+lacks the patch, ran alternately with one generator.
+
+| Three runs each | 0.3.0 | `7cc1a4fc` |
+|---|---|---|
+| Median, million updates/s | 5.54; 5.49; 5.60 | 4.17; 5.73; 5.20 |
+| Lowest second | 0; 0; 0 | 1.82; 4.06; 2.73 |
+| Seconds under 80% of the 90th percentile | 23; 26; 22 | 31; 15; 16 |
+| Seconds that were not normal | 45; 45; 45 | 1; 0; 2 |
+| Wins and results refused, millions | 2.47; 2.13; 2.34 | 0; 0; 0 |
+| Threshold p99, ms | missed | 157; 120; 161 |
+| `backlogged` refusals, millions | 41; 73; 61 | 89; 7; 40 |
+
+The more `backlogged` refusals a run of the new build had, the lower was its median. The rule for a slow peer is therefore the next suspect.
+
 ## Still open
 
 - A store aged for 12 minutes at 8 GiB acknowledged everything only after 1.6 million refused attempts. Its threshold p99 was 96 ms against 14 ms when new, and it wrote 47 MB/s.
