@@ -78,7 +78,13 @@ async fn replica_finds_another_shard_after_all_its_seeds_are_replaced() {
     for name in ["us-s1-1", "us-s1-2", "us-s1-3"] {
         cluster.stop_replicas(&[name]).await.unwrap();
         let client = cluster.connect_client(&["a1"]).await.unwrap();
-        client.send_admin_request(AdminRequest::RemoveReplica { name: name.to_owned() }).await.unwrap();
+        // The voters of the additions may still be changing. A request then ends with `UNKNOWN`, and must be repeated.
+        let request_removal =
+            async || match client.send_admin_request(AdminRequest::RemoveReplica { name: name.to_owned() }).await {
+                Err(error) if error.code == latchdb_command::ErrorCode::Unknown => Err(error),
+                result => Ok(result),
+            };
+        wait_until("the removal has finished", request_removal).await.unwrap();
     }
     let wait_for_listing = || {
         wait_until("shard 1 has only its new replicas", async || {
