@@ -269,8 +269,11 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
 }
 
 async fn connect_client(endpoint: &Endpoint) -> Result<Client, CommandError> {
-    let options =
-        ClientOptions { auth_token: endpoint.auth_token.clone(), ..ClientOptions::new_pinned(&endpoint.address) };
+    let options = ClientOptions {
+        is_shard_routing_enabled: true,
+        auth_token: endpoint.auth_token.clone(),
+        ..ClientOptions::new_pinned(&endpoint.address)
+    };
     let options = options.load_credentials(Some(Path::new(&endpoint.ca_file)), None).expect("a readable ca_file");
     match Client::connect(options).await {
         Ok(client) => client.import_session(&endpoint.session),
@@ -293,7 +296,6 @@ async fn run_steps(client: &Client, steps: &[Step]) -> Vec<Result<Value, Command
 async fn run_request(shared_client: &OnceCell<Client>, request: &Request) -> Value {
     let connect = || {
         let options = ClientOptions {
-            is_shard_routing_enabled: true,
             auth_token: request.auth_token.clone(),
             request_timeout: Duration::from_secs(request.timeout_seconds),
             ..ClientOptions::new(&request.addresses)
