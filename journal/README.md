@@ -312,6 +312,7 @@ A file in this directory records one design decision: the problem, each option w
 - [seal_overtakes_forwarded_tally](bugs/seal_overtakes_forwarded_tally.md)
 - [mixed_pipeline_timeouts_add_up](bugs/mixed_pipeline_timeouts_add_up.md)
 - [pipelined_seal_omits_expired_increment](bugs/pipelined_seal_omits_expired_increment.md)
+- [peers_of_slow_replica_refuse_urgent_updates](bugs/peers_of_slow_replica_refuse_urgent_updates.md)
 - [partial_cut_refuses_new_writers](bugs/partial_cut_refuses_new_writers.md)
 - [seal_passes_unknown_update_in_sealed_keyspace](bugs/seal_passes_unknown_update_in_sealed_keyspace.md)
 - [rotation_with_fast_clock_retires_current_period](bugs/rotation_with_fast_clock_retires_current_period.md)
