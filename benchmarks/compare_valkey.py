@@ -88,6 +88,7 @@ class Options:
     duration_s: int
     key_arguments: list[str]
     output: str | None
+    base_port: int | None
 
 
 def find_free_ports(count: int) -> list[int]:
@@ -111,7 +112,8 @@ def is_valkey_replica_ready(port: int) -> bool:
 @contextlib.contextmanager
 def start_valkey(options: Options, directory: Path, io_thread_count: int) -> Iterator[list[str]]:
     """Yields the arguments that direct the generator to a new primary and its replicas."""
-    ports = find_free_ports(REPLICA_COUNT)
+    base_port = options.base_port
+    ports = list(range(base_port, base_port + REPLICA_COUNT)) if base_port else find_free_ports(REPLICA_COUNT)
     with contextlib.ExitStack() as stack:
         for port, cores in zip(ports, options.cores.replicas, strict=True):
             data_directory = directory / str(port)
@@ -134,7 +136,8 @@ def start_valkey(options: Options, directory: Path, io_thread_count: int) -> Ite
 @contextlib.contextmanager
 def start_latchdb(options: Options, directory: Path, interface: str) -> Iterator[list[str]]:
     """Yields the arguments that direct the generator to a new cluster."""
-    with start_cluster(options.latchdb, directory, options.cores) as manifest_path:
+    arguments = [f"--base-port={options.base_port}"] if options.base_port else []
+    with start_cluster(options.latchdb, directory, options.cores, arguments) as manifest_path:
         yield ["--cluster", str(manifest_path), "--interface", interface]
 
 
@@ -198,6 +201,7 @@ def parse_options() -> Options:
     parser.add_argument("--duration-s", type=int, default=10, help="the measured time of each run")
     parser.add_argument("--keys", type=int, default=1_000_000, help="the number of counters")
     parser.add_argument("--distribution", choices=["zipf", "uniform"], default="zipf")
+    parser.add_argument("--base-port", type=int, help="the first port of either system (default: free ports)")
     parser.add_argument("--output", help="also write every run to this JSON file")
     arguments = parser.parse_args()
     if arguments.repeats < 3:
@@ -214,6 +218,7 @@ def parse_options() -> Options:
         duration_s=arguments.duration_s,
         key_arguments=[f"--keys={arguments.keys}", f"--distribution={arguments.distribution}"],
         output=arguments.output,
+        base_port=arguments.base_port,
     )
 
 

@@ -70,6 +70,7 @@ class Deployment:
         arguments = [f"--schema={schema_path}", f"--regions={','.join(REGION_NAMES)}", "--loss-percent=0.1"]
         arguments += [f"--link={':'.join(pair)}={round_trip_ms}" for pair, round_trip_ms in ROUND_TRIPS_MS.items()]
         arguments += [f"--base-port={options.base_port}"] if options.base_port else []
+        arguments += [f"--set={setting}" for setting in options.set]
         try:
             await self.run_cluster_command("start", *arguments, *start_arguments)
             self.replicas += json.loads((self.directory / "cluster/cluster.json").read_text())["replicas"]
@@ -321,6 +322,9 @@ def main() -> int:
     parser.add_argument("--directory", type=Path, required=True, help="is created, and keeps the logs and reports")
     parser.add_argument("--binary", default=DEFAULT_BINARY)
     parser.add_argument("--base-port", type=int, help="the first of 81 ports; the default is free ports")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="of `latchdb cluster start`; repeatable"
+    )
     parser.add_argument("--runs", type=int, default=3, help="of each scenario but `long`; each darkens another region")
     parser.add_argument("--keys", type=int, default=300_000)
     parser.add_argument("--rate", type=int, default=100_000, help="updates per second")

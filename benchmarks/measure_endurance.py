@@ -62,6 +62,7 @@ class Sample:
     resident_bytes: int
     written_bytes: int
     engine_cpu_ns: int
+    process_cpu_ns: int
 
 
 @dataclass(frozen=True)
@@ -95,6 +96,15 @@ class Run:
             f"not acknowledged {failed_count:,} ({failed_count / total_count:.2%}), "
             f"of them wins and results {sum(counts[kind] for kind in URGENT_KINDS):,}; "
             f"refused attempts {dict(self.refusals)}"
+        )
+
+    def format_cpu(self) -> str:
+        engine_ns_per_s = statistics.mean(self.compute_rates(lambda sample: sample.engine_cpu_ns))
+        process_ns_per_s = statistics.mean(self.compute_rates(lambda sample: sample.process_cpu_ns))
+        rate = self.report["acknowledged_per_s"]
+        return (
+            f"engine {engine_ns_per_s / rate:.0f} ns an update at {rate:,.0f} updates/s, "
+            f"process {process_ns_per_s / 1e9:.2f} cores"
         )
 
     def format_answers(self) -> str:
@@ -152,7 +162,8 @@ class Cluster:
             try:
                 resident_bytes = 1024 * read_process_field(pid, "status", "VmRSS")
                 written_bytes = read_file_write_bytes(pid)
-                yield pid, Sample(time.time(), resident_bytes, written_bytes, read_thread_cpu_ns(pid)["engine"])
+                cpu_ns = read_thread_cpu_ns(pid)
+                yield pid, Sample(time.time(), resident_bytes, written_bytes, cpu_ns["engine"], cpu_ns.total())
             except (OSError, StopIteration):
                 continue  # The process or one of its threads has exited.
 
@@ -212,6 +223,7 @@ def measure_peak(cluster: Cluster, name: str, duration_s: int) -> None:
         name,
         run.format_failures(),
         run.format_answers(),
+        run.format_cpu(),
         f"disk writes {max(run.compute_rates(lambda sample: sample.written_bytes)) / 1e6:.1f} MB/s",
         f"resident {resident_bytes / cluster.memory_limit_bytes:.0%} of the limit",
     )
@@ -306,7 +318,8 @@ def find_backlog_end_s(runs: list[Run], tolerated_count: int) -> int:
 
 def measure_burst(cluster: Cluster) -> None:
     lead_s, burst_s = 5, cluster.scale_duration(60)
-    duration_s, start_time = lead_s + 4 * burst_s, int(time.time()) + 10
+    # The peak outlasts the backlog if the replicas accept twice its rate.
+    duration_s, start_time = lead_s + 7 * burst_s, int(time.time()) + 10
     common = ["--warmup-s=0", "--retry", "--retry-timeout-s=600"]
     with ThreadPoolExecutor() as pool:
         peak = pool.submit(
@@ -347,10 +360,8 @@ def measure_engine(cluster: Cluster) -> None:
     mixes = {"peak": "tally=5", "tallies": "counter=0,max=0,leaderboard=0,slots=0", "rounds": "slots=900"}
     for name, mix in mixes.items():
         run = cluster.run_load(f"engine-{name}", PEAK_RATE, cluster.scale_duration(60), f"--mix={mix}")
-        cpu_ns_per_s = statistics.mean(run.compute_rates(lambda sample: sample.engine_cpu_ns))
-        rate = run.report["acknowledged_per_s"]
-        cost = f"{cpu_ns_per_s / rate:.0f} ns an update at {rate:,.0f} updates/s"
-        cluster.print_result(f"engine-{name}", cost, run.format_failures())
+        latency = f"acknowledgement p99 {run.format_p99('acknowledgement')}"
+        cluster.print_result(f"engine-{name}", run.format_cpu(), latency, run.format_failures())
 
 
 # Rows with one function share a cluster.

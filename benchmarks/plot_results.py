@@ -43,8 +43,8 @@ def plot_file(csv_path: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("files", nargs="*", type=Path, metavar="FILE", help="default: docs/data/*.csv")
-    default_paths = sorted((Path(__file__).resolve().parent.parent / "docs/data").glob("*.csv"))
+    parser.add_argument("files", nargs="*", type=Path, metavar="FILE", help="default: journal/data/*.csv")
+    default_paths = sorted((Path(__file__).resolve().parent.parent / "journal/data").glob("*.csv"))
     for path in parser.parse_args().files or default_paths:
         try:
             plot_file(path)

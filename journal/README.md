@@ -11,6 +11,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Bugs in the replication protocol, and what found them](bugs.md)
 - [Closed streams and removed members](closed-streams.md)
 - [Costs that grew with a region](large-regions.md)
+- [large_region_collapses_without_cpu](bugs/large_region_collapses_without_cpu.md)
 - [Dialing](dialing.md)
 - [Few origins](few-origins.md)
 - [An old copy of `peer_logs`](outdated-peer-logs.md)
@@ -29,6 +30,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [audit_waits_for_unasked_members](bugs/audit_waits_for_unasked_members.md)
 - [ballot_backoff_delays_seals](bugs/ballot_backoff_delays_seals.md)
+- [bench_counts_late_results_as_refused](bugs/bench_counts_late_results_as_refused.md)
 - [broken_link_refuses_sealable_updates](bugs/broken_link_refuses_sealable_updates.md)
 - [busy_engine_resets_peer_connections](bugs/busy_engine_resets_peer_connections.md)
 - [cluster_proxy_delivers_for_dead_senders](bugs/cluster_proxy_delivers_for_dead_senders.md)
@@ -298,6 +300,7 @@ A file in this directory records one design decision: the problem, each option w
 - [listed_retry_passes_seal](bugs/listed_retry_passes_seal.md)
 - [pipeline_feedack_overtakes_update](bugs/pipeline_feedack_overtakes_update.md)
 - [pipeline_update_overtakes_query](bugs/pipeline_update_overtakes_query.md)
+- [refused_duplicate_fill_lets_seal_pass](bugs/refused_duplicate_fill_lets_seal_pass.md)
 - [pipelined_fills_commit_one_by_one](bugs/pipelined_fills_commit_one_by_one.md)
 - [pipelined_lag_timeouts_add_up](bugs/pipelined_lag_timeouts_add_up.md)
 - [pipelined_late_update_timeouts_add_up](bugs/pipelined_late_update_timeouts_add_up.md)
@@ -313,6 +316,10 @@ A file in this directory records one design decision: the problem, each option w
 - [mixed_pipeline_timeouts_add_up](bugs/mixed_pipeline_timeouts_add_up.md)
 - [pipelined_seal_omits_expired_increment](bugs/pipelined_seal_omits_expired_increment.md)
 - [peers_of_slow_replica_refuse_urgent_updates](bugs/peers_of_slow_replica_refuse_urgent_updates.md)
+- [cut_off_origin_rejects_new_keyspace](bugs/cut_off_origin_rejects_new_keyspace.md)
+- [move_hangs_after_flapping_site](bugs/move_hangs_after_flapping_site.md)
+- [spanning_member_counts_round_trips_as_saturation](bugs/spanning_member_counts_round_trips_as_saturation.md)
+- [A cut-off replica rejected a schema that named a new region](bugs/minority_rejects_schema_with_new_region.md)
 - [partial_cut_refuses_new_writers](bugs/partial_cut_refuses_new_writers.md)
 - [seal_passes_unknown_update_in_sealed_keyspace](bugs/seal_passes_unknown_update_in_sealed_keyspace.md)
 - [rotation_with_fast_clock_retires_current_period](bugs/rotation_with_fast_clock_retires_current_period.md)
@@ -439,6 +446,7 @@ A file in this directory records one design decision: the problem, each option w
 - [no_backfill_during_hold](bugs/no_backfill_during_hold.md)
 - [old_event_reaches_group_without_backfill](bugs/old_event_reaches_group_without_backfill.md)
 - [restart_with_inactive_groups_is_quadratic](bugs/restart_with_inactive_groups_is_quadratic.md)
+- [restart_with_inactive_group_scans_log](bugs/restart_with_inactive_group_scans_log.md)
 - [slow_feed_reader_is_reset](bugs/slow_feed_reader_is_reset.md)
 
 </details>
@@ -490,6 +498,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Reason codes](reason-codes.md)
 - [Statistics are shed first](shedding.md)
 - [A window on bulk updates](bulk-window.md): An origin appends statistics no faster than it joins those of others.
+- [Fewer refusals at peak, and smoother overload](overload-tuning.md): Peers shed for the size of a backlog, and scans yield to queued updates.
 - [Pacing eviction and checkpoints](background-pacing.md): Each gets a fixed share of the engine.
 
 <details><summary>Bugs</summary>
@@ -524,6 +533,7 @@ A file in this directory records one design decision: the problem, each option w
 
 <details><summary>Bugs</summary>
 
+- [backup_blocks_eviction](bugs/backup_blocks_eviction.md)
 - [backup_complete_despite_old_disk](bugs/backup_complete_despite_old_disk.md)
 - [backup_during_move](bugs/backup_during_move.md)
 - [backup_of_empty_cluster_is_complete](bugs/backup_of_empty_cluster_is_complete.md)
@@ -641,6 +651,13 @@ A file in this directory records one design decision: the problem, each option w
 - [replaced_authority_issues_invalid_certificates](bugs/replaced_authority_issues_invalid_certificates.md)
 - [sealed_keyspace_keeps_ready_metric_at_zero](bugs/sealed_keyspace_keeps_ready_metric_at_zero.md)
 - [stock_client_starts_without_lost_shard](bugs/stock_client_starts_without_lost_shard.md)
+- [delayed_cancellation_splits_move](bugs/delayed_cancellation_splits_move.md)
+- [removed_name_is_reused_in_other_shard](bugs/removed_name_is_reused_in_other_shard.md)
+- [lagging_replica_ends_usable_session](bugs/lagging_replica_ends_usable_session.md)
+- [python_client_starts_while_shard_fails](bugs/python_client_starts_while_shard_fails.md)
+- [connector_adds_keyspace_to_some_shards](bugs/connector_adds_keyspace_to_some_shards.md)
+- [connector_health_hides_unreadable_feed](bugs/connector_health_hides_unreadable_feed.md)
+- [status_hides_too_few_spanning_regions](bugs/status_hides_too_few_spanning_regions.md)
 
 </details>
 
@@ -665,12 +682,17 @@ A file in this directory records one design decision: the problem, each option w
 - [The baseline](baseline.md)
 - [The cost of the fixes after 0.3.0](baseline-after-fixes.md)
 - [First runs of outages, overload and age](outage-and-overload-runs.md)
+- [Runs of a long outage, of acknowledgements and of the cost of spanning members](dark-region-runs.md)
 - [Cheaper joins](cheaper-joins.md)
+- [The engine's cost, on a new store and on an old one](engine-cost.md)
 - [The path of a frame](frame-path.md)
 - [The step to 100 times the load](hundredfold-load.md)
 - [One join thread or several](join-threads.md)
 - [The key table](key-table.md)
 - [Runs at peak on 200 machines](peak-runs.md)
+- [Runs of one region, up to 0.2.0](single-region-runs.md)
+- [Runs on many machines before 0.4.0](runs-before-0.4.0.md)
+- [Runs of 0.4.0 on many machines](release-runs.md)
 - [Probes of what the machines allow](probes.md)
 - [The cost of a small query request](query-latency.md)
 - [From RESP bytes to packed items](request-parsing.md)
@@ -680,10 +702,14 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Verifying every answer of a distributed benchmark](benchmark-model.md)
 - [Checking histories](checker.md)
+- [The recorded histories of release 0.4.0](histories-of-0.4.0.md)
 - [Recorded fault runs](fault-runs.md)
+- [Independent checks of release 0.4.0](release-checks.md)
 - [Fuzzing a replica](fuzzing.md)
 - [Making a simulated schedule cheap and sharp](simulator.md)
 - [Grouping the code by subject](structure.md)
+- [The user manual](manual.md)
+- [The detailed rules of the protocol](protocol-rules.md)
 
 <details><summary>Bugs</summary>
 

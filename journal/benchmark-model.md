@@ -45,6 +45,14 @@ average of 50 to 90 on 32 cores, so these are upper bounds.
 The model therefore takes a sixth of a core at peak and two thirds at 8 million updates/s. If it falls behind, a
 suspicious answer waits for it, so lag cannot cause a false alarm.
 
+One thread used to compute all updates and queries of a lane, and a cluster of three replicas has three lanes, whatever its shards. A lane now has one more
+thread for each 1.5 million updates/s, and these take the send intervals in turn. The [capacity of shards](shards.md#capacity) shows the effect.
+
+Inlining the schedule, formatting a name without a loop, prefetching the bounds of queries and avoiding one copy gained little. A run of 14 million updates
+took 9.0, 9.8 and 12.7 s of user time before, and 9.0, 9.0 and 9.7 s after, alternately on a busy machine and without link-time optimization.
+Letting each lane add its own updates to the model would save the second computation of the schedule. It was rejected: a redelivery could then precede
+the modelling of its first delivery in a slower lane, and cause a false alarm.
+
 ## Wrong guesses and faults found
 
 - I estimated 15 ns an update for the schedule, and measured four times that. The profile is flat: several hashes, the

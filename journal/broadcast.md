@@ -117,7 +117,7 @@ At 1% loss, two copies gave an excess p99 of 230 ms and a sealed p99 of 931 ms.
 ## Copies, parity or retransmission
 
 **Every figure in this section is simulated.** The first table is from the production code: 200 replicas, 50,000 updates/s, 10 s,
-2,000 probes, and no processor time. The simulator [models TCP's recovery](../docs/simulation.md#load) from the loss of a packet.
+2,000 probes, and no processor time. The simulator [models TCP's recovery](../tools/simulator/README.md#load) from the loss of a packet.
 A frame is one packet, as with the 60,000-byte MTU of the real machines, or about 21, as at peak with 1,500 bytes.
 
 ```sh

@@ -98,7 +98,7 @@ For the first three, refusing to serve without the restored data was rejected: a
 
 ## Found and not fixed
 
-- G2 is [missed](../docs/performance.md#convergence) after long partitions with 30 million keys on two-core machines.
+- G2 is [missed](runs-before-0.4.0.md#convergence) after long partitions with 30 million keys on two-core machines.
 - A restarted source knows no earlier epoch, so it sends its whole store to a requester that is behind its checkpoint.
 - Up to every member of a large region [fetches the same batches](state-deltas.md#short-partitions-of-a-large-region) from another.
 - If a start fails after it has rewritten a corrupt log segment, `log_corrupt` is never raised. From reading.

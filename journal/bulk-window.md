@@ -57,7 +57,7 @@ The more `backlogged` refusals a run of the new build had, the lower was its med
 
 - A store aged for 12 minutes at 8 GiB acknowledged everything only after 1.6 million refused attempts. Its threshold p99 was 96 ms against 14 ms when new, and it wrote 47 MB/s.
   At 4 GiB and 18 minutes, an earlier build refused 2.5%. Each is one run on a busy machine, with the patch below.
-- Aging with `--retry` left 59 to 69 wins and results unacknowledged in each of three runs. The cause is unknown.
+- Aging with `--retry` left 59 to 69 wins and results unacknowledged in each of three runs. [The generator had miscounted](bugs/bench_counts_late_results_as_refused.md).
 - One slow replica of three still limits statistics. `experiments/shed-nothing-for-one-slow-replica.patch` ends that. With it, the peers of a throttled replica refused nothing, and
   that replica took 110 MiB more memory. But its simulator test, in which the replica stays slow, fails once it requires readiness and equal digests 10 s after the load.
 - Shedding because most of the region is backlogged changed nothing in the scenario above. The patch deletes that rule too.

@@ -42,3 +42,14 @@ only after a violation, and at most three times per sweep.
 
 Each check has planted violations in `tools/checker/tests`. On real processes, rolling back all three disks of a
 region by 2 s tripped 7 checks, with 2,991 violations.
+
+## Speed
+
+| History | Time | Peak memory |
+|---|---|---|
+| 300 events in memory, one thread | 0.10 to 0.12 ms | |
+| 30 million events on 5 million keys, a 7.4 GB file, 8 threads | 25 s | 1.8 GiB |
+| 30 million events on 100 keys, 8 threads | 26 s | 2.0 GiB |
+
+These are single runs of `cargo run --release -p latchdb-checker --example measure_speed -- EVENTS KEYS [FILE]` on a
+shared 32-core virtual machine. The events of one key, and all compound queries and feed pages, must fit in memory.

@@ -4,7 +4,7 @@
 
 Random faults had missed every wrong answer of release 0.1.0, because the recorder uses dots correctly and runs few operator
 commands. `tests/soak` adds stock clients that misuse dots, and sequences of commands.
-[Verification](../docs/verification.md#runs) has the method and the current results.
+[The latest runs](#the-runs-of-035581b) have the method.
 
 ## What found what
 
@@ -139,10 +139,121 @@ dropped increment of a reused dot, and the one that `MULTI` applied.
 
 Nine one-core virtual machines formed three regions, with TLS, the default settings, round trips of 85 to 205 ms and 0.1%
 loss. With a million keys and 100,000 updates a second, one region was cut off, and the updates stopped within 1 s of the heal. Each point is one
-run of the older commit `312ff1c`, with no wrong answer. [Performance](../docs/performance.md#convergence) has the times for 30 million keys.
+run of the older commit `312ff1c`, with no wrong answer. [Other runs](runs-before-0.4.0.md#convergence) have the times for 30 million keys.
 
-![Time to equal digests against the length of the partition](../docs/data/convergence-9.svg)
+![Time to equal digests against the length of the partition](data/convergence-9.svg)
 
 | Partition | 10 s | 30 s | 90 s | 240 s |
 |---|---|---|---|---|
 | Equal digests after the heal | 4.6 s | 5.7 s | 4.8 s | 4.7 s |
+
+## The runs of `035581b`
+
+After `cargo build --release` and `scripts/setup-python`, this runs every scenario, in about a minute each:
+
+```sh
+.venv/bin/python tests/soak/run.py --seed 3 --output-directory target/fault-runs
+```
+
+Regions are 60 ms apart, with 0.1% loss. These clients run for about 45 s while the faults occur:
+
+| Client | Sends | Checked by |
+|---|---|---|
+| `latchdb check record` | 48 sessions that contend on keys of every type, and move between replicas | `latchdb check`, against G1 to G6 and the feeds |
+| redis-py 8.2 with its default retries | 12 sessions that pipeline increments around a `SEAL`, resend them to another replica, skip and reuse sequences, and use `MULTI` | Each amount is a power of 4, so a total shows how often each increment counted. That must match its replies. |
+| `latchdb bench run` | 20,000 updates a second to 60,000 keys | Its own model of its answers |
+| redis-py, in the `season` scenarios | 10 sessions with disputes, rulings, races and live standings, while an operator seals 15 keyspaces | One outcome for each round, the same winners everywhere, final values that match the replies, and standings that only grow |
+
+| Faults | In order |
+|---|---|
+| Process | Kills of a replica and of a failure group; pauses of a replica, a group and a region; a kill of all; three graceful restarts |
+| Network | Two replicas cut off; a region split in half; one-way cuts of a group and of a region; a region cut off, and meanwhile killed and restarted |
+| Disk | An empty, an old, an empty and an old disk, each once `check-restart` has passed. For the last two, the whole region is killed. |
+| Operator | An event at a cut-off pair; a group without backfill; `remove`; `declare-destroyed`; `schema move`; a kill of all, with one wiped disk; a backup |
+
+Each run ends with a cut of at least 5 s, of a region or of a failure group, which heals at the last update. The time until all digests are
+equal counts from then. These runs are of `035581b` with `--seed 3`, three at a time on one busy 32-core machine. Settings are the defaults, except for
+*small limits*: a checkpoint every 500 ms, 64 KiB log segments, and 16 KiB for the cache and the state delta threshold. The `season` runs have
+`eviction_threshold_bytes = 0`.
+
+| Scenario | Regions × replicas | Events | `OK` replies to redis-py | Equal digests after | Violations |
+|---|---|---|---|---|---|
+| `process-small` | 3 × 3 | 845,762 | 6,512 | 0.13 s | 0 |
+| `process-large` | 2 × 13 | 2,102,531 | 5,708 | 0.30 s | 0 |
+| `network-small` | 2 × 5, small limits | 837,314 | 6,297 | 0.07 s | 0 |
+| `network-large` | 2 × 13 | 1,891,054 | 4,899 | 0.18 s | 0 |
+| `network-deltas` | 2 × 13, small limits | 1,846,464 | 4,001 | 0.09 s | 0 |
+| `disk-small` | 2 × 3 | 684,917 | 10,824 | 0.09 s | 0 |
+| `disk-large` | 1 × 15, small limits | 1,567,521 | 11,738 | 0.06 s | 0 |
+| `operator-small` | 2 × 5 | 838,766 | 2,293 | 0.30 s | 0 |
+| `operator-large` | 2 × 14 | 2,234,841 | 2,933 | 0.12 s | 0 |
+| `season-process` | 2 × 9 | 1,723,947 | 4,769 | 0.43 s | 0 |
+| `season-network` | 2 × 9, small limits | 1,176,365 | 2,568 | 0.12 s | 0 |
+| `season-disk` | 1 × 13, small limits | 1,176,471 | 5,074 | 0.14 s | 0 |
+
+Most events are the final reads at every replica.
+
+### Not exercised
+
+- **In these runs:** separate machines, TLS, HTTP, the loss of unsynced writes, full or corrupt disks, clock jumps, added replicas,
+  a lost region and a restore. A history covers at most 7,600 keys. The recorder adds no group and retires no keyspace
+  that must keep its events, so `old_events_are_excluded` and `retirement_preserves_events` have no observations.
+- **Anywhere:** the systemd unit on a running systemd, and this commit on separate machines.
+- **Examples:** `compare_valkey.py`, nightly fuzzing, long simulator runs and the commands for many machines are not
+  tests. `OTHER_BLOCKS` in `clients/interop/test_documented_commands.py` lists them. The move off Redis runs against
+  `fakeredis`, and the benchmark's examples at a hundredth of their load.
+
+### The evidence for each promise at that time
+
+The list is model-labelled.
+
+*Simulator* is simulation. *CI* names tests that `scripts/test` runs; those in `faults` check a history
+of real processes. *Runs* names the scenarios above. Each named test passes, and the
+fault scripts add about 350 scripted sequences. *Broken by* names the known issues
+and limits that break the promise all the same. An empty cell means that none is known.
+
+| Promise | Simulator | CI | Runs | Broken by |
+|---|---|---|---|---|
+| G1: an acknowledged update is on two disks, and persists | `single_copy`, `acknowledged_updates_persist` | `faults` | All | Two lost disks or a lost region |
+| G1: a refused update never takes effect | `refused_updates_have_no_effect` | `faults`, `outcome_is_refused_only_if_every_attempt_was_refused` | All | |
+| G2: identical state within 10 s, whatever the partition's length | `not_converged` | `faults` | All | `heal_exceeds_link_bandwidth` |
+| G3: no answer is taken back | `answers_are_justified`, `answers_persist`, `yes_excludes_no` | `faults` | All | `corrupt_memory_answers_under_load`, and the wrong answers after a loss |
+| G4: a session's reads are monotonic and include its updates | `monotonic_reads`, `read_your_writes` | `faults`, `refuses_writes_and_stale_reads_at_an_isolated_replica` | All | A session whose update two lost disks held |
+| G5: one outcome, with every acknowledged update | The four G5 checks | `faults`, `guarantees` | All | The wrong answers after a loss, and `bootstrap_of_copied_permits_starts_second_history` |
+| G6: a retry counts once | `retries_count_once` | `faults`, `test_stock_clients.py` | All | `chosen_event_ids_collide_in_old_keyspace` |
+| Feeds deliver every event, under one ID | The three feed checks | `faults`, `rust_client` | All | |
+| A retired keyspace answers `RETIRED`, and no other does | The two schema checks | `faults` | All | |
+| A crash, pause or isolation of a replica or failure group is survived | Yes | `faults::process`, `faults::network` | Process, network | The refusals while one replica is down and another restarts |
+| Seals then resume without an operator, normally within 3 s | `seals_stalled` | `faults` | | |
+| Power loss of any set of replicas is survived | Yes | `keeps_synced_records_at_every_crash_point` | Process, with SIGKILL only | |
+| One empty, old or corrupt disk per region is repaired | Yes | `faults::disk` | Disk | |
+| Once a loss or a removal is reported as repaired, another disk may be lost | `scripted::two_copies` | `faults::two_copies`, the model check | Disk, operator | |
+| Corruption raises an alarm, at one start only | | `log_corruption_raises_its_alarm_at_one_start_only` | | `corrupt_memory_answers_under_load`, `migration_accepts_later_foreign_segment` |
+| A full disk or a failed sync only refuses updates | Yes | `resumes_in_a_new_segment_after_a_sync_failure_or_a_full_disk`, `seals_resume_when_a_replica_restarts_while_the_disk_of_another_is_full` | | |
+| Loss, reordering and one-way partitions are survived | Yes | `faults::network` | Network, without reordering | |
+| The failure timeout grows with the round trips of a region | | `region_with_round_trips_beyond_the_failure_timeout_keeps_its_streams` | | |
+| Clock jumps change no answer | Yes | | | |
+| With TLS, a replica with a slow clock starts | | `certificate_is_valid_at_any_earlier_time_and_until_it_expires` | | |
+| Updates continue in a partition, unless their home region is across it, and seals wait | Yes | `guarantees`, `faults::network` | Network | `region_without_remote_entries_refuses_rounds`, `second_cut_with_full_disk_blocks_sessions` |
+| A split region converges | Yes | `survives_split_of_region_into_writable_halves` | Network | |
+| Logs stay bounded, and an idle cluster is quiet | `unbounded_log`, `not_quiet` | | | |
+| Of two increments under one dot, only the acknowledged one counts | | `server::counters` | All | `concurrently_reused_dot_counts_in_two_regions` |
+| Two histories of a region never merge | | `second_history` | | `bootstrap_of_copied_permits_starts_second_history` |
+| Without `WAIT`, a reply comes within 5 s | `late_reply` | | | |
+| A pipeline behaves as single commands | | `pipeline_replies_as_if_commands_ran_one_at_a_time` | All | |
+| A session token orders the finishers of a race | `scripted::race_order` | `finisher_on_other_route_ignores_token` | | |
+| Every interface gives the same results | | Conformance | | |
+| Backfill delivers the keys that have already fired | | `backfill_finds_every_key_while_entries_are_relocated` | | |
+| A group without backfill gets no event of a key whose updates all preceded it | `old_events_are_excluded` | `group_receives_exactly_the_new_events_after_a_minority_was_cut_off` | Operator | |
+| A move keeps values, event IDs and acknowledgements | | `faults::key_move` | Operator | |
+| After two lost logs, nothing becomes final until `accept-loss` | `scripted::lost_logs`, `scripted::witnesses`, `scripted::repaired_losses` | `faults::lost_logs` | | `two_snapshots_seal_round_again`, `destroyed_pair_contradicts_final_value` |
+| Members can be added, removed and declared destroyed | Yes | `faults::membership` | Operator, without additions | `failed_remove_takes_effect` |
+| A session is told that its updates were lost with destroyed disks | | `session_is_told_that_its_updates_were_lost` | | |
+| A rolling restart fails no request, and seals do not wait for a failure timeout | | `fails_no_request_during_rolling_restart` | | |
+| A backup has every earlier update, and restores | | `faults::backup`, `faults::recovery`, `format_fixtures` | Operator, without a restore | |
+| An import is idempotent, and pays no prize twice | | `faults::transfer`, `import_export` | | `json_export_without_state_counts_twice` |
+| An export can be imported into keyspaces without a counter, a tally or a trigger | | `imports_its_export_of_every_type_in_every_state` | | |
+| At the memory limit, only growth is refused | | `refuses_growth_at_memory_limit_and_keeps_serving` | | `sealed_numbers_stay_in_memory` |
+| TLS, tokens, rights and browser protections | | `server::security`, `server::http` | | `writer_id_works_with_other_token` |
+| Malformed input gets an error | | `rejects_malformed_input_and_keeps_serving`, fuzzing | | |
+| The demo and the examples work as printed, except those not run | | `command_line`, `rust_manual`, `test_documented_commands.py`, `test_documentation.py` | | |

@@ -41,3 +41,26 @@ With the default input counts of `cargo test`:
 | The bound on a frame's length | `peer_frames`: an allocation of 117 MB |
 
 The last two are visible only because the crate's allocator refuses more than 64 MiB.
+
+## Results
+
+`scripts/fuzz`, one core per target of a shared AMD EPYC machine. No target failed. Edges are libFuzzer's `cov` figure.
+
+| Target | Seconds | Executions | Edges |
+|---|--:|--:|--:|
+| `resp_requests` | 150 | 1,528,402 | 2,216 |
+| `batch_requests` | 150 | 5,009,884 | 1,974 |
+| `packed_items` | 150 | 2,362,679 | 6,340 |
+| `session_token` | 150 | 7,803,568 | 455 |
+| `schema_text` | 150 | 4,204,171 | 3,476 |
+| `peer_frames` | 150 | 9,272,980 | 281 |
+| `peer_messages` | 480 | 228,438 | 18,034 |
+| `batch_payloads` | 150 | 1,185,624 | 4,463 |
+| `snapshot_chunks` | 150 | 973,801 | 5,014 |
+| `log_segment` | 150 | 2,917,037 | 687 |
+| `log_records` | 150 | 180,211 | 10,872 |
+| `checkpoint_file` | 150 | 2,816,258 | 538 |
+| `checkpoint_chunks` | 150 | 261,866 | 11,167 |
+
+With AddressSanitizer, 55 s each found nothing in `batch_payloads` (52,474 executions), `snapshot_chunks` (50,083) and
+`packed_items` (170,085). The coverage of the three targets that run a replica had not leveled off.

@@ -61,7 +61,7 @@ state deltas and failover. Machines differ so much that the two sets do not show
 | An empty replica serves | 30 s | 15 s at peak, and 25 to 34 s for 13 at once | Met for one |
 | Traffic into each replica | 16 bytes an update | 10.5 with faults; 14.5† into each region, with the second copy | Met |
 | 1,000 replicas | The same guarantees | 50,000 updates/s acknowledged, no wrong answer, and equal digests after 2.8 s; answers take seconds | Met, without faults |
-| Memory, hot keys, Valkey | | See [one region](../docs/performance-single-region.md) | |
+| Memory, hot keys, Valkey | | See [one region](single-region-runs.md) | |
 
 The latency misses have two causes. An answer takes nine hops between machines, each of 3 to 5 ms under load and far more at
 p99. And at peak the median replica's engine thread is busy 60% of the time, so a machine that loses a third of its CPU falls
@@ -141,7 +141,7 @@ except in the last row. Equal digests confirmed each result 2 to 5 s later, whic
 | 200 | 10 minutes, and the peak continues | 680 MB | 14 s in that region | Seals resumed after 34 s, and every replica was current after 64 s |
 
 The runs on 15 machines are of `adff44c` and `2a5cc29`. A delta is bounded by the size of the store, which event IDs make grow.
-These runs sent it uncompressed, and installed it only after its download. [Verification](../docs/verification.md) plots convergence against the length of the partition, with
+These runs sent it uncompressed, and installed it only after its download. [The fault runs](fault-runs.md#convergence-on-nine-machines) have convergence against the length of the partition, with
 fewer keys.
 
 ### 1,000 replicas

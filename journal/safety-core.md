@@ -25,7 +25,7 @@ third has the same sequence of events and another count, which was not traced.
 ## The model check
 
 One model of everything is out of reach, so there are three, each assuming what the previous one shows.
-[Verification](../docs/verification.md#model-check) has their bounds. What made them fit:
+[The last section](#invariants-and-bounds) has their bounds. What made them fit:
 
 | Step | Effect |
 |---|---|
@@ -45,3 +45,20 @@ Wrong guesses:
   only unit tests cover it.
 
 The storage model found four faults in the first version of the [two-copies predicate](two-copies.md).
+
+## Invariants and bounds
+
+`crates/stream/tests/model/` explores every reachable state of four small models that run the production code of the
+`stream` crate. Each has mutants or mutations that must violate an invariant. The bounds below run with the other tests;
+`cargo test --release -p latchdb-stream --test model -- --ignored` checks larger ones.
+
+| Model | Invariants | Bounds in CI |
+|---|---|---|
+| Closing | A stream has one `Close`, which covers what is committed or applied. Each committed batch is in two logs. After two rollbacks, the `Close` keeps what a witness has, and the loss is detected. | Three holders, and two. Combinations of up to two batches, two ballots, two restarts, two old or empty disks, a failed log, two destroyed holders, and a commit after the origin has restarted. |
+| Sealing | A final key has every update to it, at every frontier. Adopting a table equals replaying it. | Three streams, three batches, a `Close` that may discard an admission, up to two admissions, an added region, and any timestamps and watermarks up to 3 |
+| Forgetting | A table that forgets has the counted bounds, the frontier and the successors of one that does not. | Four streams, and any four entries after the first admission, with any forgetting in between |
+| Storage | A counter equals its applied increments after any adoption. The region can always converge. Replicas with equal checkpoints can truncate them. | Three replicas and three streams, or four and two. Two disk losses, the second after a passed audit. With four, an added or a removed voter, and a disk loss during that change. |
+
+The models in `tools/models` check the rules of other protocols, without the production code.
+The models do not cover their interaction, retirement, a failed disk of two holders at once, or liveness. Storage stands
+in for the store's counter column with a number that is joined by `max`.

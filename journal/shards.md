@@ -35,6 +35,20 @@ machine with 32 cores. Each replica had two cores, and the generator eight. Thes
 **The generator limited four shards.** They acknowledged all of 12 million updates/s in each run, but the generator's own delay had a p99 of 0.5 to 0.9 s,
 which was nearly the whole latency. So the capacity of four shards is unknown. The leaderboard is one key, and will load one shard more than the others.
 
+With [several threads for each lane](benchmark-model.md#cost), the same command with `--resolution-percent 10` gave these results at `0dc4fd60`:
+
+| Million updates/s | Two cores a replica, run 1 | Run 2 | One core a replica |
+|---|---|---|---|
+| 1 shard | 5.95 | 5.47 | 4.14 |
+| 4 shards | 12.14 | 13.20 | 9.19 |
+| Ratio | 2.04 | 2.41 | 2.22 |
+
+A timeout ended the third run with two cores, when one shard had passed 4.62 million updates/s and failed 5.47. The replicas had changed too, so the gain is not the generator's alone.
+
+With two cores a replica, the generator is still the limit. It used 7.0 and 7.8 of its 8 cores at those rates, and its delay had a p99 of 0.4 to 5 s at the next ones.
+With one core a replica it had 20, and a delay of 8 ms when four shards missed a part of 10 million updates/s. The replicas were then the limit, and the
+busiest used a quarter more CPU than the least busy. That skew explains only a part of the distance to 3.5. The cause of the rest was not measured.
+
 An idle replica of a debug build took 2.08, 2.36 and 2.60% of a core with one shard, and 2.62, 2.85 and 2.64% with 16, on a busy machine.
 The cost of the key check is not measured.
 

@@ -162,3 +162,22 @@ undamaged region have restarted meanwhile, and never finish catching up.
 
 This is the stall `concurrent_states`. `find_known_stall` joins only the streams that are not forgotten, which is the likely reason that
 it misses this one. The check is unchanged. Release 0.2.0 documents the stall; the sequence was not run on it.
+
+## Sweeps before release 0.4.0
+
+| Commit | First seed | Schedules | `safety` | `hang` | `slow` |
+|---|---|---|---|---|---|
+| `a359362` | 50,000,000 | 30,000 | 2 | 0 | 4 |
+| `251c4534` | 190,000,000 | About 9,400, stopped for the fix | [1](bugs/minority_rejects_schema_with_new_region.md) | 0 | 1 |
+| `d660a388` | 192,000,000 | 20,000 | 0 | 0 | 4 |
+| `d660a388`, with a spanning region | 1,193,000,000 | 10,000 | 0 | [1](bugs/move_hangs_after_flapping_site.md) | 11 |
+
+The slow seeds at `d660a388` were 192003567, 192006027, 192008649 and 192016400, with up to 12.6 s, and 1193001118, 1193002199, 1193003754, 1193003984, 1193005627,
+1193005834, 1193006593, 1193007924, 1193008396, 1193008687 and 1193009639. Two of those were moves of 28 and 40 s, and the others took up to 16.2 s.
+
+The [causes](bugs/undiagnosed_schedules.md) of both `safety` failures at `a359362` are fixed. The slow schedules took up to 15.4 s, and are a
+known issue.
+
+With a spanning region, 3,000 schedules passed while only origins published, and 1,999 ran with mirrors that publish. None of those failed a safety check.
+One hung, for a [cause](bugs/session_names_missing_recovery_dependency.md) that is fixed, and two were slow: one for a cause that is fixed, and one because the voter changes
+of a rebuilt site took 11 s.

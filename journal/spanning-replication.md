@@ -6,7 +6,7 @@ sent frames through hubs and relays in third sites. Every global seal waits for 
 that region became 2.7 times slower too.
 
 **Decision.** Timeouts add the measured distance to each peer, mirrors are the nearest sites, and they publish each batch themselves.
-[The architecture](../docs/architecture.md#the-spanning-region) has the rules.
+[Another entry](protocol-rules.md#the-spanning-region) has the rules.
 
 ## What each change gains
 

@@ -1,4 +1,4 @@
-"""Runs `conformance/suite.json` through every interface. `docs/conformance.md` describes its format."""
+"""Runs `conformance/suite.json` through every interface. `docs/testing.md` describes its format."""
 
 from __future__ import annotations
 

@@ -14,7 +14,7 @@ import socket
 import subprocess
 import textwrap
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -36,22 +36,18 @@ OTHER_BLOCKS = [
     ("clients/python/README.md", "", "clients/python/tests/test_documentation.py"),
     ("docs/architecture.md", "", "diagrams"),
     ("docs/batch-format.md", "", "crates/protocol/tests/batch.rs"),
-    ("docs/benchmarking.md", "compare_valkey.py", "not run: it needs Valkey and eight idle cores"),
-    ("docs/checking.md", "format_version", "tools/checker/tests/planted/files.rs"),
-    ("docs/checking.md", "cargo test", "the same test with fewer rounds, in scripts/test"),
+    ("docs/concepts.md", "flowchart", "a diagram"),
     ("docs/connectors.md", "", "tests/connect/test_configuration.py"),
     ("docs/data-modelling.md", "{period}", "tests/connect/test_quests.py"),
-    ("docs/deployment.md", "", "tests/deploy/test_containers.py, without Kubernetes"),
-    ("docs/fuzzing.md", "", "its first line, in scripts/test; the rest needs nightly Rust"),
-    ("docs/monitoring.md", "useradd", "not run: it needs root and systemd. scripts/check-deploy checks the unit"),
+    ("docs/deployment.md", "useradd", "not run: it needs root and systemd. scripts/check-deploy checks the unit"),
+    ("docs/deployment.md", "kubectl", "tests/deploy/test_containers.py, without Kubernetes"),
     ("docs/operations.md", "cargo install", "scripts/test-install"),
-    ("docs/performance-single-region.md", "compare_valkey.py", "not run: it needs Valkey and eight idle cores"),
-    ("docs/performance.md", "", "not run: they record how a cluster of many machines was measured"),
+    ("docs/performance.md", "--round-trip-ms peak", "not run: it records how a cluster of many machines was measured"),
     ("docs/python-client.md", "", "clients/python/tests/test_documentation.py and scripts/test-install"),
     ("docs/rust-client.md", "", "crates/latchdb/tests/rust_manual"),
-    ("docs/simulation.md", "", "its first line, in scripts/test; the rest runs for many minutes"),
+    ("docs/testing.md", "format_version", "tools/checker/tests/planted/files.rs"),
+    ("docs/testing.md", "latchdb-simulator", "500 schedules in scripts/test, and the mutations in .ci/run"),
     ("docs/tutorial.md", "", "test_tutorial.py"),
-    ("docs/verification.md", "", "not run: they record how a cluster of many machines was checked"),
     ("examples/connect/README.md", "", "tests/connect/test_configuration.py"),
     ("examples/tournament/README.md", "", "scripts/test-install"),
     ("experiments/floor-probe/README.md", "", "not run: an experiment, outside the product"),
@@ -59,6 +55,8 @@ OTHER_BLOCKS = [
     ("tests/faults/README.md", "", "its first line, in scripts/test; the others select and vary the same scripts"),
     ("tests/power_loss/README.md", "", "not run: it runs for many minutes"),
     ("tests/promise_check/README.md", "", "a shorter run, among the fault scripts"),
+    ("tools/fuzz-targets/README.md", "", "its first line, in scripts/test; the rest needs nightly Rust"),
+    ("tools/simulator/README.md", "", "not run: they run for many minutes"),
 ]
 
 
@@ -112,14 +110,20 @@ def remove_prompts(transcript: str) -> str:
     return re.sub(r"^\$ ", "", transcript, flags=re.MULTILINE)
 
 
+def normalize_replies(lines: Iterable[str]) -> list[str]:
+    """Masks feed cursors and event IDs, and drops the durations that `redis-cli` prints after a slow command."""
+    text = "\n".join(line for line in lines if not re.fullmatch(r"\([\d.]+s\)", line))
+    text = re.sub(r'^1\) ".*"(?=\n2\) 1\))', '1) "CURSOR"', text, flags=re.MULTILINE)
+    return re.sub(r'"[0-9a-f]{32}"', '"EVENT_ID"', text).splitlines()
+
+
 def assert_redis_transcript(transcript: str, port: int | str, working_directory: Path) -> None:
     """Sends the `> ` lines of `transcript` on one `redis-cli` connection, and expects the other lines as replies."""
     lines = transcript.splitlines()
     commands = "".join(f"{line.removeprefix('> ')}\n" for line in lines if line.startswith("> "))
     output = run_script(f"redis-cli --no-raw -p {port}", working_directory, commands)
-    # redis-cli prints the duration of a slow command on a line of its own.
-    replies = [line for line in output.splitlines() if not re.fullmatch(r"\([\d.]+s\)", line)]
-    assert replies == [line for line in lines if not line.startswith("> ")]
+    expected_replies = normalize_replies(line for line in lines if not line.startswith("> "))
+    assert normalize_replies(output.splitlines()) == expected_replies
 
 
 @pytest.fixture
@@ -174,6 +178,23 @@ def test_readme_transcript_gives_the_documented_replies(working_directory: Path)
     run_script(teardown, working_directory)
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection(("127.0.0.1", port))
+
+
+def test_shards_transcript_gives_the_documented_replies(working_directory: Path) -> None:
+    port = find_free_base_port()
+    transcript = replace_substrings(find_code_block("docs/shards.md", "redis-cli"), {"7400": port})
+    start, connect, *lines, stop = remove_prompts(transcript).splitlines()
+    run_script(find_code_block("docs/tutorial.md", "cat > tutorial.toml").partition("latchdb ")[0], working_directory)
+    run_script(start, working_directory)
+    token, replies = "", []
+    for request in (line.removeprefix("> ") for line in lines if line.startswith("> ")):
+        output = run_script(f"{connect} --no-raw {request.replace('TOKEN', token)}", working_directory)
+        [token] = re.findall(r'^2\) "(.*)"$', output, re.MULTILINE)
+        replies += output.replace(token, "TOKEN").splitlines()
+    # A redirect names any ready replica of the shard.
+    expected_replies = [line for line in lines if not line.startswith(("> ", "-> "))]
+    assert [line for line in replies if not line.startswith("-> ")] == expected_replies
+    run_script(stop, working_directory)
 
 
 def test_commands_transcript_gives_the_documented_replies(cluster: LocalCluster, working_directory: Path) -> None:
@@ -279,7 +300,7 @@ def test_cluster_example_acknowledges_its_update(working_directory: Path) -> Non
 
 
 def test_checking_example_reports_no_violation(working_directory: Path) -> None:
-    transcript = replace_substrings(find_code_block("docs/checking.md", "cluster start"), {"/tmp/checked": "checked"})
+    transcript = replace_substrings(find_code_block("docs/testing.md", "cluster start"), {"/tmp/checked": "checked"})
     assert ", 0 violations" in run_script(remove_prompts(transcript), working_directory)
 
 
@@ -320,6 +341,12 @@ def test_init_and_token_examples_write_the_documented_files(working_directory: P
         assert table in configuration
 
 
+def test_example_topology_creates_twelve_replicas(working_directory: Path) -> None:
+    (working_directory / "topology.toml").write_text((REPOSITORY / "examples/topology.toml").read_text())
+    run_script(find_code_block("docs/configuration.md", "latchdb init").splitlines()[0], working_directory)
+    assert len(list((working_directory / "production/replicas").iterdir())) == 12
+
+
 def test_move_example_keeps_an_event(working_directory: Path) -> None:
     schema_file = working_directory / "schema.toml"
     schema_file.write_text('keyspaces.wins.type = "tally(100)"')
@@ -337,9 +364,9 @@ def test_backup_restore_and_export_examples_keep_an_update(cluster: LocalCluster
     assert_redis_transcript("> FILL rounds:7 0 ada\nOK", address.rpartition(":")[2], working_directory)
     write_topology(working_directory)
     blocks = [
-        find_code_block("docs/operations.md", "latchdb backup"),
-        find_code_block("docs/operations.md", "latchdb restore"),
-        find_code_block("docs/operations.md", "latchdb export"),
+        find_code_block("docs/backup.md", "latchdb backup"),
+        find_code_block("docs/backup.md", "latchdb restore"),
+        find_code_block("docs/import-export.md", "latchdb export"),
     ]
     output = run_script(f"export LATCHDB_ADDRESS={address}\n{''.join(blocks)}", working_directory)
     assert ["rounds:7", "", "", "0", "ada", "open", "", ""] in csv.reader(output.splitlines())
@@ -393,14 +420,14 @@ def start_fake_redis(counts: Mapping[str, int]) -> Iterator[int]:
 
 def test_migration_from_redis_pays_only_the_documented_prizes(working_directory: Path) -> None:
     schema_file = working_directory / "migration.toml"
-    schema_file.write_text(find_code_block("docs/operations.md", "[keyspaces.wins]"))
+    schema_file.write_text(find_code_block("docs/import-export.md", "[keyspaces.wins]"))
     with (
         start_fake_redis({"wins:ada": 130, "wins:bob": 98, "wins:eve": 98, "losses:ada": 1}) as redis_port,
         start_cluster(schema_file) as cluster,
         latchdb.Client(cluster.list_addresses()) as client,
     ):
         client.submit_updates([latchdb.Tally("wins:bob", match_id) for match_id in ["match-1", "match-2"]])
-        script = find_code_block("docs/operations.md", "redis-baseline")
+        script = find_code_block("docs/import-export.md", "redis-baseline")
         script = replace_substrings(script, {"-h redis.example.com": f"-p {redis_port}"})
         output = run_script(f"export LATCHDB_ADDRESS={cluster.list_addresses()[0]}\n{script}", working_directory)
         assert output == "3 rows exceed max_amount, so the import needs the admin right.\nImported 3 rows.\n"
@@ -412,7 +439,7 @@ def test_migration_from_redis_pays_only_the_documented_prizes(working_directory:
 
 
 def test_export_example_rows_are_those_of_an_export(working_directory: Path) -> None:
-    rows = find_code_block("docs/operations.md", '"state":"open"')
+    rows = find_code_block("docs/import-export.md", '"state":"open"')
     # `import` refuses the exported row of a tally, so the client writes that key.
     tally_row, *other_rows = rows.splitlines()
     (working_directory / "rows.jsonl").write_text("\n".join(other_rows))
@@ -452,7 +479,7 @@ def test_runbook_example_gives_up_two_disks(cluster: LocalCluster, working_direc
 
 def test_two_recorders_example_reports_no_violation(cluster: LocalCluster, working_directory: Path) -> None:
     replacements = {"10.0.0.1:7000,10.0.1.1:7000": f"{','.join(cluster.list_addresses())} --duration-seconds 3"}
-    transcript = replace_substrings(find_code_block("docs/checking.md", "--recorder-count"), replacements)
+    transcript = replace_substrings(find_code_block("docs/testing.md", "--recorder-count"), replacements)
     record, check = remove_prompts(transcript).splitlines()
     other_record = replace_substrings(record, {"0 --output 0.jsonl": "1 --output 1.jsonl"})
     assert ", 0 violations" in run_script(f"{record} &\n{other_record}\nwait $!\n{check}", working_directory)
@@ -482,6 +509,6 @@ def test_measurement_example_reports_its_steps(working_directory: Path) -> None:
         "--keys 30000000": "--keys 3000",
         "--rate 2000000": "--rate 500",
     }
-    script = find_code_block("docs/performance-single-region.md", "measure_region.py")
+    script = find_code_block("docs/performance.md", "measure_region.py")
     lines = run_script(replace_substrings(script, smaller_load), working_directory).splitlines()
     assert [line.split()[0] for line in lines] == ["preload", "run"]

@@ -12,6 +12,8 @@ evidence of rollbacks in checkpoints was a regression, was wrong for both.
 - **Fix:** the second check outlives its request. It ends 4 s after the last witness has answered.
 - **Test:** `removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked`.
 - **Limit:** if that process ends first, the removal stays unconfirmed. A concurrent loss of a disk then raises the alarm, since no member can exclude a loss.
+  `removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked` is expected to fail. A fix must store each witness's
+  report, and a mistake in it would hide a true loss, whereas this alarm costs one `replica accept-loss`.
 
 ## A loss between the two checks raised no alarm
 

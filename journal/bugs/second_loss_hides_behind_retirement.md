@@ -17,3 +17,5 @@ streams that a stale one has retired.
 **Tests.** Three in `table/retirement.rs`. They build the stream tables directly. No test runs such a sequence on a cluster.
 
 **Limit.** An undetectable rollback does not mark a stream again that an earlier loss has made stale, once that stream is retired. Such a rollback already [breaks every guarantee](../rollback-witnesses.md#what-has-no-fix) for the lost updates.
+That needs two lost disks, and later two rolled-back ones. `token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired` is expected to fail.
+The hash cannot cover the length of an intact stream, because replicas forget those at different times, and would then disagree on which streams are stale.

@@ -9,4 +9,6 @@
   its sessions may have read, and they must end anyway.
 - **Test:** `replayed_loss_adds_a_recovery_dependency_only_if_the_state_delta_precedes_it`. The seed no longer replays. Five attempts at a scripted sequence failed, because the replica
   adopted that region from a state delta instead of replaying it, or took no state delta.
-- **Limit:** a retirement from before the activation of version 6 shows no loss. Only the dependency that a forced promise names covers that case.
+- **A regression of that fix:** it kept the old rule only while version 5 is active, which covers the rolling upgrade. But a retirement from before the activation shows no loss, and
+  can be replayed after it. A batch without a fingerprint that retires a lossy stream now adds a dependency too. No stored format is involved.
+  The test is `replayed_loss_adds_a_recovery_dependency_if_its_retirement_precedes_the_activation_of_fingerprints`.

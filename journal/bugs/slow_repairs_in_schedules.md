@@ -1,6 +1,6 @@
 # Some schedules miss a deadline by a few seconds (open)
 
-**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. No fix has been tried, and none has a script.
+**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. No fix has been tried, and only seed 1082000016 has a test.
 
 | Seeds | Commit | Time | What took that long |
 |---|---|---|---|
@@ -33,3 +33,6 @@ backoff risks repeated conflicts between distant proposers. A barrier could outl
 
 At `7b63084f`, 16,989 schedules from seed 70000000 had no safety failure, one hang (70012020), and three slow ones: 70003399 and 70010614 took 14.4 s after a split,
 and 70009358 took 11 s for its schema changes.
+
+At `dfb39068`, 1,906 schedules of at most 12 replicas had no safety failure and no hang. Seed 1082000016 took 12 s to report the repair after a site
+was destroyed. It was not traced. The test `repair_after_the_destruction_of_a_site_is_reported_in_time` runs it, and is expected to fail.

@@ -7,3 +7,6 @@
 **Fix.** The answering replica names itself for that range, and refuses its keys with `shard_unavailable`.
 
 **Test.** `tests/faults/shards/stock_client_starts_without_lost_shard.py`.
+
+`CLUSTER SHARDS` and `NODES` still omitted such a shard. They now list its slots under a failed master without an address, as Redis does for a node
+whose address it has lost. The script checks all three replies.

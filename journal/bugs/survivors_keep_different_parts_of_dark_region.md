@@ -1,4 +1,4 @@
-# The survivors of a dark region keep different parts of its updates
+# The survivors of a dark region kept different parts of its updates
 
 - **Found by** an independent tester (a model), by reading. Once, under overload, the survivors of a frozen region had not converged within 60 s. That
   did not repeat in 15 attempts, and left no logs, so it is a guess that this bug caused it.
@@ -9,5 +9,12 @@
   An overload that fills inboxes might do it too.
 - **Wrong guesses:** source selection keeps asking the dark region (it costs one timeout of 2 s). A state delta that the freeze interrupts is never
   completed (the survivors converged, after 17 s on three cores).
-- **Possible fix:** two members of each region write the entries of other regions to `remote-N` files, which could answer those fetches.
-- **Tests:** `repair/survivors_keep_different_parts_of_dark_region`.
+- **Fix:** one side of a partition is a minority, which writes at most `minority_backlog_bytes`. A cache now keeps that much of another region's batches that
+  finality has not passed, as checkpoints already did. The survivors converge in 2.5 and 2.8 s (two runs). The default cache is larger than that, unless a
+  machine has under 2.5 GiB, so only those and small explicit settings were exposed to this sequence. A size of 0 still disables the cache.
+- **Rejected:** answering the fetches from the `remote-N` files, which each checkpoint deletes.
+- **Limit:** two survivors that each lack more than a cache of a different stream, without a minority, still differ until the region returns or is declared destroyed.
+  This is open. It needs a second partition and the freeze while one survivor still fetches the first stream. With a low `state_delta_threshold_bytes`,
+  that survivor had both streams before the freeze in three runs of three.
+- **Tests:** `repair/survivors_keep_different_parts_of_dark_region`. `repair/survivors_lack_different_streams_of_dark_region` is expected to fail, and did in
+  four runs of six. In the other two, the fetch ended before the freeze.

@@ -65,7 +65,8 @@ class ModelViolation(Exception):
 class Model:
     """The state after every update that `build_updates` has returned."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_old_release: bool) -> None:
+        self.has_old_release = has_old_release
         self.rounds: dict[str, list[set[str]]] = {}
         self.wins: dict[str, set[int]] = defaultdict(set)
         self.numbers: dict[str, int] = Counter()
@@ -126,7 +127,8 @@ class Model:
 
     def build_queries(self) -> list[Request]:
         requests = [(("PROGRESS", key), [len(self.wins[key])]) for key in sample_keys(self.wins)]
-        for key in sample_keys(self.wins):
+        # Release 0.3.0 rejects `CONTAINS` on a tally.
+        for key in [] if self.has_old_release else sample_keys(self.wins):
             requests += [(("CONTAINS", key, min(self.wins[key])), [1]), (("CONTAINS", key, "absent"), [None])]
         requests += [(("FINAL", key), [self.numbers[key]]) for key in sample_keys(self.sealed_numbers)]
         for key in sample_keys(self.rounds):
@@ -315,7 +317,8 @@ def check_aged_keys(arguments: argparse.Namespace, cluster: Cluster) -> Verdict:
     settings |= dict(setting.split("=") for setting in arguments.set)
     text = "[settings]\n" + "".join(f"{name} = {value}\n" for name, value in settings.items() if value)
     binaries = [arguments.old_binary or BINARY, BINARY]
-    deployment, model, counts = Deployment(cluster, names, text, binaries[0], SCHEMA), Model(), Counter()
+    deployment = Deployment(cluster, names, text, binaries[0], SCHEMA)
+    model, counts = Model(has_old_release=bool(arguments.old_binary)), Counter()
     deployment.start_replicas(names)
     cluster.run_latchdb("bootstrap", "--cluster-directory", "production")
     cluster.require_readiness(*names)

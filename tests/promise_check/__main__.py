@@ -14,6 +14,7 @@ from pathlib import Path
 from checker import Checker
 from cluster import Topology
 from outages import DOUBLE_SHAPES, SINGLE_SHAPES
+from overload import count_refusal_reasons
 from plant import count_undetected_violations
 from recorder import Event, load_history, save_history
 from run import Options, Run, StallError
@@ -35,6 +36,12 @@ SETTING_PRESETS = {
         "settings.replication.inbox_bytes=262144",
         "settings.replication.log_limit_bytes=2097152",
     ),
+    "queues": (
+        "settings.update_queue_bytes=1048576",
+        "settings.overload_queue_timeout_ms=5",
+        "settings.replication.log_limit_bytes=268435456",
+    ),
+    "memory": ("settings.memory_limit_bytes=25165824",),
     "cold": ("settings.eviction_threshold_bytes=1",),
     "forget": ("settings.replication.retained_stream_count=2",),
 }
@@ -64,7 +71,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", type=split_names, default="kill,terminate,pause,disk,partition,links")
     parser.add_argument("--fault-interval-s", type=float, default=2.5, help="the mean pause of each fault injector")
     parser.add_argument(
-        "--operations", type=split_names, default="schema,export", help="also: members, regions, upgrade"
+        "--operations", type=split_names, default="schema,export", help="also: members, regions, upgrade, flood, memory"
     )
     parser.add_argument("--presets", type=split_names, default="", help=", ".join(SETTING_PRESETS))
     parser.add_argument("--set", action="append", default=[], help="as for `latchdb cluster start`")
@@ -82,8 +89,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--outage-shapes has {sorted(unknown_shapes)}: expected {SINGLE_SHAPES + DOUBLE_SHAPES}")
     if "destroy" in arguments.faults and (arguments.spanning != "all" or len(arguments.regions) < 4):
         parser.error("the fault `destroy` needs `--spanning all` and at least 4 regions")
-    if max(arguments.shards) > 1 and not set(arguments.operations) <= {"schema", "export"}:
-        parser.error(f"--operations is {arguments.operations}: with --shards, expected only schema and export")
+    if max(arguments.shards) > 1 and arguments.old_binary:
+        parser.error("--shards excludes --old-binary, since no earlier release has shards")
     return arguments
 
 
@@ -146,6 +153,7 @@ def run_program() -> int:
         return int(undetected_count > 0)
     checker = Checker(events)
     checker.check_history()
+    checker.counts += count_refusal_reasons(events)
     print("counts:", " ".join(f"{name}={count}" for name, count in sorted(checker.counts.items())))
     for name in ("equal_digests_s", "recovered_s", "state_deltas", "cold_key_count", "cold_loads"):
         print(f"{name}: {[event[name] for event in events if event['type'] == 'convergence']}")

@@ -34,7 +34,7 @@ from model import (
 from race_order import RaceOrder
 from recorder import Event, get_error_code
 from routing_rules import RoutingRules
-from shards import ShardMap
+from shards import ShardMap, list_keys
 
 CONVERGENCE_LIMIT_S = 10
 REPLY_LIMIT_S = 5.5
@@ -325,6 +325,19 @@ class Checker:
             donated = self.sessions[exchange["donor"]].get(normalize_key(exchange["commands"][0][1]), Knowledge())
             self.donations[event["id"]] = Knowledge().join_knowledge(donated)
 
+    def may_need_lost_updates(self, exchange: Event) -> bool:
+        """During a move or a seal of its keyspace, a query needs the whole token, which can cover a destroyed region."""
+        queries = [command for command in exchange["commands"] if command[0] not in UPDATE_COMMANDS]  # One request.
+        names = {normalize_key(key).partition(":")[0] for query in queries for key in list_keys(query)}
+        changing_names = set()
+        for event in self.events:
+            name = event.get("source", event.get("keyspace", "")).partition("-")[0]
+            if event["type"] in ("move_started", "seal_started") and event["time"] <= exchange["time"]:
+                changing_names.add(name)
+            elif event["type"] in ("move_finished", "move_cancelled", "seal_finished"):
+                changing_names -= {name} if event["time"] < exchange["start"] else set()
+        return self.counts["outages_destroyed"] > 0 and bool(names & changing_names)
+
     def handle_exchange(self, exchange: Event) -> None:
         is_terminal = exchange["session"].startswith("terminal")
         session = self.sessions[exchange["session"]]
@@ -340,7 +353,9 @@ class Checker:
             if code:
                 self.counts[f"error_{code.lower()}"] += 1
             if code == "LAGGING" and not self.has_removed_region:
-                self.require("covers updates that were lost" not in reply["message"], "G18-false-loss", step)
+                reports_loss = "covers updates that were lost" in reply["message"]
+                is_excused = reports_loss and command[0] not in UPDATE_COMMANDS and self.may_need_lost_updates(exchange)
+                self.require(not reports_loss or is_excused, "G18-false-loss", step)
             if command[0] in ("FEED", "FEEDACK"):
                 self.check_feed_step(step, session)
                 continue
@@ -417,10 +432,13 @@ class Checker:
         codes, index = list(map(get_error_code, exchange["replies"][: len(verbs)])), verbs.index("SEAL")
         # A library reports UNKNOWN if the seal of the keyspace rejects its retry. No retry then remains to overtake.
         is_sealing = self.get_keyspace(normalize_key(exchange["commands"][0][1])).name in self.sealing_names
+        steps = list(zip(codes[:index], exchange["commands"], exchange["replies"], strict=False))
         earlier_codes = {
             code
-            for code, reply in zip(codes[:index], exchange["replies"], strict=False)
+            for step_index, (code, command, reply) in enumerate(steps)
             if not (is_sealing and code == "UNKNOWN" and "; then: SEALED" in reply["message"])
+            # Nor does one remain if the identical update has succeeded before the SEAL.
+            and (None, command) not in [later[:2] for later in steps[step_index + 1 :]]
         }
         if earlier_codes & {*RETRYABLE_CODES, "EXPIRED"}:
             self.require(codes[index], "Q35-seal-after-transient-error", verbs, codes, exchange)

@@ -27,6 +27,7 @@ from model import (
     set_survival,
 )
 from outages import Outages
+from overload import Overloads
 from recorder import Recorder, Session, get_error_code
 from schema_commands import send_to_all_shards
 from shards import ShardMap
@@ -109,11 +110,14 @@ class Run:
                 await asyncio.sleep(0.1)
                 (ranges,) = await self.recorder.send_unrecorded(cluster.replicas[0], [["CLUSTER", "SLOTS"]], 3)
         cluster.shard_map = ShardMap(sorted(entry[0] for entry in ranges))
+        self.record_shard_members(cluster.replicas)
+
+    def record_shard_members(self, members: Sequence[Replica]) -> None:
         replicas = [
             {name: getattr(peer, name) for name in ("name", "shard", "region", "is_spanning", "resp_port", "http_port")}
-            for peer in cluster.replicas
+            for peer in members
         ]
-        self.recorder.record_event("shard_map", first_slots=cluster.shard_map.first_slots, replicas=replicas)
+        self.recorder.record_event("shard_map", first_slots=self.cluster.shard_map.first_slots, replicas=replicas)
 
     async def close_clients(self) -> None:
         for interface in filter(None, self.workload.interfaces):
@@ -132,6 +136,8 @@ class Run:
         operator_tasks = {"schema": self.change_schema, "export": self.export_state, "members": self.change_members}
         operator_tasks |= {"regions": self.change_regions, "upgrade": self.continue_upgrade}
         operator_tasks["spanning"] = self.add_spanning_region
+        overloads = Overloads(self.cluster, self.recorder, self.generator, self.repeat_admin_request, self.period_end)
+        operator_tasks |= {"flood": overloads.hold_flood, "memory": overloads.fill_memory}
         await self.measure_convergence()
         for keyspace in self.workload.keyspaces.values():
             self.record_survival(keyspace, keyspace.name)
@@ -648,7 +654,7 @@ class Run:
         region, topology = self.list_holder_peers(first), self.options.topology
         groups = [replica.failure_group for replica in region]
         if len(region) <= (len(set(groups)) if first.is_spanning else topology.replicas_per_region):
-            await self.add_replicas([(first.region, first.failure_group)], first.is_spanning)
+            await self.add_replicas([(first.region, first.failure_group)], first.is_spanning, first.shard)
         else:
             await self.remove_replica(
                 self.generator.choice([peer for peer in region if groups.count(peer.failure_group) > 1])
@@ -715,16 +721,25 @@ class Run:
 
     def distribute_join_catalog(self) -> None:
         for member in self.cluster.replicas:
-            shutil.copy(self.cluster.directory / "deployment/join-catalog.bin", member.config_file.parent)
+            subdirectory = f"shards/{member.shard}" if self.cluster.shard_map.shard_count > 1 else ""
+            path = self.cluster.directory / "deployment" / subdirectory / "join-catalog.bin"
+            shutil.copy(path, member.config_file.parent)
 
-    async def add_replicas(self, placements: Sequence[tuple[str, str]], is_spanning: bool = False) -> None:
-        """Each of `placements` is a region and a failure group."""
+    async def add_replicas(
+        self, placements: Sequence[tuple[str, str]], is_spanning: bool = False, shard: int | None = None
+    ) -> None:
+        """Each of `placements` is a region and a failure group. It gets a replica in `shard`, or by default in each."""
         cluster, deployment = self.cluster, self.cluster.directory / "deployment"
-        allocations = [await cluster.allocate_replica(*placement, is_spanning) for placement in placements]
+        shards = range(cluster.shard_map.shard_count) if shard is None else [shard]
+        allocations = [
+            await cluster.allocate_replica(index, *placement, is_spanning)
+            for index, placement in itertools.product(shards, placements)
+        ]
         added, topology_path = [replica for replica, _ in allocations], cluster.directory / "added.toml"
         topology_path.write_text(
             "\n".join([*cluster.topology.settings, *(line for _, lines in allocations for line in lines)])
         )
+        self.record_shard_members(added)
         await self.repeat_command("replica", "add", "--topology", topology_path, "--cluster-directory", deployment)
         self.distribute_join_catalog()
         is_new_region = not self.list_holder_peers(added[0])
@@ -751,10 +766,8 @@ class Run:
         await self.cluster.terminate_replicas([replica])
         for attempt_count in itertools.count():
             await asyncio.sleep(0.4)
-            peer, request = (
-                self.workload.select_replica(replica.region),
-                {"request": "remove_replica", "name": replica.name},
-            )
+            peer = self.cluster.find_counterpart(self.workload.select_replica(replica.region), replica.shard)
+            request = {"request": "remove_replica", "name": replica.name}
             reply = await self.recorder.send_admin_request(peer, request)
             self.recorder.record_event("admin", replica=peer.name, request=request, reply=reply)
             if "error" not in reply:

@@ -53,6 +53,11 @@ pub enum AdminRequest {
     PrepareMove { source: String, destination: String, schema: String },
     /// Reopens `source` if its move has not finished, and retires the destination. Returns `Done`.
     CancelMove { source: String },
+    /// Validates like `CancelMove`, and changes nothing. Returns `Done` with the name of the destination, if there is one.
+    PlanMoveCancellation { source: String },
+    /// Cancels only the move to `destination`, so a delayed request leaves a later move alone. Returns `Done` once
+    /// `destination` is retired, and can never receive the keys.
+    CancelNamedMove { source: String, destination: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.
     AddReplicas { replicas: Vec<MemberDefinition> },
     /// Gives members another `peer_address`. Returns `Done`.
@@ -67,9 +72,12 @@ pub enum AdminRequest {
     StartRegion,
     /// Returns `JoinCatalog`.
     GetJoinCatalog,
-    /// Removes a replica that has stopped. Returns `Done` once two failure groups have logged the removal.
+    /// Removes a replica that has stopped. Returns `Done` once two failure groups have logged the removal, the remaining
+    /// replicas have two copies of every update, and they have taken over its vote. That last step is not awaited while seals
+    /// are stuck.
     RemoveReplica { name: String },
-    /// Declares that the disks of these replicas will never return. Returns like `RemoveReplica`.
+    /// Declares that the disks of these replicas will never return. Returns `Done` once the removal, and what the reachable
+    /// members have applied, are on disk in two failure groups.
     DeclareDestroyed { names: Vec<String> },
     /// Gives up the acknowledged updates that are still missing after a restore or a loss, so that final answers
     /// resume. Returns `Done`.

@@ -176,6 +176,9 @@ pub struct ShardListing {
     pub region: String,
     /// Of all regions, ordered by shard and name.
     pub replicas: Vec<ShardReplica>,
+    /// The names of removed replicas. No shard may reuse one, because listings would omit its new owner.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_names: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -40,6 +40,12 @@ struct HealthState {
     has_succeeded: bool,
     first_failure_time: Option<Instant>,
     last_log_time: Option<Instant>,
+    task_failure_times: Vec<Weak<Instant>>,
+}
+
+/// The failure of one of a component's tasks. It lasts until it is dropped, even if the other tasks succeed.
+pub struct TaskFailure {
+    _start_time: Arc<Instant>,
 }
 
 impl Health {
@@ -64,6 +70,19 @@ impl Health {
         }
     }
 
+    /// Affects `/health` and the gauge, but not `has_lasting_failure`.
+    pub fn begin_task_failure(&self) -> TaskFailure {
+        let (start_time, mut state) = (Arc::new(Instant::now()), self.lock_state());
+        state.task_failure_times.retain(|time| time.strong_count() > 0);
+        state.task_failure_times.push(Arc::downgrade(&start_time));
+        TaskFailure { _start_time: start_time }
+    }
+
+    fn has_lasting_task_failure(&self) -> bool {
+        let state = self.lock_state();
+        state.task_failure_times.iter().filter_map(Weak::upgrade).any(|time| time.elapsed() >= FAILURE_TIMEOUT)
+    }
+
     /// Logs at most one warning in each `MIN_LOG_INTERVAL`, and does not affect the health.
     pub fn log_warning(&self, warning: &dyn Display) {
         let mut state = self.lock_state();
@@ -78,7 +97,7 @@ impl Health {
     }
 
     fn is_healthy(&self) -> bool {
-        !self.has_lasting_failure() && self.lock_state().has_succeeded
+        !self.has_lasting_failure() && !self.has_lasting_task_failure() && self.lock_state().has_succeeded
     }
 }
 

@@ -1,8 +1,9 @@
 //! The checkpoint file: compressed chunks and an end marker, replaced atomically. A backup has the same layout.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
+use crate::compression::ChunkCompressor;
 use crate::file_system::{WRITEBACK_BYTES, install_file};
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
 use crate::{COLD_FILE_PREFIX, File, FileSystem, quarantine_files};
@@ -21,6 +22,8 @@ const END_MARKER_LENGTH: u32 = u32::MAX;
 
 const MAX_COMPRESSION_RATIO: usize = 255;
 
+/// About 4 MiB.
+const READ_AHEAD_CHUNK_COUNT: usize = 64;
 const RELEASE_STEP_BYTES: u64 = 16 << 20;
 
 /// Writes a checkpoint, which replaces the previous one atomically in `finish`. Dropping it removes the partial file.
@@ -34,6 +37,7 @@ pub struct CheckpointWriter {
     salt: u64,
     length: u64,
     buffer: Vec<u8>,
+    compressor: ChunkCompressor,
     /// After a failed sync, a later one can succeed although data was lost.
     has_failed: bool,
 }
@@ -52,7 +56,17 @@ impl CheckpointWriter {
         let file = file_system.create_file(&partial_name)?;
         let salt = file_system.generate_salt();
         let buffer = encode_header(magic, salt);
-        Ok(CheckpointWriter { file_system, file, name, partial_name, salt, length: 0, buffer, has_failed: false })
+        Ok(CheckpointWriter {
+            file_system,
+            file,
+            name,
+            partial_name,
+            salt,
+            length: 0,
+            buffer,
+            compressor: ChunkCompressor::default(),
+            has_failed: false,
+        })
     }
 
     pub(crate) fn get_salt(&self) -> u64 {
@@ -72,7 +86,8 @@ impl CheckpointWriter {
             let message = format!("checkpoint chunk of {} bytes exceeds the limit of {MAX_CHUNK_BYTES}", chunk.len());
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        self.encode_chunk(&lz4_flex::block::compress(chunk), chunk.len() as u32);
+        let (head, tail) = self.compressor.compress_chunk(chunk);
+        self.encode_chunk([&head, tail], chunk.len() as u32);
         if self.buffer.len() as u64 >= WRITEBACK_BYTES {
             for part in self.buffer.chunks(2 * WRITEBACK_BYTES as usize) {
                 self.file.write_all_at(part, self.length)?;
@@ -88,7 +103,7 @@ impl CheckpointWriter {
 
     pub fn finish_file(mut self) -> io::Result<()> {
         self.check_not_failed()?;
-        self.encode_chunk(&[], END_MARKER_LENGTH);
+        self.encode_chunk([&[], &[]], END_MARKER_LENGTH);
         self.file.write_all_at(&self.buffer, self.length)?;
         let previous = self.file_system.open_file(&self.name)?;
         install_file(&*self.file_system, &*self.file, &self.partial_name, &self.name)?;
@@ -101,12 +116,13 @@ impl CheckpointWriter {
         if self.has_failed { Err(io::Error::other("an earlier write to this checkpoint failed")) } else { Ok(()) }
     }
 
-    fn encode_chunk(&mut self, compressed: &[u8], uncompressed_length: u32) {
-        let lengths = [(compressed.len() as u32).to_le_bytes(), uncompressed_length.to_le_bytes()];
+    fn encode_chunk(&mut self, [head, tail]: [&[u8]; 2], uncompressed_length: u32) {
+        let lengths = [((head.len() + tail.len()) as u32).to_le_bytes(), uncompressed_length.to_le_bytes()];
         let offset = self.get_next_offset();
-        self.buffer.extend(compute_checksum(self.salt, offset, &[lengths.as_flattened(), compressed]).to_le_bytes());
+        self.buffer.extend(compute_checksum(self.salt, offset, &[lengths.as_flattened(), head, tail]).to_le_bytes());
         self.buffer.extend_from_slice(lengths.as_flattened());
-        self.buffer.extend_from_slice(compressed);
+        self.buffer.extend_from_slice(head);
+        self.buffer.extend_from_slice(tail);
     }
 }
 
@@ -174,6 +190,33 @@ impl CheckpointReader {
     pub fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, CheckpointError> {
         let mut offset = self.offset;
         self.read_chunk_at(&mut offset).inspect(|_| self.offset = offset)
+    }
+
+    /// Calls `visit_chunk` with each remaining chunk, up to the first error. Unless `is_deterministic`, another thread
+    /// reads and decompresses the next chunks meanwhile.
+    pub fn visit_chunks(
+        mut self,
+        is_deterministic: bool,
+        mut visit_chunk: impl FnMut(&[u8]) -> Result<(), CheckpointError>,
+    ) -> Result<(), CheckpointError> {
+        let mut results = std::iter::from_fn(|| self.read_chunk().transpose());
+        let visit_result = |result: Result<Vec<u8>, CheckpointError>| visit_chunk(&result?);
+        if is_deterministic {
+            return results.try_for_each(visit_result);
+        }
+        std::thread::scope(|scope| {
+            let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_CHUNK_COUNT);
+            let send_results = move || {
+                for result in results {
+                    let is_failed = result.is_err();
+                    if sender.send(result).is_err() || is_failed {
+                        break;
+                    }
+                }
+            };
+            std::thread::Builder::new().name("read-ahead".to_owned()).spawn_scoped(scope, send_results)?;
+            receiver.into_iter().try_for_each(visit_result)
+        })
     }
 
     pub(crate) fn get_salt(&self) -> u64 {

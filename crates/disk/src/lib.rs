@@ -8,6 +8,7 @@ mod backup;
 mod checkpoint;
 mod cold;
 mod cold_descriptors;
+mod compression;
 mod data_directory;
 mod disk;
 mod file_system;

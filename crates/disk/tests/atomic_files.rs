@@ -94,6 +94,27 @@ fn detects_a_checkpoint_truncated_at_any_length() {
 }
 
 #[test]
+fn read_ahead_keeps_the_order_and_ends_at_the_first_error() {
+    let disk = Arc::new(MemoryFileSystem::new(1));
+    let chunks = Chunks::from_iter((0..=u8::MAX).map(|index| vec![index; 10]));
+    write_checkpoint(&disk, &chunks).unwrap();
+    let visit_chunks = |max_count: usize| {
+        let (reader, mut visited) = (CheckpointReader::open(disk.clone()).unwrap().unwrap(), Chunks::new());
+        let result = reader.visit_chunks(false, |chunk| {
+            visited.push(chunk.to_vec());
+            if visited.len() < max_count { Ok(()) } else { Err(io::Error::other("max_count is reached").into()) }
+        });
+        assert!(chunks.starts_with(&visited));
+        (result, visited.len())
+    };
+    assert!(matches!(visit_chunks(usize::MAX), (Ok(()), 256)));
+    assert!(matches!(visit_chunks(3), (Err(CheckpointError::Io(_)), 3)));
+    let file = disk.open_file("checkpoint").unwrap().unwrap();
+    file.write_all_at(&[0xff; 30], file.get_size().unwrap() / 2).unwrap();
+    assert!(matches!(visit_chunks(usize::MAX), (Err(CheckpointError::Corrupt(_)), 100..156)));
+}
+
+#[test]
 fn refuses_to_finish_a_checkpoint_after_a_failed_sync() {
     let disk = Arc::new(MemoryFileSystem::new(1));
     let mut writer = CheckpointWriter::create(disk.clone()).unwrap();

@@ -46,6 +46,18 @@ pub fn put_varint(output: &mut Vec<u8>, value: u64) {
     output.truncate(end);
 }
 
+/// Writes `value` at the start of `output`, which has at least `get_varint_size(value)` bytes, and returns the bytes after it.
+#[inline(always)]
+pub fn write_varint(output: &mut [u8], value: u64) -> &mut [u8] {
+    let (bytes, remainder) = output.split_at_mut(get_varint_size(value));
+    match bytes.len() {
+        1 => bytes[0] = value as u8,
+        8 => bytes.copy_from_slice(&(spread_septets(value) | HIGH_BITS >> 8).to_le_bytes()),
+        _ => bytes.iter_mut().zip(iter_varint_bytes(value)).for_each(|(byte, encoded)| *byte = encoded),
+    }
+    remainder
+}
+
 /// Returns the varint at the start of `input`, and the bytes after it. Returns `None` if it is truncated or exceeds 64
 /// bits.
 #[inline(always)]
@@ -72,4 +84,19 @@ fn split_varint_bytewise(mut input: &[u8]) -> Option<(u64, &[u8])> {
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_varint_agrees_with_put_varint_at_every_size() {
+        for value in (0..u64::BITS).flat_map(|shift| [1 << shift, (1 << shift) - 1, 0x9e37_79b9_7f4a_7c15 >> shift]) {
+            let (mut expected, mut output) = (Vec::new(), [0; MAX_VARINT_BYTES]);
+            put_varint(&mut expected, value);
+            let size = MAX_VARINT_BYTES - write_varint(&mut output, value).len();
+            assert_eq!(output[..size], expected, "value {value}");
+        }
+    }
 }

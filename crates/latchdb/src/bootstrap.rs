@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use latchdb_client::{AdminRequest, ClientOptions, CommandError, ErrorCode};
+use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_server::{ClusterDirectory, Permit};
 
-use crate::connection::{Connection, retry_until_timeout};
+use crate::connection::{Connection, RETRY_INTERVAL, retry_until_timeout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,15 +39,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let mut failures = Vec::new();
     for (region, replicas) in regions {
-        if let Err(error) =
-            retry_until_timeout(Duration::from_secs(arguments.timeout_seconds), || start_region(&replicas))
-        {
+        if let Err(error) = wait_for_start(&replicas, Duration::from_secs(arguments.timeout_seconds)) {
             failures
                 .push(format!("region {region} has not started: start its replicas, and repeat this command: {error}"));
             continue;
         }
         replicas.iter().try_for_each(|(permit, _)| permit.remove_file())?;
-        println!("Region {region} has started.");
+        match region.strip_prefix(SPANNING_REGION_NAME) {
+            Some(shard_suffix) => println!("The spanning members{shard_suffix} have started."),
+            None => println!("Region {region} has started."),
+        }
     }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(ExitCode::SUCCESS)
@@ -67,6 +69,21 @@ fn list_permits(cluster_directory: &Path) -> anyhow::Result<Vec<(String, Permit)
         );
     }
     Ok(permits)
+}
+
+/// The first request only starts the vote, so a refusal is printed only once the vote should have ended.
+fn wait_for_start(replicas: &[(Permit, ClientOptions)], timeout: Duration) -> Result<(), CommandError> {
+    const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
+    let start_time = Instant::now();
+    loop {
+        match start_region(replicas) {
+            Err(_) if start_time.elapsed() < timeout.min(VOTE_TIMEOUT) => thread::sleep(RETRY_INTERVAL),
+            Err(_) if start_time.elapsed() < timeout => {
+                return retry_until_timeout(timeout.saturating_sub(start_time.elapsed()), || start_region(replicas));
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Sends every permit to its replica, and succeeds if one of them reports that the region has started.

@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 
 /// A replica replies within this time. A shorter attempt would miss the error that names what the request waits for.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct ConnectionArguments {

@@ -129,7 +129,14 @@ impl<'a> Download<'a> {
             Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
             Ok(response) => return Err(build_response_error(&response)),
             Err(error) if error.code == ErrorCode::Lagging && !allow_incomplete => {
-                bail!("nothing was written: {}. Try again later, or pass --allow-incomplete", error.message)
+                let has_spanning_members = || connection.get_status().is_ok_and(|status| status.spanning.is_some());
+                let hint = match !is_spanning_only && has_spanning_members() {
+                    true => {
+                        ". While one region is unreachable, --spanning-keyspaces still copies the keyspaces that survive it"
+                    }
+                    false => "",
+                };
+                bail!("nothing was written: {}. Try again later, or pass --allow-incomplete{hint}", error.message)
             }
             Err(error) => return Err(error.into()),
         };

@@ -64,6 +64,10 @@ pub fn divide_topology(
     for replica in std::mem::take(&mut topology.replicas) {
         let (name, index) = (&replica.name, replica.shard.unwrap_or(0));
         ensure!(shards.list_selected().contains(&index), "replica {name:?} has shard = {index}, which is not --shard");
+        ensure!(
+            !shards.is_name_removed(name),
+            "replica name {name:?} is taken; the name of a removed replica is not reused"
+        );
         parts.entry(index).or_insert_with(|| topology.clone()).replicas.push(replica);
     }
     Ok(parts)

@@ -29,11 +29,16 @@ pub fn change_schema(
     request: &AdminRequest,
     print_report: impl Fn(&ChangeReport) + Sync,
 ) -> anyhow::Result<usize> {
-    let change_shard = |_, connection: &Connection| {
-        send_change(connection, request).inspect(&print_report).map(|report| report.changes.len())
+    let has_several_shards = shards.list_selected().len() > 1;
+    let change_shard = |index, connection: &Connection| {
+        let report = match request {
+            AdminRequest::CancelMove { source } if has_several_shards => cancel_move(shards, index, source),
+            _ => send_change(connection, request),
+        };
+        report.inspect(&print_report).map(|report| report.changes.len())
     };
     let mut results = shards.collect_results([]);
-    if shards.list_selected().len() > 1 && !pending.is_empty() {
+    if has_several_shards && !pending.is_empty() {
         let is_move = matches!(request, AdminRequest::MoveKeyspace { .. } | AdminRequest::CancelMove { .. });
         let needs_every_shard =
             is_move || matches!(request, AdminRequest::RetireKeyspace { discard_events: false, .. });
@@ -82,6 +87,24 @@ fn prepare_move(shards: &Shards<'_>, source: &str, request: &AdminRequest) -> an
         })?;
     }
     Ok(())
+}
+
+/// Cancels the unfinished move of `source` in the shard `index`, once the arbiter has cancelled that same move. The arbiter's
+/// earlier reply does not show that, since another command may have begun and finished a move after it.
+fn cancel_move(shards: &Shards<'_>, index: usize, source: &str) -> anyhow::Result<ChangeReport> {
+    let (connection, source) = (shards.get_connection(index)?, source.to_owned());
+    let destination = match connection.retry_request(&AdminRequest::PlanMoveCancellation { source: source.clone() })? {
+        AdminResponse::Done(names) => names.into_iter().next(),
+        response => return Err(build_response_error(&response)),
+    };
+    let Some(destination) = destination else { return Ok(ChangeReport { changes: Vec::new(), is_partial: false }) };
+    let request = AdminRequest::CancelNamedMove { source, destination };
+    if index != ARBITER_INDEX {
+        send_change(shards.get_connection(ARBITER_INDEX)?, &request).with_context(|| {
+            format!("shard {ARBITER_INDEX} has not cancelled the move. If only this shard has it, pass --shard {index}")
+        })?;
+    }
+    send_change(connection, &request)
 }
 
 /// Cancels the move of `source` on every shard if one of `errors` is a rejection. Returns whether it is cancelled.

@@ -57,6 +57,11 @@ impl<'a> Shards<'a> {
         self.listing.as_ref().map_or(&[], |listing| &listing.replicas)
     }
 
+    /// Whether the replica at `--address` knows that some shard has removed a replica with `name`.
+    pub fn is_name_removed(&self, name: &str) -> bool {
+        self.listing.iter().flat_map(|listing| &listing.removed_names).any(|removed| removed == name)
+    }
+
     pub fn find_shard(&self, key: &[u8]) -> usize {
         self.get_map().map_or(0, |map| map.find_shard(key))
     }

@@ -1,9 +1,11 @@
 //! `latchdb status`: prints the state of one replica, and a summary of every shard.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Args;
+use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::{AdminRequest, AdminResponse, SealBlocker, Status};
 use latchdb_command::shards::{ShardDefinition, ShardMap};
 use serde::Serialize;
@@ -108,6 +110,7 @@ fn format_shard_reports(reports: &[ShardReport<'_>]) -> String {
         let unreachable = status.members.iter().filter(|member| member.is_reachable == Some(false));
         let names = Vec::from_iter(unreachable.map(|member| member.name.as_str())).join(", ");
         text.extend((!names.is_empty()).then(|| format!("shard {index}: unreachable members: {names}\n")));
+        text.extend(describe_spanning_shortage(status).map(|warning| format!("shard {index}: warning: {warning}\n")));
         text.extend(status.alarms.iter().map(|alarm| format!("shard {index}: alarm: {alarm}\n")));
     }
     text
@@ -129,9 +132,27 @@ fn describe_outage(status: &Status) -> String {
     )
 }
 
+/// Returns a warning if removals have left spanning members in too few regions for a majority to outlast an outage.
+fn describe_spanning_shortage(status: &Status) -> Option<String> {
+    const MIN_REGION_COUNT: usize = 3;
+    let members = status.members.iter().filter(|member| member.region == SPANNING_REGION_NAME);
+    // The failure group of a spanning member is the region in which it runs.
+    let regions = Vec::from_iter(BTreeSet::from_iter(members.map(|member| member.failure_group.as_str())));
+    (1..MIN_REGION_COUNT).contains(&regions.len()).then(|| {
+        format!(
+            "spanning members remain only in {}, so keyspaces with survives = \"region\" do not survive a region's outage: \
+             use `latchdb replica add` until {MIN_REGION_COUNT} regions have one",
+            regions.join(" and ")
+        )
+    })
+}
+
 fn format_bytes(bytes: u64) -> String {
     indicatif::HumanBytes(bytes).to_string()
 }
+
+/// A replica cannot tell that its region has not started before it has reached its peers.
+const EMPTY_REPLICA_NOTE: &str = "if this cluster is new, start its other replicas, and then run `latchdb bootstrap`";
 
 fn describe_state(status: &Status) -> String {
     let state = match (status.is_ready, status.is_serving) {
@@ -163,6 +184,8 @@ fn format_status(status: &Status) -> String {
         ("routable", Some(if status.is_routable { "yes" } else { "no" }.to_owned())),
         ("impairment", status.impairment.as_ref().map(|impairment| impairment.reason.clone())),
         ("refusal_reason", status.refusal_reason.clone()),
+        ("note", (!status.is_serving && status.key_count == 0).then(|| EMPTY_REPLICA_NOTE.to_owned())),
+        ("WARNING", describe_spanning_shortage(status)),
         ("refusing_keyspaces", (!refusing_keyspaces.is_empty()).then(|| refusing_keyspaces.join(", "))),
         ("restart_blocker", status.restart_blocker.clone()),
         ("digest", status.digest.clone()),

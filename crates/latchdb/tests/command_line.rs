@@ -155,6 +155,15 @@ async fn resumes_a_cluster_only_with_the_same_overrides() {
 }
 
 #[test]
+fn names_the_options_that_the_restore_of_a_spanning_backup_needs() {
+    let directory = WorkingDirectory::create();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.4.0/spanning/cluster.backup");
+    std::fs::copy(fixture, directory.0.path().join("cluster.backup")).unwrap();
+    let error = directory.run_cluster_command("start --restore cluster.backup --regions eu,us").unwrap_err();
+    assert_contains(&error, "pass --spanning and 3 or more --regions");
+}
+
+#[test]
 fn rejects_invalid_start_arguments_without_creating_a_cluster() {
     let directory = WorkingDirectory::create();
     std::fs::write(directory.0.path().join("invalid.toml"), "[keyspaces.x]\ntype = \"register\"").unwrap();

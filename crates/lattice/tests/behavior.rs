@@ -65,6 +65,25 @@ fn small_tally_takes_eight_bytes_per_unit_event_beside_a_weighted_one() {
 }
 
 #[test]
+fn tally_encodes_its_events_in_hash_order_at_every_length_and_amount() {
+    let lattice_type = parse_type("tally");
+    for (event_count, last_amount) in [1, 2, 3, 127, 128].into_iter().flat_map(|n| [1, 2, 127, 128].map(|a| (n, a))) {
+        let (mut value, mut expected, mut encoding) = (Value::Bottom, vec![1, u8::from(last_amount > 1)], Vec::new());
+        latchdb_encoding::put_varint(&mut expected, event_count);
+        for number in 1..=event_count {
+            let (event_hash, amount) = (number << 40 | 7, if number == event_count { last_amount } else { 1 });
+            value.apply_update(&lattice_type, std::iter::empty(), &Update::Tally { event_hash, amount }).unwrap();
+            expected.extend(event_hash.to_le_bytes());
+            if last_amount > 1 {
+                latchdb_encoding::put_varint(&mut expected, amount);
+            }
+        }
+        value.encode(&mut encoding);
+        assert_eq!(encoding, expected, "event_count {event_count}, last_amount {last_amount}");
+    }
+}
+
+#[test]
 fn counter_saturates() {
     let mut counter = Counter::default();
     assert!(counter.add(0, u64::MAX) && !counter.add(0, 1) && counter.add(31, MAX_TOTAL));

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, Response, UpdateTokens};
+use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, UpdateTokens};
 use latchdb_replication::{Lane, Message, Micros};
 
 use crate::persistence::disk::{CheckpointCommand, DiskEvent, LogCommand};
+use crate::updates::compact_response::CompactResponse;
 
 /// Chosen by the driver, and unique among its unanswered requests.
 pub type RequestId = u64;
@@ -87,7 +88,7 @@ pub enum Input {
 pub enum Output {
     Response {
         id: RequestId,
-        response: Response,
+        response: CompactResponse,
     },
     AdminResponse {
         id: RequestId,

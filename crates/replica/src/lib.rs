@@ -49,6 +49,7 @@ pub use persistence::inspection::{read_checkpointed_batch_counts, read_log_recor
 pub use persistence::startup::StartOptions;
 pub use replica::Replica;
 pub use settings::Settings;
+pub use updates::compact_response::CompactResponse;
 pub use wire::frame_router::FrameRouter;
 pub use wire::version::WireVersions;
 pub use wire::{MAX_MESSAGE_BYTES, describe_message, is_catalog_message};

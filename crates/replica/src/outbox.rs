@@ -14,6 +14,7 @@ use crate::catalog::Catalog;
 use crate::interface::{Output, RequestId};
 use crate::persistence::disk::{CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
 use crate::state::ReplicatedState;
+use crate::updates::compact_response::CompactResponse;
 use crate::wire::encoding::encode_value;
 use crate::wire::frame_router::FrameRouter;
 use crate::wire::{MessageHeader, PeerMessage};
@@ -78,8 +79,8 @@ impl Outbox {
         self.push_response(id, Response { body, token: state.get_token() });
     }
 
-    pub fn push_response(&mut self, id: RequestId, response: Response) {
-        self.outputs.push_back(Output::Response { id, response });
+    pub fn push_response(&mut self, id: RequestId, response: impl Into<CompactResponse>) {
+        self.outputs.push_back(Output::Response { id, response: response.into() });
     }
 
     pub fn send_admin_response(&mut self, id: RequestId, response: Result<AdminResponse, CommandError>) {

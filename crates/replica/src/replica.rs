@@ -433,6 +433,8 @@ impl Replica {
             | AdminRequest::PlanMove { .. }
             | AdminRequest::PrepareMove { .. }
             | AdminRequest::CancelMove { .. }
+            | AdminRequest::PlanMoveCancellation { .. }
+            | AdminRequest::CancelNamedMove { .. }
             | AdminRequest::AcceptLoss
             | AdminRequest::ActivateWireVersion { .. }
             | AdminRequest::SetAddresses { .. }
@@ -671,6 +673,7 @@ impl Replica {
         self.deltas.run_turn(&mut RepairHost { state, outbox });
         self.has_store_maintenance = state.run_maintenance();
         self.updates.run_turn(state, outbox);
+        state.record_update_queue_delay(self.updates.get_queue_delay(state.get_time()));
         self.queries.run_turn(state, outbox);
         state.run_timers();
         self.checkpointer.run_turn(state, outbox);

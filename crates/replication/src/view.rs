@@ -20,7 +20,7 @@ const GATHER_INTERVAL: Micros = 300;
 const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
 /// Bounds the queries per second in a large region.
 const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
-/// See `ClusterView::scale_routine_interval`.
+/// See `ClusterView::has_many_members`.
 const MAX_UNSCALED_MEMBER_COUNT: usize = 64;
 /// The distance to another site until a probe has measured it.
 const UNMEASURED_DISTANCE: Micros = 250 * MILLISECOND;
@@ -242,10 +242,23 @@ impl ClusterView {
         interval_ms.max(settings.timer_interval_ms) * MILLISECOND
     }
 
-    /// Lengthens the `interval` of a learner's routine work in an overloaded region whose size makes that work costly.
+    /// Whether this region is so large that routine work for each member can itself overload it.
+    pub fn has_many_members(&self) -> bool {
+        self.membership.get_region_members(self.region).len() > MAX_UNSCALED_MEMBER_COUNT
+    }
+
+    /// Whether an unanswered request to `peer` is repeated now. With many members, it waits until `peer` answers probes.
+    pub fn should_repeat_request(&self, peer: ReplicaId) -> bool {
+        !self.has_many_members() || self.is_live(peer)
+    }
+
+    /// Lengthens the `interval` of a learner's routine work in an overloaded region with many members.
     pub fn scale_routine_interval(&self, interval: Micros) -> Micros {
-        let is_costly = self.membership.get_region_members(self.region).len() > MAX_UNSCALED_MEMBER_COUNT;
-        if is_costly && !self.status.role.is_origin { self.overload.scale_interval(interval) } else { interval }
+        if self.has_many_members() && !self.status.role.is_origin {
+            self.overload.scale_interval(interval)
+        } else {
+            interval
+        }
     }
 
     /// Returns the interval between two queries to every member of this region.

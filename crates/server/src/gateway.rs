@@ -272,7 +272,7 @@ impl Gateway {
             unreachable!("a request gets a response")
         };
         let reservation = reservation.unwrap_or_else(|| Reservation::new(&self.client_buffers));
-        Ok((self.complete_request(ticket, response), reservation))
+        Ok((self.complete_request(ticket, response.expand()), reservation))
     }
 
     /// Converts the response to the allowed items into one to all the items that the client sent, without the results

@@ -1,5 +1,7 @@
 //! Thread and process settings. Each is an optimization, so a refusal by the kernel is not an error.
 
+use std::time::Duration;
+
 use crate::ServerError;
 
 pub(crate) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<(), ServerError> {
@@ -22,6 +24,11 @@ pub(crate) fn lower_thread_priority() {
 pub(crate) fn minimize_timer_slack() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1_000));
+}
+
+/// Returns the CPU time that the calling thread has used.
+pub(crate) fn read_thread_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in effect.

@@ -22,8 +22,8 @@ pub struct DeltaExchange {
     stripes: StripeCache,
     forecast: RepairForecast,
     keepalives: KeepaliveSender,
-    /// Whether installation waits for eviction, whose progress causes turns.
-    is_memory_short: bool,
+    /// Whether installation waits for eviction or for a scan, whose progress causes turns.
+    is_install_waiting: bool,
 }
 
 impl DeltaExchange {
@@ -34,7 +34,7 @@ impl DeltaExchange {
             stripes: StripeCache::default(),
             forecast: RepairForecast::default(),
             keepalives: KeepaliveSender::default(),
-            is_memory_short: false,
+            is_install_waiting: false,
         }
     }
 
@@ -147,8 +147,8 @@ impl DeltaExchange {
             requests.map(|((supplier, id), indexes)| (vec![supplier], DeltaMessage::RequestChunks { id, indexes }));
         self.deliver_messages(host, messages.collect());
         host.defer_eviction(self.has_priority(host.get_time()));
-        self.is_memory_short = host.get_store().is_eviction_behind();
-        if !is_scanning && !self.is_memory_short && self.receiver.install_chunks(host) {
+        self.is_install_waiting = is_scanning || host.get_store().is_eviction_behind();
+        if !self.is_install_waiting && self.receiver.install_chunks(host) {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(host);
         }
@@ -157,7 +157,7 @@ impl DeltaExchange {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        if self.receiver.has_installable_chunks() && !self.is_memory_short {
+        if self.receiver.has_installable_chunks() && !self.is_install_waiting {
             Some(0)
         } else {
             self.source.snapshot_shards.get_deadline()

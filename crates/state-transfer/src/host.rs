@@ -79,9 +79,10 @@ pub trait Host {
         RegionSet::ALL.difference(self.get_membership().list_regions().collect())
     }
 
-    /// Whether clients wait for batches that this replica has received, so that repair should take short turns.
+    /// Whether clients wait for batches or updates that this replica has received, so that repair should take short turns.
     fn is_busy(&self) -> bool {
-        self.get_replicator().is_serving() && self.get_replicator().has_applicable_entries()
+        let replicator = self.get_replicator();
+        replicator.is_serving() && (replicator.has_applicable_entries() || replicator.is_saturated())
     }
 
     fn is_local(&self, replica: ReplicaId) -> bool {

@@ -137,8 +137,10 @@ pub(crate) fn select_secondary_sources(
 ) -> Vec<ReplicaId> {
     let worst_rank = rank_source(host, source).min((Health::Normal, true));
     let members = host.get_local_members().iter().copied().filter(|member| candidates.contains(member));
+    // A rating outlasts a short backlog by 10 s, and a region of three has no other members to choose.
+    let is_needed = |member| host.get_local_members().len() <= 3 && host.get_replicator().is_keeping_up(member);
     members
-        .filter(|&member| member != source && rank_source(host, member) <= worst_rank)
+        .filter(|&member| member != source && (rank_source(host, member) <= worst_rank || is_needed(member)))
         .take(MAX_SECONDARY_SOURCE_COUNT / receiver_count.max(1))
         .collect()
 }

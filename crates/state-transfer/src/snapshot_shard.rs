@@ -73,8 +73,12 @@ struct SnapshotShardScan {
 
 impl SnapshotShardScan {
     fn has_work(&self, buffer_length: u32) -> bool {
+        self.is_awaited(buffer_length) && !self.is_reading_disk
+    }
+
+    /// Whether the scan is unfinished, and its buffer has room.
+    fn is_awaited(&self, buffer_length: u32) -> bool {
         matches!(self.phase, Phase::Scanning(_))
-            && !self.is_reading_disk
             && self.produced_count < self.get_first_unsent_index().saturating_add(buffer_length)
     }
 
@@ -300,11 +304,12 @@ impl SnapshotShardServer {
         self.is_scanning().then_some(self.next_step_at)
     }
 
-    /// Whether a whole region waits for a scan, which then goes before this replica's own joins and installation.
+    /// Whether a whole region waits for a scan, which then goes before this replica's own joins and installation. That
+    /// includes its reads of cold files, which need a core too.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
         self.snapshot_shards
             .values()
-            .any(|snapshot_shard| snapshot_shard.has_work(self.buffer_length) && snapshot_shard.is_urgent(now))
+            .any(|snapshot_shard| snapshot_shard.is_awaited(self.buffer_length) && snapshot_shard.is_urgent(now))
     }
 
     pub fn produce_chunks(&mut self, host: &mut impl Host) {

@@ -16,6 +16,7 @@ use crate::membership::Membership;
 use crate::message::{DiskReport, LoggedEntries, Promise, Reply, Request};
 use crate::record::{Ballot, CloseValue, Record};
 use crate::table::StreamTable;
+use crate::truncated_batches::TruncatedBatches;
 use crate::witness::{CloseProgress, WitnessedPrefix};
 
 /// What a holder reads about its own process.
@@ -541,13 +542,14 @@ impl HeldStreams {
         )
     }
 
-    /// Frees what `frontier` covers. A position of `u64::MAX` covers the stream's `Close` and the votes on it.
-    pub(crate) fn truncate_records(&mut self, frontier: &Frontier) {
+    /// Removes what `frontier` covers. A position of `u64::MAX` covers the stream's `Close` and the votes on it.
+    pub(crate) fn truncate_records(&mut self, frontier: &Frontier, truncated: &mut TruncatedBatches) {
         self.streams.retain(|&stream, held| {
             let position = frontier.get_sequence(stream);
-            while let Some(entry) = held.batches.first_entry().filter(|entry| *entry.key() <= position) {
-                held.byte_count -= entry.remove().get_size();
-            }
+            let kept_batches = position.checked_add(1).map(|sequence| held.batches.split_off(&sequence));
+            let batches = std::mem::replace(&mut held.batches, kept_batches.unwrap_or_default());
+            held.byte_count -= batches.values().map(Batch::get_size).sum::<usize>();
+            truncated.add_batches(batches);
             held.logged_batches.remove(0..position.saturating_add(1));
             position != u64::MAX
         });

@@ -46,6 +46,7 @@ mod proposal;
 mod record;
 mod stream_map;
 mod table;
+mod truncated_batches;
 mod truncation;
 mod validation;
 mod voters;
@@ -67,6 +68,7 @@ pub use table::{
     BatchOutcome, BlockingStream, RETIREMENT_FINGERPRINT_WIRE_VERSION, RegionReport, RegionState, RegionSurvey,
     StreamIdSet, StreamState, StreamTable, are_valid_streams, get_close_alias, get_urgent_alias,
 };
+pub use truncated_batches::TruncatedBatches;
 pub use truncation::{CheckpointRound, Truncation, VoterHandover, may_report_checkpoint};
 pub use validation::are_in_range;
 pub use voters::Voters;

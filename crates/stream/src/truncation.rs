@@ -21,6 +21,7 @@ use crate::holder::HeldStreams;
 use crate::membership::Membership;
 use crate::record::Record;
 use crate::table::StreamTable;
+use crate::truncated_batches::TruncatedBatches;
 
 /// Whether `replica`, whose disk may be old or empty, counts toward the majorities of truncation. `is_matched` selects
 /// the peers whose frontier it has read since its start, and then reached. They must include a member of every majority
@@ -121,10 +122,15 @@ pub struct Truncation {
 }
 
 impl Truncation {
-    /// Frees the records of `held` that have passed step 3, and returns their frontier. The caller may delete the
-    /// records whose `Record::get_position` is within it.
+    /// Removes the records of `held` that have passed step 3, moves their batches to `truncated_batches`, and returns their
+    /// frontier. The caller may delete the records whose `Record::get_position` is within it.
     #[must_use]
-    pub fn finish_round(&mut self, round: &CheckpointRound<'_>, held: &mut HeldStreams) -> Option<Frontier> {
+    pub fn finish_round(
+        &mut self,
+        round: &CheckpointRound<'_>,
+        held: &mut HeldStreams,
+        truncated_batches: &mut TruncatedBatches,
+    ) -> Option<Frontier> {
         let reports = round.reports;
         if !round.is_quorum(|member| reports.contains_key(&member)) {
             return None;
@@ -145,7 +151,7 @@ impl Truncation {
             if !round.is_quorum(|member| expanded.get(&member).is_some_and(|frontier| frontier.dominates(required))) {
                 return None;
             }
-            held.truncate_records(&pending.frontier);
+            held.truncate_records(&pending.frontier, truncated_batches);
         }
         let next = Some(Pending { frontier: round.find_checkpointed_frontier(held, &expanded), required: None })
             .filter(|next| {
@@ -176,8 +182,8 @@ impl VoterHandover {
 
     pub fn finish_round(&mut self, round: &CheckpointRound<'_>) {
         // Without records or forgettable streams, no further frontier passes step 1.
-        let _ =
-            self.0.finish_round(&CheckpointRound { forgettable_streams: &[], ..*round }, &mut HeldStreams::new(false));
+        let round = CheckpointRound { forgettable_streams: &[], ..*round };
+        let _ = self.0.finish_round(&round, &mut HeldStreams::new(false), &mut TruncatedBatches::default());
     }
 
     /// Whether step 3 waits for a newer checkpoint than `checkpoint`.

@@ -2,7 +2,7 @@
 
 Steps: with regions eu, us and ap, one writer of ap increments a counter whose home is eu (dot 1), and one whose home is
 us (dots 2 and 3). Retire the keyspace of us, take a backup, and restore it into eu and ap. Replay dot 1, as
-docs/operations.md#restore says. CONTROL=1 restores into all three regions.
+docs/backup.md#restore says. CONTROL=1 restores into all three regions.
 Promises: G6, Q6, Q7, O15. Expected: DUPLICATE or OK, and the counter stays at 60.
 
 Tags: wrong

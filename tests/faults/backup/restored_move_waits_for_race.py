@@ -2,7 +2,7 @@
 
 Steps: players finish a race while `schema move` begins. The regions are cut apart once eu refuses updates to the source,
 so the last positions are undecided. Back up in eu with `--allow-incomplete`, restore, repeat `schema move`, and replay a
-win into the destination, as docs/operations.md#restore says. With CONTROL=1 the trigger has no `first`.
+win into the destination, as docs/backup.md#restore says. With CONTROL=1 the trigger has no `first`.
 Promises: O16, O12. Expected: the move finishes, and the replay is acknowledged before `accept-loss`.
 
 Tags: wrong

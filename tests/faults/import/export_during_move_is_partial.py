@@ -2,7 +2,7 @@
 
 Steps: write and seal one large leaderboard and many small ones, and move their keyspace. Export the destination
 repeatedly while `schema move` runs. CONTROL=1 exports only after the move.
-Promise: docs/operations.md#export ("must be complete", "`final`: the value is exact forever").
+Promise: docs/import-export.md#export ("must be complete", "`final`: the value is exact forever").
 Expected: each export fails, or has all rows.
 
 Tags: wrong

@@ -4,7 +4,7 @@ Steps: the prize needs 3 badges. The old system has 3 for bob, who is paid, and 
 third for ada in latchdb. Import with `--acknowledge-events`. If that is refused, do what its error says: import into a
 keyspace without the trigger, and add it with `schema apply --no-backfill`.
 Control: the application adds ada's badge after the trigger is added.
-Promise: F1, O20, and the table in docs/operations.md#move-counters-off-redis ("98, 2: fires during the import").
+Promise: F1, O20, and the table in docs/import-export.md#move-counters-off-redis ("98, 2: fires during the import").
 Expected: the feed has an event for ada, and none for bob.
 
 Tags: loss

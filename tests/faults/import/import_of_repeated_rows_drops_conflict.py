@@ -1,7 +1,7 @@
 """An import whose file has two values for a slot ends the round in conflict, however often one of them is repeated.
 
 Steps: import a round of one slot. The file has one value of 60,000 bytes 40 times, and then another value.
-Promise: O18 and docs/operations.md#import ("ends in a conflict if the file has two values for one of its slots"), B8.
+Promise: O18 and docs/import-export.md#import ("ends in a conflict if the file has two values for one of its slots"), B8.
 Expected: `FINAL` replies `CONFLICT`.
 CONTROL=1: the first value is repeated 30 times, which is below `MAX_REQUEST_ROW_BYTES`.
 

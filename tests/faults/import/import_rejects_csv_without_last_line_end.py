@@ -2,7 +2,7 @@
 
 Steps: import a file in the form that Google Sheets writes, with CRLF between rows and none after the last. Its last column
 is ignored, so no imported cell can be truncated. CONTROL=1 appends the line end.
-Promise: none. docs/operations.md requires the line end, and 0.2.0 did not.
+Promise: none. docs/import-export.md requires the line end, and 0.2.0 did not.
 Expected: the import succeeds.
 
 Tags: promise

@@ -1,7 +1,7 @@
 """An import closes a round in the middle of a disputed slot of 1 to 2 MiB, and its other values get SEALED for good.
 
 Steps: import 20 values of 60,000 bytes for the only slot of a round. With CONTROL=1, there are 17, which is below 1 MiB.
-Promise: docs/operations.md (a round of an import ends in a conflict with the file's values), and Q14.
+Promise: docs/import-export.md (a round of an import ends in a conflict with the file's values), and Q14.
 Expected: the import succeeds, and CONFLICTS lists every value, as in release 0.2.0.
 
 Tags: promise

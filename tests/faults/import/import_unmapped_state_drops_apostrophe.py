@@ -1,7 +1,7 @@
 """`import` removes no apostrophe from a foreign file whose `state` column no option names.
 
 Steps: import the member `'-ada` from another system's CSV file, whose unused column `state` has the value "NY".
-Promise: O18, and docs/operations.md#export ("rejects such a cell in any other file").
+Promise: O18, and docs/import-export.md#export ("rejects such a cell in any other file").
 Expected: the import fails, or the set has the member as written. With CONTROL=1 the column is called `country`.
 
 Tags: wrong

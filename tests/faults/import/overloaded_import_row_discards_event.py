@@ -2,7 +2,7 @@
 
 Steps: fill the replicas to their memory limit. Import a file in which ada has won `rounds:7`. The row gets OVERLOADED,
 and the round stays empty. Raise the limit. The application then plays that round, and bob wins it.
-Promises: F2, Q2 (a refused update has no effect), docs/operations.md (a row and its acknowledgement are in one batch).
+Promises: F2, Q2 (a refused update has no effect), docs/import-export.md (a row and its acknowledgement are in one batch).
 Expected: the feed has the `sealed` event of the round.
 With CONTROL=1 the import uses --deliver-events, and is refused too.
 

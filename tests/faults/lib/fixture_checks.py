@@ -4,8 +4,9 @@ import json
 import shutil
 from pathlib import Path
 
+from fault_steps import IS_CONTROL
 from harness import EU_NAMES, Cluster, Verdict, require_equal, wait_until
-from release_fixtures import read_contents
+from release_fixtures import REMOTE_QUERY, read_contents
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/latchdb/tests/fixtures"
 SINGLE_COPY_TEXT = "on disk in only one reachable failure group"
@@ -76,3 +77,14 @@ def check_fixture(fixture_name: str, cluster: Cluster) -> Verdict:
         if differences := list_differences(cluster, expected):
             return Verdict(False, f"{fixture_name}, after the {step}: these differ: {differences}")
     return Verdict(True, f"{fixture_name}: {len(expected['export'])} rows and {len(expected) - 1} replies are equal")
+
+
+def check_remote_files(fixture_name: str, cluster: Cluster) -> Verdict:
+    install_fixture(cluster, FIXTURE_DIRECTORY / fixture_name, regions="eu,us")
+    if IS_CONTROL:
+        for path in cluster.directory.glob("cluster/**/data/remote-*"):
+            path.unlink()
+    cluster.start_replicas(*EU_NAMES)
+    is_serving = wait_until(lambda: all(cluster.get_status(name).get("is_serving") for name in EU_NAMES), 120)
+    require_equal(is_serving, True, "region eu serves")
+    return cluster.check_replies(EU_NAMES, REMOTE_QUERY, None if IS_CONTROL else 1)

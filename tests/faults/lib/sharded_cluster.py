@@ -3,6 +3,8 @@
 import binascii
 import itertools
 import json
+import tempfile
+from pathlib import Path
 
 from harness import Cluster, require_equal, wait_until
 from region_outages import skip_used_ports
@@ -75,17 +77,24 @@ def start_shards(
     return wait_for_routes(cluster, shard_count)
 
 
-def divide_cluster(cluster: Cluster, shard_count: int) -> Shards:
-    """Replaces the region eu by `shard_count` shards that are restored from its backup, and accepts the loss."""
-    directory = cluster.directory / f"divided-{shard_count}"
-    cluster.run_latchdb("backup", f"{directory}.backup", at=next(iter(cluster.replicas)))
+def restore_shards(cluster: Cluster, backup_name: str, shard_count: int, *options: object) -> Shards:
+    """Replaces the cluster by `shard_count` shards that are restored from the file `backup_name`, and accepts no loss."""
+    directory = Path(tempfile.mkdtemp(dir=cluster.directory)) / "cluster"
     cluster.stop_processes()
     cluster.environment["LATCHDB_CLUSTER_DIRECTORY"] = str(directory)
-    options = ("--regions", "eu", "--shards", shard_count, "--base-port", cluster.base_port)
-    cluster.run_action("start", "--restore", f"{directory}.backup", *options)
+    cluster.run_action(
+        "start", "--restore", backup_name, "--shards", shard_count, "--base-port", cluster.base_port, *options
+    )
     manifest = json.loads((directory / "cluster.json").read_text())
     cluster.replicas = {replica["name"]: replica for replica in manifest["replicas"]}
-    shards = wait_for_routes(cluster, shard_count)
+    return wait_for_routes(cluster, shard_count)
+
+
+def divide_cluster(cluster: Cluster, shard_count: int) -> Shards:
+    """Replaces the region eu by `shard_count` shards that are restored from its backup, and accepts the loss."""
+    backup_name = f"divided-{shard_count}.backup"
+    cluster.run_latchdb("backup", backup_name, at=next(iter(cluster.replicas)))
+    shards = restore_shards(cluster, backup_name, shard_count, "--regions", "eu")
     cluster.run_latchdb("replica", "accept-loss", "--yes", at=shards.first_names[0])
     return shards
 

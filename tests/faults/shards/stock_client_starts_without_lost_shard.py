@@ -4,7 +4,7 @@ redis-py rejects a map with a gap, so it could then use no shard.
 
 Steps: destroy the replicas of shard 1 in eu, and declare them destroyed. CONTROL=1 omits the declaration.
 Promise: H3.
-Expected: `CLUSTER SLOTS` in eu keeps both ranges.
+Expected: `CLUSTER SLOTS`, `SHARDS` and `NODES` in eu keep both ranges.
 
 Tags: promise
 """
@@ -21,10 +21,14 @@ def check_slots(cluster: Cluster) -> Verdict:
     if not IS_CONTROL:
         declare_destroyed(cluster, lost_names, at=shards.list_names(1)[-1])
 
-    def list_ranges() -> list[list[int]]:
-        return [entry[:2] for entry in cluster.execute_command(shards.first_names[0], "CLUSTER", "SLOTS")]
+    def list_ranges() -> list[list[object]]:
+        slots, shard_entries, nodes = (
+            cluster.execute_command(shards.first_names[0], "CLUSTER", report) for report in ("SLOTS", "SHARDS", "NODES")
+        )
+        masters = [line.split() for line in nodes.splitlines() if "master" in line]
+        return [[entry[:2] for entry in slots], [entry[1] for entry in shard_entries], [row[-1] for row in masters]]
 
-    return Verdict(not wait_until(lambda: len(list_ranges()) < 2, 6), f"the ranges are {list_ranges()}")
+    return Verdict(not wait_until(lambda: min(map(len, list_ranges())) < 2, 6), f"the ranges are {list_ranges()}")
 
 
 run_checks(check_slots)

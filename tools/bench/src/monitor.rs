@@ -19,8 +19,8 @@ use crate::report::{Convergence, ReplicaUsage};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const LOADED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A status lists every member, so this bounds the work of the polls at each replica.
-const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
+/// Every member is polled, and its status lists every member, so this bounds the work of all polls.
+const POLL_INTERVAL_PER_MEMBER_PAIR: Duration = Duration::from_nanos(2_500);
 /// A digest scans every key, so it is requested only after no replica has changed for this long, and for three polls.
 const QUIET_PERIOD_US: u64 = 300_000;
 
@@ -39,7 +39,7 @@ impl State {
     /// Returns the interval between polls after the last write, which is the resolution of the convergence time.
     fn get_quiescent_poll_interval(&self) -> Duration {
         let member_count = self.status.as_ref().map_or(0, |status| status.members.len());
-        MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_MEMBER * member_count as u32)
+        MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_MEMBER_PAIR * (member_count * member_count) as u32)
     }
 }
 

@@ -54,6 +54,20 @@ fn apply_updates(schedule: &Schedule, has_effect: impl Fn(Lane, &ScheduledUpdate
     values
 }
 
+#[test]
+fn disputed_results_are_the_updates_that_share_a_slot() {
+    let schedule = create_schedule("--mix slots=50");
+    let mut disputed_steps = HashMap::<u64, Vec<u8>>::new();
+    for (_, update) in list_updates(&schedule).into_iter().filter(|item| schedule.is_disputed_result(item.1.write)) {
+        let Write::Step { kind: SeriesKind::Round, number, step } = update.write else { panic!("{update:?}") };
+        disputed_steps.entry(number).or_default().push(step);
+    }
+    disputed_steps.values_mut().for_each(|steps| steps.sort_unstable());
+    assert!(disputed_steps.values().filter(|steps| **steps == [0, 1]).count() > 5, "{disputed_steps:?}");
+    // The end of the run can fall between the two steps.
+    assert!(disputed_steps.values().all(|steps| [0, 1].starts_with(steps)), "{disputed_steps:?}");
+}
+
 fn count_read_back_errors(schedule: &Schedule, ledger: &Ledger, values: &HashMap<Cell, u64>) -> u64 {
     let cells = ReadBack::list_cells(schedule);
     let mut read_back = ReadBack { values_before: vec![0; cells.len()], ..ReadBack::default() };

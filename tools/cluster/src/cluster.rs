@@ -3,6 +3,7 @@
 use std::io::{PipeReader, PipeWriter};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use latchdb_server::{ClusterDirectory, raise_open_file_limit};
 use rustix::process::Signal;
@@ -14,6 +15,9 @@ use crate::process::{Process, kill_processes};
 use crate::setup::{allocate_replicas, assign_paths, create_files, get_deployment_path, reuse_files};
 use crate::supervisor::{self, request_reload};
 use crate::{ClusterOptions, LinkConditions, LocalReplica, Manifest, Partition, Placement, WAIT_TIMEOUT};
+
+/// The replicas share the cores of this machine, and are polled one by one.
+const START_TIMEOUT_PER_REPLICA: Duration = Duration::from_millis(200);
 
 /// A handle to a local cluster. All state is in its directory, so any number of handles and processes can share it.
 ///
@@ -71,7 +75,7 @@ impl Cluster {
         let names = self.list_names()?;
         let start_all = async {
             self.spawn_replicas(&names).await?;
-            self.wait_until_ready(&names, WAIT_TIMEOUT).await
+            self.wait_until_ready(&names, WAIT_TIMEOUT.max(START_TIMEOUT_PER_REPLICA * names.len() as u32)).await
         };
         let result = start_all.await;
         if result.is_err() {

@@ -1,4 +1,4 @@
-//! The properties and seed inputs of the fuzz targets. `docs/fuzzing.md` is the manual.
+//! The properties and seed inputs of the fuzz targets. This crate's README is the manual.
 //!
 //! `fuzz/` runs each [`Target`] under libFuzzer, and this crate's tests run it on mutated seeds with stable Rust.
 //! Linking this crate installs a global allocator that aborts on an oversized allocation.

@@ -12,6 +12,7 @@ mod mirror_commit;
 mod new_race;
 mod repetitions;
 mod rulings;
+mod shard_move;
 mod spanning_outage;
 mod spanning_scopes;
 mod spanning_sessions;
@@ -42,6 +43,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("spanning_sessions", spanning_sessions::list_scenarios()),
         ("catalog_home", catalog_home::list_scenarios()),
         ("new_race", new_race::list_scenarios()),
+        ("shard_move", shard_move::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios

@@ -1,7 +1,7 @@
 //! Deterministic simulation of whole clusters under faults.
 //!
 //! A *schedule* runs the production replica, log and checkpoint code on in-memory disks in virtual time. Its seed
-//! determines everything: topology, settings, workload and faults. `docs/simulation.md` is the manual.
+//! determines everything: topology, settings, workload and faults. This crate's README is the manual.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -118,3 +118,27 @@ fn checks_accept_rare_states() {
         assert_eq!(run_schedule(seed, false).violation, None, "seed {seed}: {state}");
     }
 }
+
+/// See `journal/bugs/minority_rejects_schema_with_new_region.md`. After a change to the protocol, it needs another seed.
+#[test]
+fn cut_off_replica_does_not_reject_a_move_to_a_new_region() {
+    assert_eq!(run_schedule(190_001_420, false).violation, None);
+}
+
+/// A known issue: see `journal/bugs/slow_repairs_in_schedules.md`. After a change to the protocol, it needs another seed.
+#[test]
+#[should_panic(expected = ": slow (")]
+fn repair_after_the_destruction_of_a_site_is_reported_in_time() {
+    if let Some(violation) = run_schedule(1_082_000_016, false).violation {
+        panic!("{violation}");
+    }
+}
+
+/// A known issue: see `journal/bugs/move_hangs_after_flapping_site.md`. After a change to the protocol, it needs another seed.
+#[test]
+#[should_panic(expected = "move_stalled: hang")]
+fn move_finishes_after_the_flapping_outage_of_a_site() {
+    if let Some(violation) = run_schedule(1_193_007_344, false).violation {
+        panic!("{violation}");
+    }
+}

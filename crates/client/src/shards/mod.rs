@@ -59,6 +59,16 @@ pub(crate) struct ShardTable {
 impl ShardTable {
     /// It needs one replica of any shard.
     pub(crate) async fn connect(options: ClientOptions) -> Result<Arc<ShardTable>, ConnectError> {
+        match ShardTable::attempt_connection(options.clone()).await {
+            // An attempt uses only the shard that answered first, which can fail before it has listed the others.
+            Err(ConnectError::Rejected { error, .. }) if error.code.is_transient() => {
+                ShardTable::attempt_connection(options).await
+            }
+            result => result,
+        }
+    }
+
+    async fn attempt_connection(options: ClientOptions) -> Result<Arc<ShardTable>, ConnectError> {
         let counters = Arc::<RequestCounters>::default();
         let (pool, identity) = Pool::connect(options.clone(), counters.clone()).await?;
         let is_cluster_sharded = identity.shard.is_some();

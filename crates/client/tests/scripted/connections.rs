@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use latchdb_client::*;
 use latchdb_command::ClusterId;
+use latchdb_command::shards::{ShardAssignment, ShardListing, ShardMap, ShardReplica};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
@@ -94,4 +95,37 @@ async fn clients_of_a_failed_replica_spread_over_learners_and_origins() {
     assert_eq!(update_counts.map(|count| count > 0), [true, true, true, false, false, false, false]);
     assert_eq!((1..3).filter(is_queried).count(), 0);
     assert!((3..7).filter(is_queried).count() > 1);
+}
+
+#[tokio::test]
+async fn connects_although_the_first_shard_fails_before_it_lists_the_shards() {
+    let mut replicas = Vec::from(start_replicas(["eu-a-0", "eu-a-1"]).await);
+    let (cluster_ids, mut listed_replicas) = ([ClusterId(1), ClusterId(2)], Vec::new());
+    for (shard, replica) in replicas.iter().enumerate() {
+        replica.set_reaction(Reaction::Hold);
+        let name = replica.access_state(|state| {
+            (state.identity.cluster_id, state.identity.shard) = (cluster_ids[shard], Some((shard, 2)));
+            state.identity.name.clone()
+        });
+        let (region, resp_address, http_address) = ("eu".to_owned(), replica.address.clone(), String::new());
+        let (is_spanning, is_ready) = (false, None);
+        listed_replicas.push(ShardReplica { name, shard, region, is_spanning, resp_address, http_address, is_ready });
+    }
+    let options = ClientOptions {
+        request_timeout: Duration::from_secs(1),
+        ..ClientOptions::new(replicas.iter().map(|replica| &replica.address))
+    };
+    let fail_first_shard = async {
+        wait_until(|| replicas.iter().any(|replica| !replica.list_requests().is_empty())).await;
+        let index = replicas.iter().position(|replica| replica.list_requests().is_empty()).unwrap();
+        let listing = ShardListing {
+            assignment: ShardAssignment { index, map: ShardMap::divide_evenly(&cluster_ids).unwrap() },
+            region: "eu".to_owned(),
+            replicas: listed_replicas,
+            removed_names: Vec::new(),
+        };
+        replicas[index].access_state(|state| state.shard_listing = Some(listing));
+        drop(replicas.remove(1 - index));
+    };
+    assert_eq!(tokio::join!(Client::connect(options), fail_first_shard).0.unwrap().get_shard_count(), 2);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use latchdb_client::{Client, ClientOptions};
 use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::shards::ShardListing;
 use latchdb_command::*;
 use latchdb_protocol::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -44,6 +45,8 @@ pub struct State {
     pub requests: Vec<BatchRequest>,
     pub writer_ids: Vec<WriterId>,
     pub origin_names: Vec<String>,
+    /// Without it, the script receives `ListShards`.
+    pub shard_listing: Option<ShardListing>,
     pub is_ping_ignored: bool,
 }
 
@@ -82,6 +85,7 @@ impl MockReplica {
             requests: Vec::new(),
             writer_ids: Vec::new(),
             origin_names: Vec::new(),
+            shard_listing: None,
             is_ping_ignored: false,
         };
         let state = Arc::new(Mutex::new(state));
@@ -234,6 +238,7 @@ fn answer_setup_request(state: &mut State, request: &BatchRequest) -> Option<Adm
     match request {
         BatchRequest::Admin(AdminRequest::GetSchema) => Some(AdminResponse::Schema(SCHEMA.into())),
         BatchRequest::Admin(AdminRequest::ListOrigins) => Some(AdminResponse::Origins(state.origin_names.clone())),
+        BatchRequest::Admin(AdminRequest::ListShards) => state.shard_listing.clone().map(AdminResponse::Shards),
         BatchRequest::Admin(AdminRequest::CreateWriter) => {
             let writer_id = generate_id();
             state.writer_ids.push(WriterId(writer_id));

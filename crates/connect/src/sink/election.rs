@@ -20,6 +20,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A claim must stand this long, so that a simultaneous one has arrived from any region.
 const CLAIM_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const KEYSPACE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Deserialize)]
@@ -33,6 +34,39 @@ pub struct FailoverConfig {
 impl Default for FailoverConfig {
     fn default() -> FailoverConfig {
         FailoverConfig { is_enabled: true, keyspace: "connect_heartbeats".to_owned() }
+    }
+}
+
+impl FailoverConfig {
+    /// Returns whether the shard at `shard_index` lacked the keyspace.
+    async fn add_missing_keyspace(&self, client: &Client, shard_index: usize) -> anyhow::Result<bool> {
+        let (text, keyspace) =
+            (timeout(REQUEST_TIMEOUT, fetch_schema_text(client, shard_index)).await??, &self.keyspace);
+        if Schema::parse_formatted(&text)?.find_keyspace(keyspace.as_bytes()).is_some() {
+            return Ok(false);
+        }
+        // A sealable keyspace is not shed with the statistics during an overload.
+        let schema =
+            format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX);
+        let context = format!("cannot add `{schema}` to the schema");
+        let request = client.send_shard_request(shard_index, AdminRequest::ApplySchema { schema, backfill: None });
+        timeout(REQUEST_TIMEOUT, request).await.context(context.clone())?.map(|_| true).context(context)
+    }
+
+    /// Returns once each of several shards has the keyspace. Only one holds the heartbeats, but `latchdb` requires equal schemas.
+    pub async fn add_keyspace_to_shards(self, client: Client) {
+        let (config, client) = (&self, &client);
+        let shard_indexes = (0..client.get_shard_count()).filter(|_| self.is_enabled && client.get_shard_count() > 1);
+        join_all(shard_indexes.map(|index| async move {
+            while let Err(error) = config.add_missing_keyspace(client, index).await {
+                tracing::debug!(
+                    "shard {index} may lack the keyspace of the heartbeats: {}",
+                    format_single_line(&error)
+                );
+                tokio::time::sleep(KEYSPACE_RETRY_INTERVAL).await;
+            }
+        }))
+        .await;
     }
 }
 
@@ -152,31 +186,15 @@ impl Election {
     async fn read_heartbeat(&self) -> anyhow::Result<Heartbeat> {
         let client = self.cluster.create_session();
         let result = timeout(REQUEST_TIMEOUT, client.get_progress(self.key.as_str())).await?;
-        if result.as_ref().is_err_and(|error| !error.code.is_transient()) && !self.has_keyspace(&client).await? {
-            return self.create_keyspace(&client).await.map(|()| Heartbeat::default());
+        if result.as_ref().is_err_and(|error| !error.code.is_transient())
+            && self.config.add_missing_keyspace(&client, client.find_shard(&self.key)).await?
+        {
+            return Ok(Heartbeat::default());
         }
         Ok(match result? {
             Progress::AtLeast(value) => Heartbeat::decode_value(value),
             Progress::NotYetKnown | Progress::Never => Heartbeat::default(),
         })
-    }
-
-    /// Asks the shard of the key, whose schema can differ from that of another.
-    async fn has_keyspace(&self, client: &Client) -> anyhow::Result<bool> {
-        let text = timeout(REQUEST_TIMEOUT, fetch_schema_text(client, client.find_shard(&self.key))).await??;
-        Ok(Schema::parse_formatted(&text)?.find_keyspace(self.config.keyspace.as_bytes()).is_some())
-    }
-
-    async fn create_keyspace(&self, client: &Client) -> anyhow::Result<()> {
-        // A sealable keyspace is not shed with the statistics during an overload.
-        let keyspace = &self.config.keyspace;
-        let schema =
-            format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX);
-        let context = format!("cannot add `{schema}` to the schema");
-        let request = AdminRequest::ApplySchema { schema, backfill: None };
-        let requests = (0..client.get_shard_count()).map(|index| client.send_shard_request(index, request.clone()));
-        let results = timeout(REQUEST_TIMEOUT, join_all(requests)).await.context(context.clone())?;
-        results.into_iter().try_for_each(|result| result.map(drop)).context(context)
     }
 
     async fn write_heartbeat(&self, heartbeat: Heartbeat) -> anyhow::Result<()> {

@@ -51,6 +51,7 @@ impl FeedReader {
     pub async fn read_events(self: Arc<Self>) {
         let (mut client, mut cursor, mut backoff) = (self.cluster.create_session(), Vec::new(), Backoff::default());
         let (mut tasks, mut pending_ids) = (JoinSet::<String>::new(), HashSet::new());
+        let mut failure = None;
         loop {
             // IDs are removed only between queries. The session of the next query includes their acknowledgements, so
             // no replica returns those events again.
@@ -63,11 +64,12 @@ impl FeedReader {
             let Some(result) = self.stop.run_until_cancelled(self.read_page(&client, &mut cursor)).await else { break };
             self.health.record_result(&result);
             let Ok(events) = result else {
+                failure.get_or_insert_with(|| self.health.begin_task_failure());
                 backoff.wait_for_retry().await;
                 client = self.cluster.create_session();
                 continue;
             };
-            backoff = Backoff::default();
+            (backoff, failure) = (Backoff::default(), None);
             for event in events.into_iter().filter(|event| pending_ids.insert(event.event_id.clone())) {
                 let (reader, client) = (self.clone(), client.clone());
                 tasks.spawn(async move {

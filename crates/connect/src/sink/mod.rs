@@ -57,7 +57,8 @@ pub struct Sink {
     trigger_pattern: NamePattern,
     group: String,
     deliverer: Arc<Deliverer>,
-    /// Fails while no trigger matches, or no feed can be read.
+    /// Fails while no trigger matches, or no feed can be read. One unreadable feed is only a task failure, so that the
+    /// leader keeps delivering the others.
     feed_health: Arc<Health>,
     active_trigger_count: Gauge,
 }
@@ -78,6 +79,11 @@ impl Sink {
 
     /// Runs a reader for each matching trigger and shard while this instance is the leader. Returns after `shutdown`.
     pub async fn consume_feeds(self, cluster: Cluster, failover: FailoverConfig, shutdown: CancellationToken) {
+        tokio::spawn(
+            shutdown
+                .clone()
+                .run_until_cancelled_owned(failover.clone().add_keyspace_to_shards(cluster.create_session())),
+        );
         let mut election =
             Election::new(cluster.clone(), failover, &format!("{}/{}", self.group, self.trigger_pattern));
         let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());

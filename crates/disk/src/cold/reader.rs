@@ -77,6 +77,12 @@ impl ColdFile {
         self.index.filter.may_contain(hash)
     }
 
+    /// Returns the memory that `may_contain` reads, for the caller to prefetch.
+    #[inline]
+    pub fn get_filter_address(&self, hash: u64) -> *const u8 {
+        self.index.filter.get_block(hash).as_ptr().cast()
+    }
+
     pub fn build_damage_error(&self, reason: &str) -> ColdError {
         build_damage_error(self.id.number, reason)
     }

@@ -81,6 +81,17 @@ async fn retires_and_moves_on_no_shard_unless_all_allow_it() {
     );
     cluster.run_command("schema cancel-move best").unwrap();
 
+    // A delayed request of that cancellation leaves the next move alone.
+    let schema = "keyspaces.top.type = 'max'".to_owned();
+    let request = AdminRequest::PrepareMove { source: "best".into(), destination: "top".into(), schema };
+    wait_until("shard 0 is prepared again", async || client.send_admin_request(request.clone()).await).await;
+    let request = AdminRequest::CancelNamedMove { source: "best".into(), destination: "abandoned".into() };
+    client.send_admin_request(request).await.unwrap();
+    assert_contains(
+        &cluster.run_command("schema show").unwrap_err(),
+        "only shard 0: # destination of an unfinished move",
+    );
+
     // This is the state after a later interruption.
     cluster.run_command("schema move best top --schema moved.toml --yes --shard 0").unwrap();
     assert_contains(&cluster.run_command("schema cancel-move best").unwrap_err(), "sent to no other shard");

@@ -1,13 +1,15 @@
 //! The events of a small tally.
 
 use arrayvec::ArrayVec;
-use latchdb_encoding::Reader;
+use latchdb_encoding::{Reader, put_varint};
 
 const INLINE_CAPACITY: usize = 2;
 /// The heap capacity grows in steps of this many words, so most insertions do not reach the allocator.
 const CAPACITY_STEP: usize = 4;
 /// An amount word holds the index of its event in this many low bits, and the amount in the others.
 const INDEX_BITS: u32 = 8;
+/// An encoded hash, and an amount below 128.
+pub const SHORT_EVENT_BYTES: usize = size_of::<u64>() + 1;
 
 /// Events in ascending order of hash, in 24 bytes plus at most one allocation.
 ///
@@ -145,6 +147,38 @@ impl EventList {
             let heap_amount = word.map_or(1, |word| word >> INDEX_BITS);
             (hash, inline_amounts.get(index).map_or(heap_amount, |&amount| amount.into()))
         })
+    }
+
+    /// Returns whether each amount is certain to be a varint of one byte.
+    #[inline(always)]
+    pub fn has_short_amounts(&self) -> bool {
+        self.get_total() - self.get_length() as u64 + 1 < 0x80
+    }
+
+    /// Appends the list that `join_encoded` reads, with records of a fixed size. `has_short_amounts` holds.
+    #[inline(always)]
+    pub fn write_short_events(&self, output: &mut Vec<u8>, has_amounts: bool) {
+        let hashes = self.get_hashes();
+        put_varint(output, hashes.len() as u64);
+        let start = output.len();
+        if !has_amounts {
+            return hashes.iter().for_each(|hash| output.extend_from_slice(&hash.to_le_bytes()));
+        }
+        output.resize(start + hashes.len() * SHORT_EVENT_BYTES, 1);
+        let records = output[start..].as_chunks_mut::<SHORT_EVENT_BYTES>().0;
+        for ([hash_bytes @ .., _], hash) in records.iter_mut().zip(hashes) {
+            *hash_bytes = hash.to_le_bytes();
+        }
+        let mut set_amount = |index: usize, amount: u64| records[index][SHORT_EVENT_BYTES - 1] = amount as u8;
+        match self {
+            EventList::Inline { amounts, .. } => {
+                (0..hashes.len()).for_each(|index| set_amount(index, amounts[index].into()));
+            }
+            EventList::Heap { weighted_count, words, .. } => {
+                let amount_words = &words[..usize::from(*weighted_count)];
+                amount_words.iter().for_each(|&word| set_amount(get_event_index(word), word >> INDEX_BITS));
+            }
+        }
     }
 
     /// Joins the encoded list of events at the start of `input` with at most one allocation, advances `input` past it, and

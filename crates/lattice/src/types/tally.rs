@@ -7,7 +7,7 @@ use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::counter::add_amount;
-use super::event_list::{EventList, read_event};
+use super::event_list::{EventList, SHORT_EVENT_BYTES, read_event};
 use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::lattice::{Stamp, get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
@@ -246,6 +246,10 @@ impl Tally {
     }
 }
 
+fn get_events_tag(has_amounts: bool) -> u8 {
+    if has_amounts { WEIGHTED_EVENTS_TAG } else { UNIT_EVENTS_TAG }
+}
+
 /// Writes the events that `iter_from` yields from a hash on.
 #[inline(always)]
 fn write_events<I: Iterator<Item = (u64, u64)>>(
@@ -253,7 +257,7 @@ fn write_events<I: Iterator<Item = (u64, u64)>>(
     has_amounts: bool,
     iter_from: impl FnOnce(u64) -> I,
 ) -> bool {
-    writer.output.push(if has_amounts { WEIGHTED_EVENTS_TAG } else { UNIT_EVENTS_TAG });
+    writer.output.push(get_events_tag(has_amounts));
     writer.write_list(
         |start| iter_from(start.hash).map(|event| (Position { hash: event.0, index: 0 }, event)),
         |writer, (hash, amount)| {
@@ -273,6 +277,11 @@ impl Split for Tally {
         match &self.0 {
             State::Small(list) if !is_written_frozen => {
                 let has_amounts = list.get_total() > list.get_length() as u64;
+                if list.has_short_amounts() && writer.can_write_whole(list.get_length() * SHORT_EVENT_BYTES) {
+                    writer.output.push(get_events_tag(has_amounts));
+                    list.write_short_events(writer.output, has_amounts);
+                    return true;
+                }
                 write_events(writer, has_amounts, |start| {
                     list.iter_events_from(if start == 0 {
                         0

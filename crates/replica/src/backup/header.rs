@@ -157,10 +157,14 @@ impl BackupHeader {
             {
                 let name = &keyspace.name;
                 return Err(StartError::Failed(match keyspace.is_spanning() {
-                    true => {
-                        format!("the topology lacks replicas with spanning = true, which keyspace {name:?} requires")
-                    }
-                    false => format!("the topology lacks region {home:?}, the home of keyspace {name:?}"),
+                    true => format!(
+                        "the topology lacks replicas with spanning = true, which keyspace {name:?} requires: add one to \
+                         each of at least 3 regions (with `latchdb cluster start`, pass --spanning and 3 or more --regions)"
+                    ),
+                    false => format!(
+                        "the topology lacks region {home:?}, the home of keyspace {name:?} (with `latchdb cluster start`, \
+                         list it in --regions)"
+                    ),
                 }));
             }
         }

@@ -158,7 +158,8 @@ impl LogCollector {
         applied.retain(|stream, _| is_needed(stream.get_origin()));
         let has_gap = || self.list_undecided_batches(state).1.iter().any(|(stream, _)| is_needed(stream.get_origin()));
         if state.list_unaccepted_losses().any(|loss| is_needed(loss.stream.get_origin())) {
-            reasons.push("two replicas have lost their logs, and `replica accept-loss` has not run".to_owned());
+            reasons
+                .push("at least two replicas have lost their logs, and `replica accept-loss` has not run".to_owned());
         } else if !needed_names.is_empty() {
             reasons.push(format!("the logs of {} are unreachable or lost", needed_names.join(", ")));
         } else if !state.get_table().dominates(&applied) || has_gap() {

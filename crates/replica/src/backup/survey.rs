@@ -91,7 +91,8 @@ impl StreamSurvey {
         if is_due || !requesters.is_empty() {
             self.descriptors.retain(|descriptor| !state.get_table().is_closed(descriptor.stream));
             let mut members = self.list_missing_members(state);
-            members.retain(|member| is_due || requesters.contains(member));
+            let replicator = state.get_replicator();
+            members.retain(|member| is_due && replicator.should_repeat_request(*member) || requesters.contains(member));
             if !members.is_empty() {
                 let request = LogMessage::RequestReport { collector_id: Self::get_id(state) };
                 outbox.multicast_message(state, members, &PeerMessage::BackupLog(request));

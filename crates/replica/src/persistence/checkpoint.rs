@@ -312,8 +312,12 @@ impl Checkpointer {
         let Some(running) = self.running.as_mut().filter(|running| running.find_runnable_scan().is_some()) else {
             return;
         };
-        let has_backlog = state.get_replicator().has_applicable_entries();
-        let demand = Demand { is_awaited: self.is_awaited, log_fill_percent: self.log_fill_percent, has_backlog };
+        let demand = Demand {
+            is_awaited: self.is_awaited,
+            log_fill_percent: self.log_fill_percent,
+            has_backlog: state.get_replicator().has_applicable_entries(),
+            is_saturated: state.get_replicator().is_saturated(),
+        };
         let (mut pacer, read_clock) = (running.pacer, self.read_step_clock.as_ref());
         pacer.run_due_steps(state.get_time(), demand, || {
             let (scan, start) =

@@ -11,7 +11,10 @@ const MAX_STEP_DURATION: Micros = 4 * NOMINAL_STEP_DURATION;
 const ACCELERATION_START_PERCENT: u64 = 70;
 const ACCELERATION_END_PERCENT: u64 = 90;
 const MIN_STEP_INTERVAL: Micros = 300;
-/// While received batches wait, a checkpoint that nothing awaits takes only enough steps to finish at all.
+/// In a saturated engine, the interval is this long up to the first of `SATURATED_PERCENTS`, and `STEP_INTERVAL` at the second.
+const SATURATED_STEP_INTERVAL: Micros = 2 * STEP_INTERVAL;
+const SATURATED_PERCENTS: [u64; 2] = [40, 60];
+/// While received batches or updates wait, a checkpoint that nothing awaits takes only enough steps to finish at all.
 const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
 /// A saturated engine runs few and long turns, so one turn takes up to this many overdue nominal steps.
 const MAX_STEPS_PER_TURN: u64 = 8;
@@ -25,6 +28,22 @@ pub(crate) struct Demand {
     pub log_fill_percent: u64,
     /// Whether received batches wait to be applied.
     pub has_backlog: bool,
+    /// The result of `Replicator::is_saturated`.
+    pub is_saturated: bool,
+}
+
+impl Demand {
+    fn compute_step_interval(self) -> Micros {
+        let interpolate = |[start_percent, end_percent]: [u64; 2], [longest, shortest]: [Micros; 2]| {
+            let excess_percent = self.log_fill_percent.clamp(start_percent, end_percent) - start_percent;
+            longest - (longest - shortest) * excess_percent / (end_percent - start_percent)
+        };
+        if self.is_saturated && self.log_fill_percent < ACCELERATION_START_PERCENT {
+            interpolate(SATURATED_PERCENTS, [SATURATED_STEP_INTERVAL, STEP_INTERVAL])
+        } else {
+            interpolate([ACCELERATION_START_PERCENT, ACCELERATION_END_PERCENT], [STEP_INTERVAL, MIN_STEP_INTERVAL])
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -58,16 +77,12 @@ impl CheckpointPacer {
     /// Returns the number of nominal steps that are due in the turn at `now`.
     fn take_due_steps(&mut self, now: Micros, demand: Demand) -> u64 {
         let Some(delay) = now.checked_sub(self.next_step_at) else { return 0 };
-        let excess_percent =
-            demand.log_fill_percent.min(ACCELERATION_END_PERCENT).saturating_sub(ACCELERATION_START_PERCENT);
-        let interval = STEP_INTERVAL
-            - (STEP_INTERVAL - MIN_STEP_INTERVAL) * excess_percent
-                / (ACCELERATION_END_PERCENT - ACCELERATION_START_PERCENT);
-        if demand.is_awaited || excess_percent > 0 {
+        let interval = demand.compute_step_interval();
+        if demand.is_awaited || demand.log_fill_percent > ACCELERATION_START_PERCENT {
             self.next_step_at = now - delay % interval + interval;
             return MAX_STEPS_PER_TURN.min(1 + delay / interval);
         }
-        if demand.has_backlog && delay < BUSY_STEP_INTERVAL {
+        if (demand.has_backlog || demand.is_saturated) && delay < BUSY_STEP_INTERVAL {
             return 0;
         }
         self.next_step_at = now + interval;
@@ -79,7 +94,8 @@ impl CheckpointPacer {
 mod tests {
     use super::*;
 
-    const SATURATED: Demand = Demand { is_awaited: false, log_fill_percent: 0, has_backlog: true };
+    const BACKLOGGED: Demand =
+        Demand { is_awaited: false, log_fill_percent: 0, has_backlog: true, is_saturated: false };
 
     /// Returns the steps of 900 ms, in turns of `turn_duration` microseconds.
     fn count_steps(turn_duration: usize, demand: Demand) -> u64 {
@@ -88,24 +104,33 @@ mod tests {
     }
 
     #[test]
-    fn awaited_checkpoint_keeps_its_rate_in_a_saturated_engine() {
+    fn awaited_checkpoint_keeps_its_rate_in_long_turns() {
         for turn_duration in [100, 1_000, 5_000] {
-            assert_eq!(count_steps(turn_duration, Demand { is_awaited: true, ..SATURATED }), 1_000);
+            assert_eq!(count_steps(turn_duration, Demand { is_awaited: true, ..BACKLOGGED }), 1_000);
         }
     }
 
     #[test]
     fn other_checkpoint_yields_to_a_backlog() {
-        assert!((40..=45).contains(&count_steps(100, SATURATED)));
-        assert_eq!(count_steps(100, Demand { has_backlog: false, ..SATURATED }), 1_000);
+        assert!((40..=45).contains(&count_steps(100, BACKLOGGED)));
+        assert_eq!(count_steps(100, Demand { has_backlog: false, ..BACKLOGGED }), 1_000);
     }
 
     #[test]
     fn rate_triples_as_the_log_fills() {
         let step_counts = [70, 80, 200].map(|log_fill_percent| {
-            count_steps(1_000, Demand { log_fill_percent, has_backlog: false, is_awaited: true })
+            count_steps(1_000, Demand { log_fill_percent, has_backlog: false, is_awaited: true, is_saturated: false })
         });
         assert_eq!(step_counts, [1_000, 1_500, 3_000]);
+    }
+
+    #[test]
+    fn checkpoint_yields_to_queued_updates_until_the_log_fills() {
+        let demand = Demand { has_backlog: false, is_saturated: true, ..BACKLOGGED };
+        assert!((40..=45).contains(&count_steps(100, demand)));
+        let step_counts = [0, 40, 50, 60, 90]
+            .map(|log_fill_percent| count_steps(1_000, Demand { log_fill_percent, is_awaited: true, ..demand }));
+        assert_eq!(step_counts, [500, 500, 667, 1_000, 3_000]);
     }
 
     #[test]
@@ -113,7 +138,7 @@ mod tests {
         for step_duration in [20, 180, 600] {
             let (mut pacer, mut total_duration) = (CheckpointPacer::new(1), 0);
             for now in (0..=900 * MILLISECOND).step_by(1_000) {
-                pacer.run_due_steps(now, Demand { is_awaited: true, ..SATURATED }, || {
+                pacer.run_due_steps(now, Demand { is_awaited: true, ..BACKLOGGED }, || {
                     total_duration += step_duration;
                     Some(step_duration)
                 });
@@ -124,7 +149,7 @@ mod tests {
 
     #[test]
     fn turn_after_a_pause_is_bounded() {
-        let demand = Demand { is_awaited: true, ..SATURATED };
+        let demand = Demand { is_awaited: true, ..BACKLOGGED };
         let mut pacer = CheckpointPacer::new(0);
         assert_eq!(pacer.take_due_steps(5_000 * MILLISECOND, demand), MAX_STEPS_PER_TURN);
         assert_eq!(pacer.take_due_steps(5_000 * MILLISECOND, demand), 0);

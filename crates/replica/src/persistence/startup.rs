@@ -112,6 +112,7 @@ impl Loader<'_> {
         &self,
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
+        let is_deterministic = file_system.is_deterministic();
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
         let (header, recent_batches, history, cold_manifest, provenance) =
             CheckpointHeader::read(&mut reader, self.options.settings.wire_versions)?;
@@ -127,14 +128,15 @@ impl Loader<'_> {
         })?;
         self.remove_other_cold_files(&cold_numbers)?;
         state.begin_install(&header.position);
-        while let Some(chunk) = reader.read_chunk()? {
-            state.install_chunk(&chunk, RegionSet::ALL).map_err(build_mismatch_error)?;
+        reader.visit_chunks(is_deterministic, |chunk| {
+            state.install_chunk(chunk, RegionSet::ALL).map_err(build_mismatch_error)?;
             // A restored backup can exceed the memory limit. A checkpoint with cold files was in memory before, and none
             // of its keys may be loaded before its marks are installed.
             if cold_numbers.is_empty() {
                 state.finish_cold_work();
             }
-        }
+            Ok(())
+        })?;
         state.finish_install(&header.position, RegionSet::ALL);
         state.load_recent_batches(&recent_batches);
         state.load_checkpoint_provenance(provenance);

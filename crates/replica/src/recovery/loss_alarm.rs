@@ -38,8 +38,9 @@ pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
         return alarms.clear_alarm(ALARM);
     }
     let description = format!(
-        "two replicas have lost their logs of the streams of {}, so acknowledged updates may be lost. Final answers \
-         that depend on them wait: replay those updates, and then run `latchdb replica accept-loss`",
+        "at least two replicas have lost their logs, or were declared destroyed, so acknowledged updates in the streams \
+         of {} may be lost. Final answers that depend on them wait: replay those updates, and then run \
+         `latchdb replica accept-loss`",
         Vec::from_iter(origins).join(", ")
     );
     alarms.raise_alarm(ALARM, description);

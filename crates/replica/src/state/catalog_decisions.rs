@@ -77,6 +77,7 @@ impl ReplicatedState {
     /// So a replica that has such a stream, can still append to it, and knows no proposal, has the newest schema.
     pub(super) fn check_schema_currency(&mut self) {
         let is_current = self.replicator.find_refusal().is_none()
+            && self.replicator.has_responsive_mirror_since(self.resumed_at)
             && self.find_catalog_home().is_none_or(|home| home == self.region)
             && self.replicator.is_admitted(self.get_catalog_scope())
             && !self.has_catalog_proposal();

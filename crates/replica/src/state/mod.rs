@@ -55,6 +55,8 @@ use crate::wire::version::WireVersions;
 
 pub(crate) struct ReplicatedState {
     now: Micros,
+    /// When the last pause of this process ended, or 0.
+    resumed_at: Micros,
     /// The wall clock minus `now`, modulo 2^64.
     wall_clock_offset: Timestamp,
     id: ReplicaId,
@@ -100,6 +102,7 @@ impl ReplicatedState {
         store.set_index_seed(xxh3_64(&options.seed));
         let mut state = ReplicatedState {
             now,
+            resumed_at: 0,
             wall_clock_offset: options.wall_clock.wrapping_sub(now),
             id: options.replica,
             region: options.membership.get_region(options.replica),

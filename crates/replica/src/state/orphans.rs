@@ -2,8 +2,8 @@
 //!
 //! No key can be taken back, so this replica adds a recovery dependency to its table, and every peer joins those keys.
 
-use latchdb_command::{Frontier, RegionSet};
-use latchdb_stream::{Close, RETIREMENT_FINGERPRINT_WIRE_VERSION};
+use latchdb_command::{Frontier, RegionSet, StreamId};
+use latchdb_stream::{Batch, Close, RETIREMENT_FINGERPRINT_WIRE_VERSION};
 
 use super::ReplicatedState;
 
@@ -15,6 +15,17 @@ pub(super) struct OrphanState {
     orphaned_regions: RegionSet,
     /// The number of lossy closes in the table after the last change.
     lossy_close_count: usize,
+    /// The streams that batches without fingerprints have retired since the last change.
+    unchecked_retirements: Vec<StreamId>,
+}
+
+impl OrphanState {
+    /// Call it for each batch that is applied.
+    pub fn observe_batch(&mut self, batch: &Batch) {
+        let retirements = batch.control.iter().flat_map(|control| control.list_retirements());
+        let unchecked = retirements.filter_map(|(stream, fingerprint)| fingerprint.is_none().then_some(stream));
+        self.unchecked_retirements.extend(unchecked);
+    }
 }
 
 impl ReplicatedState {
@@ -42,7 +53,13 @@ impl ReplicatedState {
             close.descriptor.is_placeholder() || self.replicator.get_held_streams().is_fenced(close.descriptor.stream)
         };
         let closed = table.list_lossy_closes().skip(previous_count).filter(|close| may_imply_loss && is_new(close));
-        let streams = lost.map(|(stream, _)| stream).chain(closed.map(|close| close.descriptor.stream));
+        // A batch from before the activation of fingerprints can be replayed after it, and may precede the loss.
+        let unchecked = std::mem::take(&mut self.orphans.unchecked_retirements).into_iter().filter(|&stream| {
+            self.get_wire_version() >= RETIREMENT_FINGERPRINT_WIRE_VERSION
+                && table.list_lossy_closes().any(|close| close.descriptor.stream == stream)
+        });
+        let streams =
+            lost.map(|(stream, _)| stream).chain(closed.map(|close| close.descriptor.stream)).chain(unchecked);
         let regions: RegionSet = streams.map(|stream| self.get_membership().get_stream_region(stream)).collect();
         self.orphans.orphaned_regions =
             self.orphans.orphaned_regions.union(regions.intersection(self.orphans.unmarked_regions));
@@ -79,7 +96,7 @@ impl ReplicatedState {
 #[cfg(test)]
 mod tests {
     use latchdb_command::admin::MemberDefinition;
-    use latchdb_command::{ClusterId, ReplicaId, StreamId};
+    use latchdb_command::{ClusterId, ReplicaId};
     use latchdb_replication::ReplicatorOptions;
     use latchdb_stream::{BatchContent, Descriptor, Entry, LogId, OwnStream, StreamState, StreamTable};
 
@@ -113,7 +130,7 @@ mod tests {
 
     /// Installs the keys of a source that has retired a stream with `source_close`. Then replays the loss of that stream, and
     /// the batch that has retired it. Returns whether that adds a recovery dependency.
-    fn replay_loss_after_state_delta(source_close: Close) -> bool {
+    fn replay_loss_after_state_delta(source_close: Close, batch_wire_version: u16) -> bool {
         let (mut state, lost) = (build_state(), source_close.descriptor.stream);
         let membership = state.get_membership().clone();
         let mut source = StreamTable::new(&membership, 1);
@@ -123,7 +140,7 @@ mod tests {
             Descriptor { stream: StreamId::new(ReplicaId(0), 8), generation: 2, ..genesis },
             &membership,
         );
-        own.retire_closed_streams(&source, RETIREMENT_FINGERPRINT_WIRE_VERSION);
+        own.retire_closed_streams(&source, batch_wire_version);
         let retirement = Entry::Batch(own.append_batch(&source, BatchContent::default()).clone());
         source.apply_entry(&retirement, &membership);
 
@@ -141,7 +158,13 @@ mod tests {
     #[test]
     fn replayed_loss_adds_a_recovery_dependency_only_if_the_state_delta_precedes_it() {
         let close = Close::new_lost_stream(StreamId::new(ReplicaId(0), 7));
-        assert!(!replay_loss_after_state_delta(close.clone()));
-        assert!(replay_loss_after_state_delta(Close { loss: None, ..close }));
+        assert!(!replay_loss_after_state_delta(close.clone(), RETIREMENT_FINGERPRINT_WIRE_VERSION));
+        assert!(replay_loss_after_state_delta(Close { loss: None, ..close }, RETIREMENT_FINGERPRINT_WIRE_VERSION));
+    }
+
+    #[test]
+    fn replayed_loss_adds_a_recovery_dependency_if_its_retirement_precedes_the_activation_of_fingerprints() {
+        let close = Close { loss: None, ..Close::new_lost_stream(StreamId::new(ReplicaId(0), 7)) };
+        assert!(replay_loss_after_state_delta(close, RETIREMENT_FINGERPRINT_WIRE_VERSION - 1));
     }
 }

@@ -1,15 +1,24 @@
 //! The methods of the `Replicator` that leave the frontier unchanged, and so need no matching change to the store.
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
-use latchdb_replication::{CheckpointProvenance, Impairment, Message, Micros, Output, Pause, SyncTicket};
+use latchdb_replication::{CheckpointProvenance, Impairment, MILLISECOND, Message, Micros, Output, Pause, SyncTicket};
 use latchdb_stream::{Batch, Descriptor, Entry, LogHistory, ProcessTag, Record};
 
 use super::ReplicatedState;
 
+/// During a shorter pause, the mirrors of this replica's stream cannot close it, and decide a catalog change without it.
+const MIN_PAUSE: Micros = 300 * MILLISECOND;
+
 impl ReplicatedState {
     pub fn set_time(&mut self, now: Micros) {
+        let has_resumed = now > self.now + MIN_PAUSE + self.replicator.get_timer_interval();
         self.now = self.now.max(now);
         self.replicator.set_time(now);
+        if has_resumed {
+            // The requests that have arrived meanwhile are handled before the timers.
+            self.resumed_at = now;
+            self.check_schema_currency();
+        }
         self.store.set_wall_clock(self.read_wall_clock());
     }
 

@@ -105,6 +105,8 @@ impl ReplicatedState {
     /// Does a step of the store's deferred work, and returns whether more remains.
     pub fn run_maintenance(&mut self) -> bool {
         self.forget_streams();
+        let has_backlog = self.replicator.has_applicable_entries() || self.has_joinable_sections();
+        self.store.set_update_backlog(has_backlog || self.replicator.is_saturated());
         self.store.run_maintenance()
     }
 

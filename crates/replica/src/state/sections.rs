@@ -38,6 +38,9 @@ const MAX_SHORT_QUEUE_BYTES: usize = 512 << 10;
 /// An origin appends at most this many bytes of bulk sections ahead of one that it has queued. Its rate thus falls as its
 /// joins get late, and the excess waits in the update queue, where it can still be refused. See `journal/bulk-window.md`.
 const BULK_WINDOW_BYTES: u64 = 128 << 10;
+/// The window without sustained overload. It covers the backlog of a short stall, since a full one also delays the urgent
+/// updates of mixed requests.
+const BURST_WINDOW_BYTES: u64 = 1 << 20;
 /// How much later than an origin the other members of its region may finish a replay.
 const REPLAY_SPREAD: Micros = 3 * SECOND;
 
@@ -138,6 +141,7 @@ impl ReplicatedState {
         let mut joins: Vec<Join> = Vec::new();
         self.replicator.apply_entries(max_bytes, |region, entry| match entry {
             Entry::Batch(batch) => {
+                self.orphans.observe_batch(&batch);
                 let bulk_bytes = Sections::split_payload(&batch.payload).bulk.len();
                 if bulk_bytes == 0 || !may_defer || batch.stream.get_origin() == self.id {
                     joins.push((region, batch, |payload| payload));
@@ -166,9 +170,15 @@ impl ReplicatedState {
     }
 
     /// Whether this replica must join queued sections before it appends more bulk updates. A replay does not count.
-    pub fn is_bulk_window_full(&self) -> bool {
+    pub fn is_bulk_window_full(&self, is_overloaded: bool) -> bool {
         let regions = if self.is_in_replay_period() { RegionSet::from_iter([self.region]) } else { RegionSet::ALL };
-        !self.deferral.is_paused && self.bulk.count_overtaking_bytes(regions) >= BULK_WINDOW_BYTES
+        let window_bytes = if is_overloaded { BULK_WINDOW_BYTES } else { BURST_WINDOW_BYTES };
+        !self.deferral.is_paused && self.bulk.count_overtaking_bytes(regions) >= window_bytes
+    }
+
+    /// See `Replicator::record_update_queue_delay`.
+    pub fn record_update_queue_delay(&mut self, delay: Micros) {
+        self.replicator.record_update_queue_delay(delay);
     }
 
     fn update_replay_period(&mut self) {

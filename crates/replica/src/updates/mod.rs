@@ -4,6 +4,7 @@
 mod awaited_claims;
 mod awaited_rulings;
 mod batch_limit;
+pub(crate) mod compact_response;
 mod deferred;
 mod forward;
 pub(crate) mod open_requests;
@@ -155,6 +156,11 @@ impl UpdatePipeline {
         self.open.is_empty()
     }
 
+    /// Returns how long the first queued sub-request has waited, unless it has waited for something else before.
+    pub fn get_queue_delay(&self, now: Micros) -> Micros {
+        self.queue.front().filter(|first| first.is_sheddable()).map_or(0, |first| now.saturating_sub(first.received_at))
+    }
+
     pub fn submit_request(
         &mut self,
         state: &mut ReplicatedState,
@@ -302,7 +308,7 @@ impl UpdatePipeline {
                 self.shed_queued_sub_requests(state, outbox);
             }
             self.append_batch(state, outbox);
-        } else if !state.is_bulk_window_full() {
+        } else if !self.is_bulk_window_full(state) {
             return;
         }
         self.shedder.record_queue(state.get_time(), self.queue.front().map(|first| first.received_at));
@@ -339,12 +345,16 @@ impl UpdatePipeline {
         self.writer_issuer.needs_batch() || state.has_due_claims() || state.has_due_ruling_copies()
     }
 
+    fn is_bulk_window_full(&self, state: &ReplicatedState) -> bool {
+        state.is_bulk_window_full(self.shedder.is_queue_saturated(state.get_time()))
+    }
+
     fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
         let is_throttled = state.get_replicator().has_applicable_entries()
             && (self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT
                 || self.pending.iter().map(|batch| batch.byte_count).sum::<usize>() >= MAX_UNAPPLIED_BYTES);
         let is_ready =
-            self.queue.front().is_some_and(|first| !first.needs_bulk_window() || !state.is_bulk_window_full())
+            self.queue.front().is_some_and(|first| !first.needs_bulk_window() || !self.is_bulk_window_full(state))
                 || self.has_due_records(state);
         state.get_replicator().get_append_time().filter(|_| is_ready && !is_throttled)
     }
@@ -405,7 +415,7 @@ impl UpdatePipeline {
         let max_bytes = if is_busy { MAX_BUSY_BATCH_BYTES } else { MAX_BATCH_BYTES };
         let max_bytes = max_bytes.min(state.get_replicator().get_window_bytes());
         let (proposal_target, mut proposals) = (state.find_proposal_target(), Vec::new());
-        let is_window_full = state.is_bulk_window_full();
+        let is_window_full = self.is_bulk_window_full(state);
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
             while validated.len() < sub_request_count

@@ -20,6 +20,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::RULING_TIMEOUT;
 use crate::updates::TOKEN_TIMEOUT;
+use crate::updates::compact_response::{CompactResponse, ShedUpdates};
 use crate::updates::forward::abbreviate_repeated_errors;
 use crate::updates::sub_request_order::{NextStep, SubRequestOrder};
 use crate::wire::PeerMessage;
@@ -72,6 +73,8 @@ struct OpenRequest {
     requester: Requester,
     updates: PackedUpdates,
     failures: Vec<(u32, CommandError)>,
+    /// They are not in `failures`. No other update has one of their keys.
+    shed_updates: Option<ShedUpdates>,
     order: SubRequestOrder,
     /// Whether an acknowledgement reveals that a ruling has won.
     has_ruling: bool,
@@ -247,6 +250,7 @@ impl OpenRequests {
             requester,
             updates: updates.clone(),
             failures: Vec::new(),
+            shed_updates: None,
             order: SubRequestOrder::new(),
             has_ruling: false,
             has_forwarded_sub_request: false,
@@ -329,16 +333,11 @@ impl OpenRequests {
             return None;
         }
         outbox.count_refusals(error, bulk_count);
-        failures.reserve(bulk_count as usize);
-        // The offsets of a new sub-request are the indexes of its request.
-        let mut start = 0;
-        for end in urgent_offsets.into_iter().chain([sub_request.count_updates()]) {
-            failures.extend((start..end).map(|index| (index, error.clone())));
-            start = end + 1;
-        }
         let request = self.get_request(&sub_request);
-        failures.append(&mut request.failures);
-        request.failures = failures;
+        request.failures.append(&mut failures);
+        // The offsets of a new sub-request are the indexes of its request.
+        let (urgent_indexes, update_count) = (urgent_offsets, sub_request.count_updates());
+        request.shed_updates = Some(ShedUpdates { error: error.clone(), urgent_indexes, update_count });
         request.order.add_running_sub_request();
         self.resolve_sub_request(state, outbox, &sub_request, []);
         Some(SubRequest { is_urgent_remainder: true, ..urgent })
@@ -458,17 +457,31 @@ impl OpenRequests {
     }
 
     fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
-        let OpenRequest { requester, updates, mut failures, has_ruling, has_forwarded_sub_request, .. } = request;
+        let OpenRequest {
+            requester,
+            updates,
+            mut failures,
+            mut shed_updates,
+            has_ruling,
+            has_forwarded_sub_request,
+            ..
+        } = request;
         let update_count = updates.get_count();
         failures.sort_by_key(|failure| failure.0);
+        let count_failures = |shed_updates: &ShedUpdates| failures.len() + shed_updates.count_updates();
+        let is_client = matches!(requester, Requester::Client(_) | Requester::OverdueClient(_));
+        if let Some(shed) = shed_updates.take_if(|shed| !is_client || count_failures(shed) == update_count as usize) {
+            shed.insert_failures(&mut failures);
+        }
         let reveals_state = has_ruling || failures.iter().any(|failure| failure.1.code.reveals_state());
         let token = if reveals_state { state.get_token() } else { state.get_acknowledgement_token() };
         match requester {
             Requester::Client(id) | Requester::OverdueClient(id) => {
                 let unknown_count = failures.iter().filter(|failure| failure.1.code == ErrorCode::Unknown).count();
-                self.counters.acknowledged_updates += u64::from(update_count) - failures.len() as u64;
+                let failure_count = failures.len() + shed_updates.as_ref().map_or(0, ShedUpdates::count_updates);
+                self.counters.acknowledged_updates += u64::from(update_count) - failure_count as u64;
                 self.counters.unknown_updates += unknown_count as u64;
-                self.counters.refused_updates += (failures.len() - unknown_count) as u64;
+                self.counters.refused_updates += (failure_count - unknown_count) as u64;
                 let is_uniform = failures.len() > 1
                     && failures.len() == update_count as usize
                     && failures.iter().all(|failure| failure.1 == failures[0].1);
@@ -477,7 +490,7 @@ impl OpenRequests {
                 } else {
                     ResponseBody::Updates { failures }
                 };
-                outbox.push_response(id, Response { body, token });
+                outbox.push_response(id, CompactResponse { response: Response { body, token }, shed_updates });
             }
             Requester::Peer { source, issuer, id, .. } => {
                 // Only batches of this region can contain updates from another one, except for the increments that

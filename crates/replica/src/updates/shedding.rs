@@ -66,7 +66,7 @@ fn check_joins(state: &ReplicatedState) -> Option<Shedding> {
     replicator.is_region_backlogged().then(|| {
         // The other replicas have capacity, and the libraries limit only their retries after `OVERLOADED`.
         let error = if replicator.is_lagging_after_absence() { Refusal::CatchingUp.to_error() } else { BACKLOGGED };
-        if replicator.is_inbox_backlogged() { Shedding::All(error) } else { Shedding::Bulk(error) }
+        if replicator.is_urgent_backlog_growing() { Shedding::All(error) } else { Shedding::Bulk(error) }
     })
 }
 

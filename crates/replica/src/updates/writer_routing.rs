@@ -1,6 +1,6 @@
 //! Routes the increments whose dots this replica cannot decide about: only the origin that owns a writer can.
 
-use latchdb_command::{CommandError, ErrorCode, ReasonCode, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, ReplicaId, StreamId};
 use latchdb_replication::Micros;
 use latchdb_store::WriterOwner;
 
@@ -66,12 +66,35 @@ pub(crate) fn route_increments(
     if !is_cycle && open.get_hop_count(sub_request) < MAX_HOP_COUNT && replicator.is_responsive(target) {
         return IncrementRoute::Forward(target);
     }
+    if let WriterOwner::Stream(stream) = owner
+        && open.get_hop_count(sub_request) < MAX_HOP_COUNT - 1
+        && let Some(mirror) = find_route_through_mirror(state, stream, source)
+    {
+        return IncrementRoute::Forward(mirror);
+    }
     let message = format!(
         "the writer belongs to a stream of replica {:?} that is unavailable: retry this increment later, and use \
          WRITER here for new ones",
         state.get_catalog().get_member(target).name
     );
     IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message).with_reason(ReasonCode::WriterUnavailable))
+}
+
+/// Returns a mirror of the spanning `stream` if its origin is unreachable from here. While only the link between two sites is
+/// cut, that stream stays open, and commits with a mirror in a third site.
+fn find_route_through_mirror(
+    state: &ReplicatedState,
+    stream: StreamId,
+    source: Option<ReplicaId>,
+) -> Option<ReplicaId> {
+    let (replicator, origin) = (state.get_replicator(), stream.get_origin());
+    if !state.get_membership().is_spanning(origin) || replicator.is_reachable(origin) != Some(false) {
+        return None;
+    }
+    let descriptor = state.get_table().get_stream(stream)?.descriptor;
+    // If `source` is a holder, it has not reached the origin either.
+    let is_usable = |&holder: &ReplicaId| holder != state.get_id() && Some(holder) != source;
+    descriptor.list_replicas().into_iter().filter(is_usable).find(|&holder| replicator.is_responsive(holder))
 }
 
 /// Returns a reachable member of the region of `issuer`, unless `source` is in that region and has thus found the writer.

@@ -358,9 +358,9 @@ impl FailureDetector {
         }
     }
 
-    /// Keeps a report from replacing the next probe of `replica`.
-    pub fn require_direct_probe(&mut self, replica: ReplicaId) {
-        if let Some(peer) = self.get_peer_mut(replica) {
+    /// Keeps a report from replacing the next probe of `replica`, unless it has answered a probe from after `time`.
+    pub fn require_direct_probe(&mut self, replica: ReplicaId, time: Micros) {
+        if let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.confirmed_at <= time) {
             peer.await_reply(peer.confirmed_at, ProbePriority::Awaited);
         }
     }

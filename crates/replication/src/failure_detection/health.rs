@@ -45,7 +45,7 @@ pub struct PeerStatus {
     /// A moving average of the upper quartile of its round trips within its region.
     pub round_trip_us: u32,
     pub health: Health,
-    /// The size of the entries of all regions that it had joined when it last had no bulk backlog.
+    /// The size of the entries of all regions that it had joined when `Replicator::should_report_joins` last held.
     pub joined_bytes: u64,
     /// Whether it has verified two copies of what it has applied from its region.
     pub has_two_copies: bool,

@@ -94,7 +94,8 @@ impl Prober {
     }
 
     /// The `partners` that share a stream and the `neighbors` that pass frames on are probed most often, then the peers
-    /// that are silent or not live, then the rest of the region and of `relays`.
+    /// that are silent or not live, then the rest of the region and of `relays`. With many members, a peer that has never
+    /// answered belongs to the rest: once it starts, its own probe causes one in return.
     pub fn plan_probes(
         &mut self,
         view: &ClusterView,
@@ -134,14 +135,21 @@ impl Prober {
             self.regular_peers = view.list_local_peers().collect();
         }
         self.regular_peers.extend(relays);
+        // The other members' leases would end between two reports at a longer interval.
+        let reporter = self.find_reporter(view);
         let build_target = |replica: ReplicaId| {
             // An origin forwards updates to the spanning member of its site.
             let is_update_receiver =
                 view.status.role.is_origin && !view.is_local(replica) && view.is_same_site(replica);
-            let interval = if is_update_receiver || partners.contains(&replica) || neighbors.contains(&replica) {
+            let is_partner = is_update_receiver || partners.contains(&replica) || neighbors.contains(&replica);
+            let interval = if is_partner && Some(replica) == reporter {
                 base_interval
+            } else if is_partner {
+                view.scale_routine_interval(base_interval)
+            } else if view.has_many_members() && view.get_last_incarnation(replica) == 0 {
+                slow_interval
             } else if !view.is_live(replica) || is_silent(replica) {
-                slow_interval.min(3 * base_interval)
+                slow_interval.min(view.scale_routine_interval(3 * base_interval))
             } else {
                 slow_interval
             };
@@ -163,7 +171,7 @@ impl Prober {
                 || view.detector.is_overdue(anchor, view.now) && view.membership.is_same_failure_group(anchor, partner)
         };
         // The reporter's probe of a partner and this replica's probe of the reporter each age the status by an interval.
-        let max_age = 3 * view.settings.probe_interval_ms * MILLISECOND;
+        let max_age = view.scale_routine_interval(3 * view.settings.probe_interval_ms * MILLISECOND);
         view.detector.get_report_time(partner, view.now).is_some_and(|reported_at| view.now < reported_at + max_age)
             && !self.anchors.is_empty()
             && !self.anchors.iter().any(needs_probes)

@@ -74,8 +74,8 @@ pub(crate) struct BatchCache {
 }
 
 impl BatchCache {
-    /// `batch` follows every cached batch of its stream.
-    pub fn insert_batch(&mut self, region: RegionId, batch: Batch, limit_bytes: usize) {
+    /// `batch` follows every cached batch of its stream. `should_evict` gets the oldest batch of `region`, and the size of all.
+    pub fn insert_batch(&mut self, region: RegionId, batch: Batch, should_evict: impl Fn(&Batch, usize) -> bool) {
         let queue = self.queues.entry(region).or_default();
         let create_index = || StreamIndex { region, newest: None, inserted_count: 0, anchors: VecDeque::new() };
         let (index, sequence) = (self.streams.entry(batch.stream).or_insert_with(create_index), batch.sequence);
@@ -86,7 +86,7 @@ impl BatchCache {
             while index.anchors.pop_front_if(|anchor| anchor.1 < queue.start).is_some() {}
             index.anchors.push_back((sequence, position));
         }
-        while queue.byte_count > limit_bytes
+        while queue.get_batch(queue.start).is_some_and(|oldest| should_evict(&oldest.batch, queue.byte_count))
             && let Some((position, evicted)) = queue.pop_batch()
         {
             if self.streams[&evicted.stream].newest == Some(position) {
@@ -163,7 +163,8 @@ mod tests {
                 let index = if random.random_ratio(1, 100) { 2 } else { random.random_range(0..2) };
                 sequences[index] += if random.random_ratio(1, 20) { 3 } else { 1 };
                 let batch = build_batch(streams[index], sequences[index]);
-                cache.insert_batch(RegionId(0), batch.clone(), capacity * batch.get_size());
+                cache
+                    .insert_batch(RegionId(0), batch.clone(), |_, byte_count| byte_count > capacity * batch.get_size());
                 inserted.push(batch);
                 if step % 37 == 0 {
                     let list_cached = |(stream, last): (StreamId, u64)| {

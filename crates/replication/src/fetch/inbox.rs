@@ -142,6 +142,13 @@ impl Inbox {
         })
     }
 
+    /// Returns the number of entries that the scheduled streams have received without a gap, and not applied.
+    pub fn count_applicable_entries(&mut self, view: &ClusterView, held: &HeldStreams) -> usize {
+        let scheduled = self.scheduled.clone();
+        let count_entries = |stream| self.get_received_sequence(view, held, stream) - view.table.get_sequence(stream);
+        scheduled.into_iter().map(count_entries).sum::<u64>() as usize
+    }
+
     pub fn get_growth_start(&self) -> Option<Micros> {
         self.growing_since
     }

@@ -4,19 +4,29 @@ use latchdb_command::{RegionId, StreamId};
 use latchdb_stream::{Batch, Entry, Scope};
 
 use super::Replicator;
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::failure_detection::health::{Health, PeerStatus};
 use crate::message::{Hop, Message};
+use crate::view::ClusterView;
 
 /// How long a replica may apply without a break before it stops holding seals back.
 const FALLING_BEHIND_TIMEOUT: Micros = 100 * MILLISECOND;
+/// An update waits this long for a batch only if the engine thread has no spare time.
+const SATURATED_QUEUE_DELAY: Micros = 10 * MILLISECOND;
 /// How long its backlog may grow before it sheds updates.
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica that is always busy, but never this many entries behind on a stream, is keeping up.
 const BACKLOG_ENTRY_COUNT: u64 = 16;
-/// A backlog is lasting once this fraction of `inbox_bytes` has been committed since it began.
-const LASTING_BACKLOG_DIVISOR: usize = 16;
+/// A backlog is lasting once it exceeds this fraction of `inbox_bytes`. After `BULK_BACKLOG_TIMEOUT`, all that is committed
+/// counts toward that until it is gone, because its replica can take no snapshot meanwhile.
+const LASTING_BACKLOG_DIVISOR: usize = 8;
 const MIN_LASTING_BACKLOG_BYTES: usize = 1 << 20;
+const BULK_BACKLOG_TIMEOUT: Micros = 15 * SECOND;
+
+/// Whether `batch` belongs to another region, whose finality has not passed it.
+fn may_be_of_remote_minority(view: &ClusterView, region: RegionId, batch: &Batch) -> bool {
+    region != view.region && batch.timestamp > view.table.get_finality_watermark(Scope::Regional, region)
+}
 
 impl Replicator {
     /// Whether `apply_entries` or its caller may have more to do.
@@ -32,6 +42,9 @@ impl Replicator {
     /// Call it in each turn, with the size of the bulk sections that are applied and not joined.
     pub fn record_bulk_backlog(&mut self, byte_count: usize) {
         self.bulk_backlog_bytes = byte_count;
+        if byte_count == 0 {
+            self.bulk_backlog_start = self.view.now;
+        }
         // Entries that move from the inbox to the bulk backlog are no growth, and neither is a replay.
         let total_bytes = byte_count + self.inbox.get_byte_count();
         if byte_count == 0 || self.is_replaying() && !self.bulk_growth.is_growing() {
@@ -39,6 +52,13 @@ impl Replicator {
         } else {
             self.bulk_growth.add_sample(self.view.now, total_bytes);
         }
+    }
+
+    /// Whether `PeerStatus::joined_bytes` follows the joins of this replica.
+    pub(super) fn should_report_joins(&self) -> bool {
+        // Clients gain nothing by moving to a replica that has a backlog too. But the peers limit one that grows by its size.
+        self.bulk_backlog_bytes == 0
+            || self.bulk_growth.is_growing() && self.view.now < self.bulk_backlog_start + BULK_BACKLOG_TIMEOUT
     }
 
     /// Whether the backlog of another region is arriving.
@@ -65,7 +85,7 @@ impl Replicator {
 
     /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
     /// apply, so a third of the region must be backlogged with it. A replica that keeps up sheds too if a third has lasting
-    /// backlogs, because their clients move to it, or if most have any, because it could leave them no time to drain those.
+    /// backlogs, because their clients move to it.
     pub fn is_region_backlogged(&self) -> bool {
         let statuses = self.view.list_local_peers().filter_map(|peer| self.view.get_live_status(peer));
         let (mut backlogged_count, mut lasting_count) = (0, 0);
@@ -76,7 +96,7 @@ impl Replicator {
         let member_count = self.view.list_local_peers().count() + 1;
         match self.is_backlogged() {
             true => 3 * (backlogged_count + 1) >= member_count,
-            false => 3 * lasting_count >= member_count || 2 * backlogged_count > member_count,
+            false => 3 * lasting_count >= member_count,
         }
     }
 
@@ -91,6 +111,18 @@ impl Replicator {
         self.backlogged_since.is_some_and(|since| self.view.now > since + FALLING_BEHIND_TIMEOUT)
     }
 
+    /// Call it in each turn, with the time that the oldest update has waited for a batch.
+    pub fn record_update_queue_delay(&mut self, delay: Micros) {
+        // At a spanning member, updates also wait for round trips between regions, which leave the engine idle.
+        self.update_queue_delay = if self.view.is_spanning() { 0 } else { delay };
+    }
+
+    /// Whether background work would cause refusals. The backlog of joins alone does not show that, since an origin keeps
+    /// it short by leaving updates in its queue.
+    pub fn is_saturated(&self) -> bool {
+        self.update_queue_delay > SATURATED_QUEUE_DELAY || self.is_falling_behind() || self.bulk_growth.is_growing()
+    }
+
     /// Whether this replica cannot apply batches as fast as the cluster commits them. One that replays a backlog
     /// faster than that is busy, but refusing updates is not necessary for it to become current.
     pub fn is_backlogged(&self) -> bool {
@@ -101,6 +133,20 @@ impl Replicator {
     pub fn is_inbox_backlogged(&self) -> bool {
         self.inbox.get_growth_start().is_some_and(|since| self.view.now > since + BACKLOG_TIMEOUT)
             && self.has_inbox_backlog()
+    }
+
+    /// Whether urgent sections arrive faster than this replica joins them. `is_inbox_backlogged` also holds while it drains
+    /// a burst, such as the batches that a slow mirror has committed at once.
+    pub fn is_urgent_backlog_growing(&self) -> bool {
+        self.urgent_growth.is_growing() && self.is_inbox_backlogged()
+    }
+
+    pub(super) fn measure_urgent_growth(&mut self) {
+        let entry_count = self.inbox.count_applicable_entries(&self.view, &self.held);
+        match self.inbox.get_growth_start() {
+            Some(_) => self.urgent_growth.add_sample(self.view.now, entry_count),
+            None => self.urgent_growth.reset_baseline(self.view.now, entry_count),
+        }
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
@@ -155,8 +201,7 @@ impl Replicator {
     pub fn list_recent_batches(&self, limit_bytes: usize) -> Vec<&Batch> {
         self.cache.list_newest_batches(|region, batch, byte_count| {
             byte_count <= limit_bytes
-                || (region != self.view.region
-                    && batch.timestamp > self.view.table.get_finality_watermark(Scope::Regional, region)
+                || (may_be_of_remote_minority(&self.view, region, batch)
                     && (byte_count - limit_bytes) as u64 <= self.view.settings.minority_backlog_bytes)
         })
     }
@@ -184,8 +229,16 @@ impl Replicator {
         }
     }
 
+    /// Unless it is disabled, even a small cache keeps what the minority of another region can have written. If that region goes
+    /// dark, a survivor with the batches of its majority can adopt no state delta, and only such a cache can supply it.
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
-        self.cache.insert_batch(region, batch.clone(), self.view.settings.cache_bytes_per_region);
+        let (view, limit_bytes) = (&self.view, self.view.settings.cache_bytes_per_region);
+        self.cache.insert_batch(region, batch.clone(), |oldest, byte_count| {
+            byte_count > limit_bytes
+                && (limit_bytes == 0
+                    || byte_count as u64 > view.settings.minority_backlog_bytes
+                    || !may_be_of_remote_minority(view, region, oldest))
+        });
         if region == self.view.region {
             self.minority_copier.push_batch(&self.view, batch.clone());
         }

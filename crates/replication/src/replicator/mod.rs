@@ -138,7 +138,12 @@ pub struct Replicator {
     backlogged_since: Option<Micros>,
     /// The size of the bulk sections that the caller of `apply_entries` has not joined.
     bulk_backlog_bytes: usize,
+    update_queue_delay: Micros,
+    /// When `bulk_backlog_bytes` was last 0.
+    bulk_backlog_start: Micros,
     bulk_growth: GrowthMeter,
+    /// Measures the number of applicable entries.
+    urgent_growth: GrowthMeter,
     health: HealthMeter,
     lag: LagMeter,
     readiness: ReadinessMonitor,
@@ -223,7 +228,10 @@ impl Replicator {
             has_reached_majority: false,
             backlogged_since: None,
             bulk_backlog_bytes: 0,
+            update_queue_delay: 0,
+            bulk_backlog_start: 0,
             bulk_growth: GrowthMeter::default(),
+            urgent_growth: GrowthMeter::default(),
             health: HealthMeter::default(),
             lag: LagMeter::default(),
             readiness: ReadinessMonitor::default(),

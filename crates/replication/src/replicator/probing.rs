@@ -4,12 +4,16 @@ use latchdb_command::ReplicaId;
 use latchdb_stream::Holder;
 
 use super::Replicator;
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
 use crate::failure_detection::health::PeerStatus;
 use crate::failure_detection::member_changes::{MEMBER_CHANGES_WIRE_VERSION, MemberChanges, ReportVersion};
 use crate::failure_detection::member_monitor::list_unreachable_members;
 use crate::fetch::gossip::build_gossip;
 use crate::message::Message;
+
+/// With many members, a learner renews a reply that names an unreachable member at this age. Each origin would otherwise get the
+/// regular probes of every learner for as long as one member is down.
+const MAX_REPLY_AGE: Micros = 2 * SECOND;
 
 /// The form in which a learner asks for the report of the members.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,11 +23,17 @@ pub(super) enum ReportRequest {
 }
 
 impl Replicator {
+    /// Whether an unanswered request to `peer`, of this region, is repeated now.
+    pub fn should_repeat_request(&self, peer: ReplicaId) -> bool {
+        self.view.should_repeat_request(peer)
+    }
+
     pub(super) fn send_probes(&mut self, relays: &[ReplicaId]) {
         let partners = self.list_probe_partners();
         // Such a reply can block a restart, and only a later reply of the same partner ends that.
+        let max_reply_age = if self.view.has_many_members() { MAX_REPLY_AGE } else { 0 };
         for &partner in partners.iter().filter(|&&partner| self.members.has_reported_unreachable_member(partner)) {
-            self.view.detector.require_direct_probe(partner);
+            self.view.detector.require_direct_probe(partner, self.view.now.saturating_sub(max_reply_age));
         }
         let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
         self.prober.select_anchors(&self.view, self.find_forwarding_target(), self.is_serving());

@@ -95,6 +95,14 @@ impl Replicator {
         self.origin.has_mirror(view) || select_mirrors(view).into_iter().any(|mirror| can_mirror(view, mirror))
     }
 
+    /// Whether a mirror of this replica's stream has answered since `time`, and is not silent. If none is, they may have closed
+    /// the stream already, which takes them less time than their leases here take to end.
+    pub fn has_responsive_mirror_since(&self, time: Micros) -> bool {
+        let is_responsive = |mirror| self.is_responsive(mirror) && self.view.detector.get_status_time(mirror) >= time;
+        (self.origin.get_descriptor())
+            .is_some_and(|descriptor| descriptor.holders[1..].iter().any(|mirror| is_responsive(mirror.replica)))
+    }
+
     /// Returns the peers that are probed most often.
     pub(super) fn list_probe_partners(&self) -> Vec<ReplicaId> {
         let holders = self.closer.list_open_streams().flat_map(Descriptor::list_replicas);
@@ -136,8 +144,7 @@ impl Replicator {
         let peer_bytes = statuses.map(|status| status.joined_bytes).collect();
         let is_loading = !self.is_serving() || !self.inbox.get_paused_regions().is_empty();
         self.lag.add_sample(view.now, joined_bytes, peer_bytes, is_loading);
-        // Clients gain nothing by moving to a replica that has a backlog too.
-        if self.bulk_backlog_bytes == 0 {
+        if self.should_report_joins() {
             self.view.status.joined_bytes = joined_bytes;
         }
     }

@@ -58,6 +58,11 @@ impl Replicator {
         self.view.rate_peer(replica).max(if is_current { Health::Normal } else { Health::Congested })
     }
 
+    /// Whether `replica`, a member of this region, is current and has no growing backlog. Its rating can still be bad.
+    pub fn is_keeping_up(&self, replica: ReplicaId) -> bool {
+        self.view.get_live_status(replica).is_some_and(|status| status.role.accepts_updates && !status.is_backlogged)
+    }
+
     /// Stops applying the streams of `pause.regions`, and resumes all others.
     pub fn set_pause(&mut self, pause: Pause) {
         self.inbox.set_pause(pause, &self.held);

@@ -118,6 +118,7 @@ impl Replicator {
     }
 
     fn update_load_estimates(&mut self) {
+        self.measure_urgent_growth();
         self.view.status.is_backlogged = self.is_backlogged();
         let view = &self.view;
         let round_trips = self.prober.list_round_trips(view, view.list_local_peers());

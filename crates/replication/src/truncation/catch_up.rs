@@ -130,6 +130,7 @@ impl CatchUp {
         };
         let mut addressees = unheard;
         addressees.extend(self.targets.keys().filter(|_| self.has_waited_for_peers(view.now)));
+        addressees.retain(|&peer| self.requested_at.is_none() || view.should_repeat_request(peer));
         let interval = scale_retry_interval(REQUEST_INTERVAL, addressees.len());
         if self.requested_at.is_none_or(|time| view.now >= time + interval) && !addressees.is_empty() {
             self.requested_at = Some(view.now);

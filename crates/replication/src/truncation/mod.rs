@@ -10,7 +10,7 @@ pub(crate) mod shutdown_record;
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_stream::{CheckpointRound, HeldStreams, Truncation, VoterHandover};
+use latchdb_stream::{CheckpointRound, HeldStreams, TruncatedBatches, Truncation, VoterHandover};
 use rand::RngExt;
 
 use crate::clock::{Micros, SECOND};
@@ -37,6 +37,7 @@ pub(crate) struct Truncator {
     /// The members that are asked for a checkpoint if they report this frontier again in the current round.
     oldest_reports: BTreeMap<ReplicaId, Frontier>,
     truncation: Truncation,
+    truncated_batches: TruncatedBatches,
     /// Only the coordinator of a voter change has one.
     handover: Option<VoterHandover>,
     retained_until: Micros,
@@ -92,6 +93,7 @@ impl Truncator {
         forgetter: &mut Forgetter,
         checkpoint: &Frontier,
     ) {
+        self.truncated_batches.free_batches();
         let unchanged = self
             .oldest_reports
             .extract_if(.., |member, frontier| self.poll.get_replies().get(member) == Some(frontier));
@@ -118,7 +120,8 @@ impl Truncator {
             forgettable_streams: forgetter.get_local_streams(),
         };
         self.handover.iter_mut().for_each(|handover| handover.finish_round(&round));
-        if !is_retained && let Some(frontier) = self.truncation.finish_round(&round, held) {
+        if !is_retained && let Some(frontier) = self.truncation.finish_round(&round, held, &mut self.truncated_batches)
+        {
             forgetter.handle_truncation(view, |stream| frontier.get_sequence(stream) == u64::MAX);
             outbox.push_output(Output::Truncate { frontier });
         }

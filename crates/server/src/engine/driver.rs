@@ -19,11 +19,13 @@ use crate::gateway::reserve_results;
 use crate::metrics::Metrics;
 use crate::peer::PeerSender;
 use crate::security::Security;
-use crate::system::{minimize_timer_slack, spawn_thread};
+use crate::system::{minimize_timer_slack, read_thread_cpu_time, spawn_thread};
 use crate::{Permit, ServerError};
 
 /// A turn does about a millisecond of work, so a much longer one points to a starved or swapping machine.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(100);
+/// A turn that uses this much CPU time has a loop that `Replica::run_turn` does not bound, or waits for page faults.
+const EXPENSIVE_TURN_CPU_TIME: Duration = Duration::from_millis(20);
 /// About a millisecond of work. A closed connection can cancel any number of requests at once.
 const CANCELLATIONS_PER_TURN: usize = 512;
 /// How often `EngineHandle::commit_deadline` is updated.
@@ -112,6 +114,20 @@ fn run_engine_turns(handle: &EngineHandle) {
     }
 }
 
+/// The difference between `duration_ms` and `cpu_ms` is the time for which the thread was blocked or had no core.
+fn report_long_turn(duration: Duration, start_cpu_time: Duration) {
+    if duration <= EXPENSIVE_TURN_CPU_TIME {
+        return;
+    }
+    let cpu_time = read_thread_cpu_time().saturating_sub(start_cpu_time);
+    let (duration_ms, cpu_ms) = (duration.as_millis(), cpu_time.as_millis());
+    if duration > SLOW_TURN_DURATION {
+        tracing::warn!(duration_ms, cpu_ms, "slow engine turn");
+    } else if cpu_time > EXPENSIVE_TURN_CPU_TIME {
+        tracing::info!(duration_ms, cpu_ms, "expensive engine turn");
+    }
+}
+
 impl Driver {
     /// Runs a turn on the calling thread, and wakes the engine thread if that turn leaves work for it.
     pub(super) fn run_caller_turn(&mut self, event: Event) {
@@ -123,7 +139,7 @@ impl Driver {
 
     /// Returns the end of the turn.
     fn run_turn(&mut self, events: impl ExactSizeIterator<Item = Event>) -> Instant {
-        let turn_start = Instant::now();
+        let (turn_start, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
         let now = self.handle.convert_instant(turn_start);
         let has_events = events.len() > 0;
         for event in events {
@@ -148,9 +164,7 @@ impl Driver {
         self.replica.run_turn(now);
         self.dispatch_outputs();
         let turn_end = Instant::now();
-        if turn_end - turn_start > SLOW_TURN_DURATION {
-            tracing::warn!(duration_ms = (turn_end - turn_start).as_millis(), "slow engine turn");
-        }
+        report_long_turn(turn_end - turn_start, start_cpu_time);
         self.metrics.engine_turn_seconds.observe((turn_end - turn_start).as_secs_f64());
         turn_end
     }
@@ -281,7 +295,9 @@ impl Driver {
         for (id, mut completion) in completions.drain(..) {
             if let Some(route) = self.remove_route(id) {
                 let reservation = match &mut completion {
-                    Completion::Response(response) => reserve_results(&self.handle.client_buffers, &mut response.body),
+                    Completion::Response(response) => {
+                        reserve_results(&self.handle.client_buffers, response.get_body_mut())
+                    }
                     Completion::Admin(_) => None,
                 };
                 self.metrics.request_seconds[route.kind as usize].observe((now - route.submitted_at).as_secs_f64());

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::limits::MAX_CONDITION_THRESHOLDS;
-use latchdb_command::{CommandError, ErrorCode, ReasonCode, Request, Response};
-use latchdb_replica::{FrameRouter, Input, Micros, RequestId, StartError, UpdateContext};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, Request};
+use latchdb_replica::{CompactResponse, FrameRouter, Input, Micros, RequestId, StartError, UpdateContext};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -73,7 +73,7 @@ impl RequestKind {
 }
 
 pub(crate) enum Completion {
-    Response(Response),
+    Response(CompactResponse),
     Admin(Result<AdminResponse, CommandError>),
 }
 

@@ -106,7 +106,7 @@ impl Batches {
         match completion {
             Completion::Response(response) => {
                 let mut response =
-                    context.complete_request(submission.expect("a response answers a request"), response);
+                    context.complete_request(submission.expect("a response answers a request"), response.expand());
                 // The requests that are in flight when the output fills up can still ask for gigabytes.
                 if context.output.len() >= 2 * MAX_OUTPUT_BYTES && matches!(response.body, ResponseBody::Queries(_)) {
                     let message = "the client has not read the earlier replies on this connection";

@@ -19,19 +19,29 @@ pub(super) fn write_cluster_report(writer: &mut ReplyWriter<'_>, directory: &Sha
     let shards = directory.assignment.map.get_shards().iter().enumerate().map(|(index, &definition)| {
         let mut nodes = directory.list_targets(index);
         nodes.truncate(nodes.partition_point(|node| node.1 == Health::Ready).max(1));
-        if nodes.is_empty() && report == ClusterReport::Slots {
-            // The shard has no member in this region. This replica refuses its keys with `shard_unavailable`.
-            nodes.push((directory.local.clone(), Health::Unreachable));
+        if nodes.is_empty() {
+            nodes.push((build_missing_master(directory, index, report), Health::Unreachable));
         }
         ShardNodes { definition, nodes }
     });
-    let shards = Vec::from_iter(shards.filter(|shard| !shard.nodes.is_empty()));
+    let shards = Vec::from_iter(shards);
     match report {
         ClusterReport::Slots => write_slots(writer, &shards),
         ClusterReport::Shards => write_shards(writer, &shards),
         ClusterReport::Nodes => writer.write_bulk(format_nodes(&shards, &directory.local.name)),
         ClusterReport::Info => writer.write_bulk(format_cluster_info(&shards)),
     }
+}
+
+/// Returns the master to report for a `shard` that has no member in this region.
+fn build_missing_master(directory: &ShardDirectory, shard: usize, report: ClusterReport) -> Arc<Member> {
+    if report == ClusterReport::Slots {
+        // That reply cannot mark a node as failed. This replica refuses the shard's keys with `shard_unavailable`.
+        return directory.local.clone();
+    }
+    // No replica's name has a space.
+    let (name, resp_address) = (format!("shard {shard}"), String::new());
+    Arc::new(Member { name, shard, resp_address, ..Member::clone(&directory.local) })
 }
 
 fn format_node_id(member: &Member) -> String {
@@ -97,11 +107,13 @@ fn format_nodes(shards: &[ShardNodes], local_name: &str) -> String {
             let myself = if member.name == local_name { "myself," } else { "" };
             let (failure, link) =
                 if *health == Health::Unreachable { (",fail", "disconnected") } else { ("", "connected") };
+            let no_address = if host.is_empty() { ",noaddr" } else { "" };
             let (role, master_id, slots) = match index {
                 0 => ("master", "-".to_owned(), format!(" {}-{}", definition.first_slot, definition.last_slot)),
                 _ => ("slave", format_node_id(&nodes[0].0), String::new()),
             };
-            text += &format!("{id} {host}:{port}@0 {myself}{role}{failure} {master_id} 0 0 1 {link}{slots}\n");
+            text +=
+                &format!("{id} {host}:{port}@0 {myself}{role}{failure}{no_address} {master_id} 0 0 1 {link}{slots}\n");
         }
     }
     text

@@ -155,7 +155,9 @@ impl<'a> Handler<'a> {
     pub fn handle_completion(&mut self, id: RequestId, completion: Completion) {
         match self.batches.complete_batch(&mut self.context, id, completion) {
             None => {}
-            Some(Completion::Response(response)) => self.pipeline.complete_request(&mut self.context, id, response),
+            Some(Completion::Response(response)) => {
+                self.pipeline.complete_request(&mut self.context, id, response.expand())
+            }
             Some(Completion::Admin(result)) => {
                 let format = self.pending_admin.take().expect("an admin request is pending");
                 self.write_admin_reply(format, result);

@@ -138,7 +138,7 @@ impl Harness<'_> {
 
     fn send_response_with_token(&mut self, id: RequestId, body: ResponseBody, token: SessionToken) {
         let response = Response { body, token: Arc::new(token) };
-        self.handler.handle_completion(id, Completion::Response(response));
+        self.handler.handle_completion(id, Completion::Response(response.into()));
         self.send_input("");
     }
 
@@ -485,7 +485,7 @@ fn joins_the_after_token_when_neither_token_has_an_issuer() {
     let (after, token) = (build_token(0, 2), Arc::new(build_token(0, 1)));
     harness.send_input(&format!("MAX k 1 AFTER {}\r\n", after.format_text()));
     let response = Response { body: ResponseBody::Updates { failures: Vec::new() }, token: token.clone() };
-    harness.handler.handle_completion(harness.unanswered.remove(0).0, Completion::Response(response));
+    harness.handler.handle_completion(harness.unanswered.remove(0).0, Completion::Response(response.into()));
     harness.send_input("");
     let joined = SessionToken::parse_text(harness.take_replies().lines().last().unwrap()).unwrap();
     assert!(joined.covers(&after) && joined.covers(&token), "{joined:?}");

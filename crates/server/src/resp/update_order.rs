@@ -84,11 +84,14 @@ impl FailedUpdates {
         }
         let (held_counts, mut sealed_keys) = (std::mem::take(&mut self.held_counts), HashSet::new());
         RetryBarrier::list_blocked_offsets(updates.iter(), |index, update| {
-            // A retry replaces its failed attempt, and a `SEAL` waits for its outcome.
-            self.seal_deadlines.remove(&self.compute_hashes(update));
+            let is_held = Some(&index) < held_counts.get(update.key);
+            // A retry that is submitted replaces its failed attempt, and a `SEAL` waits for its outcome.
+            if !is_held && !sealed_keys.contains(update.key) {
+                self.seal_deadlines.remove(&self.compute_hashes(update));
+            }
             let is_first_seal = update.operation == Operation::Seal && sealed_keys.insert(update.key);
             let has_seal_barrier = is_first_seal && self.take_seal_barrier(update.key, arrived_at);
-            match Some(&index) < held_counts.get(update.key) {
+            match is_held {
                 true => Some(RetryBarrier::AllUpdates),
                 false => has_seal_barrier.then_some(RetryBarrier::Seals),
             }

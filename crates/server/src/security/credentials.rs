@@ -127,7 +127,13 @@ impl Security {
             return Ok(Identity { rights: self.unrestricted_rights.clone(), token_hash: [0; 32], reload_count: 0 });
         }
         let secret = secret.ok_or_else(|| CommandError::new(ErrorCode::NoAuth, "an access token is required"))?;
-        self.find_identity(compute_sha256(secret))
+        self.find_identity(compute_sha256(secret)).map_err(|error| match secret.trim_ascii() == secret {
+            true => error,
+            false => CommandError::new(
+                error.code,
+                format!("{}: remove its whitespace, such as a final newline", error.message),
+            ),
+        })
     }
 
     /// Applies any reload since `identity` was authenticated. Fails if its token was revoked.
@@ -151,5 +157,22 @@ impl Security {
             Some(rights) => Ok(Identity { rights: rights.clone(), token_hash, reload_count }),
             None => Err(CommandError::new(ErrorCode::NoAuth, "the access token is not valid")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestDeployment;
+
+    #[test]
+    fn error_names_the_newline_of_a_token_that_was_read_from_its_file() {
+        let deployment = TestDeployment::create(true);
+        let security = Security::load(&deployment.load_config(0)).unwrap();
+        let text = std::fs::read(deployment.directory.get_token_path("admin")).unwrap();
+        let find_message = |secret| security.authenticate_client(Some(secret)).err().map(|error| error.message);
+        assert!(find_message(&text).unwrap().contains("final newline"));
+        assert_eq!(find_message(b"other").unwrap(), "the access token is not valid");
+        assert_eq!(find_message(text.trim_ascii()), None);
     }
 }

@@ -89,6 +89,10 @@ impl AddressBook {
         self.members.values().map(|member| Member::clone(member)).collect()
     }
 
+    pub fn list_removed_names(&self) -> Vec<String> {
+        self.members.values().filter(|member| member.is_removed).map(|member| member.name.clone()).collect()
+    }
+
     pub fn find_member(&self, name: &str) -> Option<&Arc<Member>> {
         self.members.get(name).filter(|member| !member.is_removed)
     }

@@ -102,6 +102,7 @@ impl ShardDirectory {
             is_ready: self.find_health(&member.name).map(|health| health == Health::Ready),
         }));
         replicas.sort_by_key(|replica| replica.shard);
-        ShardListing { assignment: self.assignment.clone(), region: self.local.region.clone(), replicas }
+        let removed_names = self.book.read().unwrap().list_removed_names();
+        ShardListing { assignment: self.assignment.clone(), region: self.local.region.clone(), replicas, removed_names }
     }
 }

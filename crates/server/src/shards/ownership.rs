@@ -101,3 +101,75 @@ impl<'a> OwnershipCheck<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use latchdb_command::admin::Binary;
+    use latchdb_command::shards::{ShardAssignment, ShardMap};
+    use latchdb_command::{ClusterId, Operation, Path, QueryPacker, Request, Update, UpdatePacker};
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+    use crate::gateway::Gateway;
+    use crate::testing::create_gateway;
+
+    /// A key of each of three shards: the slots are 3300, 7365 and 15495.
+    const KEYS: [&[u8]; 3] = [b"best:{b}", b"best:{c}", b"best:{a}"];
+    /// No replica of the other shards is known, so a redirect is a refusal.
+    const EXPECTED_REASONS: [Option<ReasonCode>; 3] =
+        [Some(ReasonCode::ShardUnavailable), None, Some(ReasonCode::ShardUnavailable)];
+
+    /// Returns a gateway of the second of three shards.
+    fn create_shard_gateway() -> Gateway {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text =
+            "[[replicas]]\nname = 'eu-0'\nregion = 'eu'\nfailure_group = 'a'\nshard = 1\npeer_address = 'localhost:1'
+            resp_address = 'localhost:2'\nhttp_address = 'localhost:3'";
+        std::fs::write(&file, text).unwrap();
+        let assignment = ShardAssignment { index: 1, map: ShardMap::divide_evenly(&[0, 1, 2].map(ClusterId)).unwrap() };
+        let mut gateway = create_gateway();
+        gateway.shards = Some(Arc::new(ShardDirectory::load(assignment, file.path(), "eu-0").unwrap()));
+        gateway
+    }
+
+    fn pack_update(key: &[u8]) -> PackedUpdates {
+        let mut packer = UpdatePacker::default();
+        packer.push(&Update { key, path: Path::ROOT, operation: Operation::Max(1) }).unwrap();
+        packer.finish()
+    }
+
+    fn pack_query(query: Query<'_>) -> Request {
+        let mut packer = QueryPacker::default();
+        packer.push(&query).unwrap();
+        Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 }
+    }
+
+    #[test]
+    fn gateway_submits_only_the_keys_and_feed_parts_of_its_shard() {
+        let (gateway, (sender, _receiver)) = (create_shard_gateway(), unbounded_channel());
+        let identity = gateway.authenticate_client(None).unwrap();
+        for ((key, expected), shard_index) in KEYS.into_iter().zip(EXPECTED_REASONS).zip(0..) {
+            let feed =
+                Query::Feed { trigger: "prize", group: "payer", cursor: b"", count: 1, shard_index, shard_count: 3 };
+            let progress = Query::Progress { key, path: Path::ROOT };
+            for request in [Request::Updates(pack_update(key)), pack_query(progress), pack_query(feed)] {
+                let result = gateway.submit_request(&identity, Listener::Resp, request, &sender, Default::default());
+                assert_eq!(result.err().map(|error| error.reason), expected.map(Some), "shard {shard_index}");
+            }
+            let import = AdminRequest::ImportUpdates { updates: Binary(pack_update(key).as_bytes().clone()) };
+            for request in [import, AdminRequest::Explain { key: key.to_vec() }] {
+                let result = gateway.submit_admin(&identity, Listener::Resp, request, 0, &sender);
+                assert_eq!(result.err().map(|error| error.reason), expected.map(Some), "shard {shard_index}");
+            }
+        }
+    }
+
+    #[test]
+    fn indivisible_command_is_rejected_if_a_later_key_belongs_to_another_shard() {
+        let gateway = create_shard_gateway();
+        let mut check = gateway.start_ownership_check(Listener::Resp).unwrap();
+        assert_eq!(check.check_slots([KEYS[1], KEYS[2]].map(compute_slot)).unwrap_err().code, ErrorCode::CrossSlot);
+    }
+}

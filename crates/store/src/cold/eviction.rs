@@ -20,10 +20,10 @@ use super::routine::{ABANDONMENT_PERIOD_COUNT, DORMANCY_PERIOD_COUNT, is_routine
 use super::{ColdLane, Series, Task};
 use crate::finality::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::cell::Cell;
-use crate::keyspace::{CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
+use crate::keyspace::{Access, CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
 use crate::snapshot::scan::KeyHasher;
-use crate::table::{Entry, EntryId};
-use crate::{Epoch, STEP_BUDGET, Store};
+use crate::table::{Entry, EntryId, PrefetchQueue};
+use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
 
 /// A batch frees this fraction of the threshold, or has `MAX_BATCH_KEY_COUNT` keys.
 const BATCH_DIVISOR: u64 = 32;
@@ -42,6 +42,7 @@ const EXAMINATION_COST: usize = 3;
 const SELECTION_COST: usize = 150;
 const RELEASE_COST: usize = 250;
 const STEP_COST: usize = STEP_BUDGET / 3;
+const _: () = assert!(STEP_COST / RELEASE_COST <= GROUP_LENGTH);
 
 #[derive(Default)]
 enum Phase {
@@ -166,7 +167,9 @@ impl Store {
         };
         let is_ready = is_ready
             && !self.is_waiting_for_scan()
-            && (self.cold.is_over_threshold() || self.cold.routine.take_step(self.wall_clock));
+            && (self.cold.is_urgent()
+                || self.cold.is_over_threshold() && self.cold.pacing.is_recovering()
+                || self.cold.routine.take_step(self.wall_clock, self.cold.is_over_threshold()));
         self.cold.eviction.phase = match is_ready.then(|| std::mem::take(&mut self.cold.eviction.phase))? {
             Phase::Idle => self.begin_batch(),
             Phase::Writing(task) => self.finish_flush(task.take_result()?),
@@ -278,8 +281,16 @@ impl Store {
             return None;
         }
         let (name, stamp) = (entry.name.to_vec(), self.cold.stamps.convert_epoch(epoch));
-        let victim =
-            Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes, can_leave, lost_trigger_indexes };
+        let victim = Victim {
+            entry_id: id,
+            hash: key.hash,
+            name,
+            stamp,
+            cell: cell.clone(),
+            group_indexes,
+            can_leave,
+            lost_trigger_indexes,
+        };
         Some((victim, freed_bytes))
     }
 
@@ -400,7 +411,9 @@ impl Store {
     }
 
     fn release_keys(&mut self, mut keys: Vec<FlushedKey>) -> Phase {
-        keys.drain(keys.len().saturating_sub(STEP_COST / RELEASE_COST)..).for_each(|key| self.release_key(key));
+        let start = keys.len().saturating_sub(STEP_COST / RELEASE_COST);
+        self.prefetch_released_keys(&keys[start..]);
+        keys.drain(start..).for_each(|key| self.release_key(key));
         if !keys.is_empty() {
             return Phase::Releasing(keys);
         }
@@ -409,8 +422,19 @@ impl Store {
         Phase::Idle
     }
 
+    fn prefetch_released_keys(&self, keys: &[FlushedKey]) {
+        let (keyspace_index, mut queue) = (self.cold.eviction.keyspace_index, PrefetchQueue::default());
+        keys.iter().for_each(|key| queue.push_address(key.name.as_ptr()));
+        queue.issue_prefetches();
+        let mut targets =
+            Vec::from_iter(keys.iter().map(|key| self.keyspaces.locate_name(keyspace_index as u32, &key.name)));
+        self.keyspaces.prefetch_targets(&mut targets, |_| Access::Summary);
+        self.keyspaces[keyspace_index].queue_event_addresses(&targets, &self.observers, &mut queue);
+        queue.issue_prefetches();
+    }
+
     /// A key that was loaded or closed since its selection, or a closed one that has changed, is no longer selected.
-    fn release_key(&mut self, FlushedKey { name, summary, number, group_indexes, is_settled }: FlushedKey) {
+    fn release_key(&mut self, FlushedKey { name, summary, number, group_indexes, is_settled, .. }: FlushedKey) {
         let (key, keyspace) = (self.keyspaces.hash_name(&name), &self.keyspaces[self.cold.eviction.keyspace_index]);
         let found = keyspace.table.find_entry(key).filter(|&(id, entry)| !self.is_entry_awaited(id, entry));
         let found = found.filter(|_| !self.is_key_pinned(keyspace, key));

@@ -11,9 +11,11 @@ use crate::finality::outcome::{is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Layout, Summary};
 use crate::snapshot::scan::KeyHasher;
+use crate::table::EntryId;
 
 /// What memory has of a selected key.
 pub struct Victim {
+    pub entry_id: EntryId,
     pub hash: u64,
     pub name: Vec<u8>,
     pub stamp: u64,
@@ -27,6 +29,8 @@ pub struct Victim {
 
 /// A key whose newest record contains its `Victim`.
 pub struct FlushedKey {
+    /// The entry of the key when it was selected.
+    entry_id: EntryId,
     pub name: Vec<u8>,
     /// `None` for an incomplete round, whose outcome no stub can express.
     pub summary: Option<Summary>,
@@ -42,6 +46,7 @@ pub struct FlushedKey {
 pub struct FlushResult {
     /// `None` if no record has changed.
     pub file: Option<ColdFile>,
+    /// In the order of their entries. In that of the file, releasing a key would take several cache misses.
     pub keys: Vec<FlushedKey>,
     pub new_key_count: u64,
     pub digest_increase: u128,
@@ -64,7 +69,8 @@ impl Flush {
         victims.sort_unstable_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
         let (lattice_type, victim_count) = (&series.definition.lattice_type, victims.len() as u64);
         let (mut lookup, mut writer, mut result) = (ColdLookup::new(&series.files), None, FlushResult::default());
-        for Victim { hash, name, stamp, mut cell, group_indexes, can_leave, lost_trigger_indexes } in victims {
+        for Victim { entry_id, hash, name, stamp, mut cell, group_indexes, can_leave, lost_trigger_indexes } in victims
+        {
             let (mut record, mut previous) = (Record { name, stamp, group_indexes, payload: Vec::new() }, None);
             let Ok(found) =
                 series.find_key(&mut lookup, hash, &record.name).map_err(|error| result.lookup_errors.push(error))
@@ -100,13 +106,21 @@ impl Flush {
                     hasher.hash_record(&record, &cell).wrapping_sub(previous.map_or(0, |(_, digest)| digest));
                 result.digest_increase = result.digest_increase.wrapping_add(increase);
             }
-            result.keys.push(self.summarize_key(record, &cell, can_leave, &lost_trigger_indexes));
+            result.keys.push(self.summarize_key(entry_id, record, &cell, can_leave, &lost_trigger_indexes));
         }
+        result.keys.sort_unstable_by_key(|key| key.entry_id);
         result.file = writer.map(ColdWriter::finish_file).transpose()?;
         Ok(result)
     }
 
-    fn summarize_key(&self, record: Record, cell: &Cell, can_leave: bool, lost_trigger_indexes: &[u32]) -> FlushedKey {
+    fn summarize_key(
+        &self,
+        entry_id: EntryId,
+        record: Record,
+        cell: &Cell,
+        can_leave: bool,
+        lost_trigger_indexes: &[u32],
+    ) -> FlushedKey {
         let definition = &self.series.definition;
         let summary = match &definition.lattice_type {
             lattice_type @ LatticeType::Tally { .. } if cell.get_close_timestamp().is_none() => Some(Summary::Tally {
@@ -122,7 +136,7 @@ impl Flush {
             && are_events_acknowledged(&self.triggers, &record.group_indexes, &self.deferred_groups, is_fired);
         let layout = Layout::from_definition(definition);
         let number = (layout != Layout::Cell).then(|| layout.encode_number(cell));
-        FlushedKey { name: record.name, summary, number, group_indexes: record.group_indexes, is_settled }
+        FlushedKey { entry_id, name: record.name, summary, number, group_indexes: record.group_indexes, is_settled }
     }
 }
 

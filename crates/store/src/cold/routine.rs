@@ -23,7 +23,7 @@ const MAX_VALUE_BYTES: usize = 1 << 20;
 /// The eviction of a tally rewrites its record, so above this total it waits until the later events are this fraction.
 const SMALL_TALLY_TOTAL: u32 = 512;
 const TALLY_GROWTH_DIVISOR: i64 = 16;
-/// Steps that an idle engine has not taken stay available for this long.
+/// Steps that an idle engine has not taken stay available for this long. While updates wait, it is the interval of the steps.
 const MAX_STEP_DELAY: Timestamp = 20_000;
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub struct Routine {
     is_rotation_due: bool,
     step_interval: Timestamp,
     next_step_at: Timestamp,
+    /// See `Store::set_update_backlog`.
+    has_update_backlog: bool,
 }
 
 impl Routine {
@@ -44,10 +46,16 @@ impl Routine {
     }
 
     /// Returns whether a rotation may take a step at `now`, and counts that step.
-    pub fn take_step(&mut self, now: Timestamp) -> bool {
+    pub fn take_step(&mut self, now: Timestamp, is_over_threshold: bool) -> bool {
+        let earliest_time = match (self.has_update_backlog, is_over_threshold) {
+            (false, true) => return true,
+            (true, false) if now < self.next_step_at.saturating_add(MAX_STEP_DELAY) => return false,
+            (true, _) => now,
+            (false, false) => now.saturating_sub(MAX_STEP_DELAY),
+        };
         let is_due = now >= self.next_step_at;
         if is_due {
-            self.next_step_at = self.next_step_at.max(now.saturating_sub(MAX_STEP_DELAY)) + self.step_interval;
+            self.next_step_at = self.next_step_at.max(earliest_time) + self.step_interval;
         }
         is_due
     }
@@ -88,6 +96,12 @@ impl Store {
         self.cold.routine.step_interval = step_interval;
     }
 
+    /// While `has_update_backlog`, eviction takes one step in each `step_interval` above the threshold, and fewer below it.
+    /// Urgent eviction is not limited. Call it in every turn.
+    pub fn set_update_backlog(&mut self, has_update_backlog: bool) {
+        self.cold.routine.has_update_backlog = has_update_backlog && self.cold.routine.step_interval > 0;
+    }
+
     pub(super) fn advance_routine_period(&mut self) {
         if self.cold.disk.is_none() || self.wall_clock < self.cold.routine.period_end {
             return;
@@ -97,5 +111,23 @@ impl Store {
         routine.period_epochs.push_front(epoch);
         routine.period_end = self.wall_clock.saturating_add(MIN_PERIOD + key_count);
         routine.is_rotation_due |= routine.min_memory_bytes.is_some_and(|bytes| self.cold.memory_bytes >= bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the steps of 2,200 turns of one millisecond, in each of which three are attempted.
+    fn count_steps(has_update_backlog: bool, is_over_threshold: bool) -> usize {
+        let mut routine = Routine { step_interval: 2_000, has_update_backlog, ..Routine::default() };
+        let turn_times = (0..2_200_000).step_by(1_000).flat_map(|now| [now; 3]);
+        turn_times.filter(|&now| routine.take_step(now, is_over_threshold)).count()
+    }
+
+    #[test]
+    fn eviction_yields_to_an_update_backlog_and_keeps_advancing() {
+        assert_eq!([count_steps(false, false), count_steps(true, false)], [1_100, 100]);
+        assert_eq!([count_steps(false, true), count_steps(true, true)], [6_600, 1_100]);
     }
 }

@@ -12,11 +12,14 @@ const STEP_BYTES: usize = 1 << 20;
 
 type ConvertRecords<T> = dyn Fn(&Series, Vec<Record>) -> Result<Vec<T>, ColdError> + Send;
 
+type NameFilter = dyn Fn(&[u8]) -> bool + Send;
+
 struct Cursor<T> {
     /// The first file of the first series is being read. Finished files are removed.
     series: VecDeque<Series>,
     block_index: usize,
     since: u64,
+    includes_name: Box<NameFilter>,
     convert_records: Box<ConvertRecords<T>>,
 }
 
@@ -42,7 +45,7 @@ impl<T> Cursor<T> {
             let block = file.read_block(self.block_index)?;
             (self.block_index, byte_count) = (self.block_index + 1, byte_count + block.get_size());
             for record in block.iter_records().filter(|record| record.stamp >= self.since) {
-                if newer_records.find_record(record.hash, record.name)?.is_none() {
+                if (self.includes_name)(record.name) && newer_records.find_record(record.hash, record.name)?.is_none() {
                     records.push(series.decode_record(record)?);
                 }
             }
@@ -73,9 +76,18 @@ impl<T: Send + 'static> ColdScan<T> {
             series: series.into_iter().collect(),
             block_index: 0,
             since,
+            includes_name: Box::new(|_| true),
             convert_records: Box::new(convert_records),
         };
         ColdScan { cursor: Some(cursor), task: None, has_failed: false, items: VecDeque::new() }
+    }
+
+    /// Skips the records of other names before they are looked up or decoded.
+    pub fn filter_names(mut self, includes_name: impl Fn(&[u8]) -> bool + Send + 'static) -> ColdScan<T> {
+        if let Some(cursor) = &mut self.cursor {
+            cursor.includes_name = Box::new(includes_name);
+        }
+        self
     }
 
     /// Whether `poll_item` returns `Pending` until a job has been executed.

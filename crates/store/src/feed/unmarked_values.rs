@@ -49,10 +49,21 @@ struct KeyRecords<'a> {
     marked_groups: BTreeSet<u32>,
 }
 
-/// Returns the records by keyspace index and name. A batch has marks for each group, so one pass for each would be quadratic.
-fn collect_records(section: UpdateBatch<'_>) -> BTreeMap<u32, BTreeMap<Vec<u8>, KeyRecords<'_>>> {
+fn collect_keyspace_indexes(groups: &[InactiveGroup]) -> BTreeSet<u32> {
+    groups.iter().map(|group| group.keyspace_index).collect()
+}
+
+/// Returns the records of `keyspace_indexes` by keyspace index and name. A batch has marks for each group, so one pass for
+/// each would be quadratic.
+fn collect_records<'a>(
+    section: UpdateBatch<'a>,
+    keyspace_indexes: &BTreeSet<u32>,
+) -> BTreeMap<u32, BTreeMap<Vec<u8>, KeyRecords<'a>>> {
     let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, KeyRecords<'_>>>::new();
     section.visit_records(|record| {
+        if !keyspace_indexes.contains(&record.keyspace_index) {
+            return;
+        }
         let keys = keyspaces.entry(record.keyspace_index).or_default();
         let key = match keys.get_mut(record.name) {
             Some(key) => key,
@@ -68,10 +79,15 @@ fn collect_records(section: UpdateBatch<'_>) -> BTreeMap<u32, BTreeMap<Vec<u8>, 
 }
 
 /// Returns by keyspace index and name the groups that have a mark wherever `batches` name the key. For those groups, the
-/// batches cannot make its event old.
-fn collect_common_marks(batches: &[UpdateBatch<'_>]) -> BTreeMap<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>> {
+/// batches cannot make its event old. It covers only the keyspaces of `inactive_groups`.
+fn collect_common_marks(
+    batches: &[UpdateBatch<'_>],
+    inactive_groups: &[InactiveGroup],
+) -> BTreeMap<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>> {
     let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>>::new();
-    for (keyspace_index, keys) in iter_sections(batches).flat_map(collect_records) {
+    let keyspace_indexes = collect_keyspace_indexes(inactive_groups);
+    for (keyspace_index, keys) in iter_sections(batches).flat_map(|section| collect_records(section, &keyspace_indexes))
+    {
         for (name, KeyRecords { marked_groups, .. }) in keys {
             (keyspaces.entry(keyspace_index).or_default().entry(name))
                 .and_modify(|groups| groups.retain(|group| marked_groups.contains(group)))
@@ -109,7 +125,9 @@ impl Store {
             let values = old_values.remove(&group.group_index).unwrap_or_else(|| {
                 let keyspace = &self.keyspaces[group.keyspace_index as usize];
                 let mut values = UnmarkedValues { positions: positions.clone(), ..UnmarkedValues::default() };
-                let keys = common_marks.get_or_insert_with(|| collect_common_marks(batches)).get(&keyspace.index);
+                let keys = common_marks
+                    .get_or_insert_with(|| collect_common_marks(batches, &self.inactive_groups))
+                    .get(&keyspace.index);
                 for (name, _) in keys.into_iter().flatten().filter(|(_, groups)| !groups.contains(&group.group_index)) {
                     match group.marked_keys.contains(name) {
                         true => _ = values.cells.insert(name.clone(), Cell::default()),
@@ -146,7 +164,8 @@ impl Store {
                 (self.inactive_groups[index].group_index, self.inactive_groups[index].keyspace_index);
             let values = self.observers.feeds.unmarked_values.get_mut(&group_index);
             let Some(UnmarkedValues { cells, .. }) = values.filter(|values| !values.cells.is_empty()) else { continue };
-            let records = records.get_or_insert_with(|| collect_records(*batch));
+            let records = records
+                .get_or_insert_with(|| collect_records(*batch, &collect_keyspace_indexes(&self.inactive_groups)));
             let keys = records.get(&keyspace_index).into_iter().flatten();
             let unmarked_keys = Vec::from_iter(
                 keys.filter(|(name, key)| !key.marked_groups.contains(&group_index) && cells.contains_key(*name)),

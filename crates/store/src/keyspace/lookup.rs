@@ -48,8 +48,8 @@ impl Keyspaces {
         self.prefetch_cells(targets, get_access);
     }
 
-    /// Loads the cells of the candidates of `targets`, and what their accesses read in them. `get_access` takes the
-    /// index of a target.
+    /// Loads the cells of the candidates of `targets`, and what their accesses read in them. For a target without a
+    /// candidate, it loads the filters of the cold files. `get_access` takes the index of a target.
     #[inline(always)]
     pub fn prefetch_cells<'a>(&self, targets: &[Target<'_>], get_access: impl Fn(usize) -> Access<'a>) {
         prefetch_cells(targets, |index| &self[index as usize], get_access);
@@ -68,9 +68,15 @@ pub fn prefetch_cells<'a, 'k>(
     for (index, target) in targets.iter().enumerate() {
         let keyspace = get_keyspace(target.keyspace_index);
         if let (Layout::Cell, Some(id)) = (keyspace.layout, target.candidate.get_id()) {
-            let cell = &keyspace.cells[get_cell_index(keyspace.table.get_entry(id))];
+            let cell_index = get_cell_index(keyspace.table.get_entry(id));
+            let cell = &keyspace.cells[cell_index];
             queue.push_address(std::ptr::from_ref(cell).cast());
+            if let Some(residency) = keyspace.cold.residencies.find_element(cell_index) {
+                queue.push_address(std::ptr::from_ref(residency).cast());
+            }
             cells.push((cell, index));
+        } else if target.candidate.get_id().is_none() {
+            keyspace.cold.files.iter().for_each(|file| queue.push_address(file.get_filter_address(target.key.hash)));
         }
     }
     queue.issue_prefetches();

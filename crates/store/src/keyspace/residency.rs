@@ -15,7 +15,7 @@ use crate::cold::{CachedKeys, LoadPriority, LoadRequests, SeriesTotals};
 use crate::finality::decision::Decisions;
 use crate::finality::outcome::RoundOutcome;
 use crate::keyspace::cell::Cell;
-use crate::table::{Entry, HashedName, IndexAllocator, Slab};
+use crate::table::{Entry, HashedName, IndexAllocator, SparseArray};
 
 /// What a stub knows of its cold record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,9 +26,10 @@ pub enum Summary {
     Closed { has_conflict: bool },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Residency {
     /// The key has no cold record.
+    #[default]
     Unstored,
     /// The cell has the whole value, and the key may have a cold record.
     Stored,
@@ -75,8 +76,8 @@ pub struct ColdKeys {
     pub selected: BTreeMap<u32, Cell>,
     /// Increases when the entry IDs of the keyspace or of its feeds change.
     pub table_generation: u32,
-    /// By cell index. A cell beyond the end is `Unstored`.
-    pub(super) residencies: Slab<Residency>,
+    /// By cell index.
+    pub(super) residencies: SparseArray<Residency>,
     /// A cell that it has not allocated is `Unstored` and at bottom.
     pub(super) cell_indexes: IndexAllocator,
     /// The names of the inline numbers that are `Unknown`.
@@ -99,14 +100,11 @@ impl ColdKeys {
 
     #[inline(always)]
     pub fn get_residency(&self, cell_index: u32) -> Residency {
-        self.residencies.get(cell_index).copied().unwrap_or(Residency::Unstored)
+        self.residencies.get_element(cell_index)
     }
 
     pub fn set_residency(&mut self, cell_index: u32, residency: Residency) {
-        while self.residencies.get_length() <= cell_index as usize {
-            self.residencies.push(Residency::Unstored);
-        }
-        self.residencies[cell_index] = residency;
+        self.residencies.set_element(cell_index, residency);
     }
 
     pub fn get_index_bytes(&self) -> usize {

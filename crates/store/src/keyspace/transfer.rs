@@ -218,12 +218,10 @@ impl Keyspace {
             }
         });
         while *budget > 0 && self.cells.get_length() > self.cold.cell_indexes.get_length() {
-            if self.cold.residencies.get_length() == self.cells.get_length() {
-                self.cold.residencies.pop();
-            }
             self.cells.pop();
             *budget -= 1;
         }
+        self.cold.residencies.truncate_elements(self.cells.get_length());
         is_finished && *budget > 0
     }
 }

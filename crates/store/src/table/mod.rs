@@ -13,6 +13,7 @@ mod lookup;
 mod prefetch;
 pub(crate) mod short_slice;
 mod slab;
+mod sparse_array;
 pub(crate) mod table_id;
 
 use std::ops::Range;
@@ -25,6 +26,7 @@ pub use index_allocator::IndexAllocator;
 pub use lookup::{Candidate, Target, find_candidates, find_ordered_candidates};
 pub use prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_address};
 pub use slab::Slab;
+pub use sparse_array::SparseArray;
 
 use crate::Epoch;
 use crate::table::short_slice::is_same_slice;

@@ -3,9 +3,12 @@
 //! Order matters only between an update that can close a key, or a `FEEDACK`, and the other updates to that key. The store
 //! shows no effect of the request until its batch is applied, and some updates leave that batch for another origin.
 
+use std::collections::BTreeSet;
+
 use hashbrown::{HashMap, HashSet};
 use latchdb_command::{ErrorCode, Operation, PackedUpdates, RetryBarrier, Update};
 use latchdb_lattice::{LatticeType, Value};
+use latchdb_schema::SealState;
 
 use crate::ValidationOutcome;
 use crate::keyspace::{Keyspace, Target};
@@ -31,9 +34,27 @@ pub struct RequestOrder<'a> {
     forwarded_seal_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier update that is validated later or elsewhere, or that its client may retry.
     postponed_keys: HashSet<KeyId<'a>>,
-    /// The slots that are empty in the store and that the request fills, and their number for each key.
-    added_slots: HashSet<(KeyId<'a>, u32)>,
-    added_slot_counts: HashMap<KeyId<'a>, u32>,
+    added_slots: HashMap<KeyId<'a>, AddedSlots>,
+}
+
+/// The slots of one key that are empty in the store and that the request fills. A round of up to 64 slots needs no allocation.
+#[derive(Default)]
+struct AddedSlots {
+    low_index_bits: u64,
+    high_indexes: BTreeSet<u32>,
+}
+
+impl AddedSlots {
+    fn insert_index(&mut self, index: u32) {
+        match 1u64.checked_shl(index) {
+            Some(bit) => self.low_index_bits |= bit,
+            None => _ = self.high_indexes.insert(index),
+        }
+    }
+
+    fn count_indexes(&self) -> u32 {
+        self.low_index_bits.count_ones() + self.high_indexes.len() as u32
+    }
 }
 
 impl<'a> RequestOrder<'a> {
@@ -46,8 +67,7 @@ impl<'a> RequestOrder<'a> {
             sealed_keys: HashSet::new(),
             forwarded_seal_keys: HashSet::new(),
             postponed_keys: HashSet::new(),
-            added_slots: HashSet::new(),
-            added_slot_counts: HashMap::new(),
+            added_slots: HashMap::new(),
         }
     }
 
@@ -136,7 +156,9 @@ impl<'a> RequestOrder<'a> {
             (_, Err(ValidationOutcome::Rejected(_))) => {}
             // These updates go to the home region in one request, and keep their order there.
             (Operation::Seal, Err(ValidationOutcome::Forward(_))) => _ = self.forwarded_seal_keys.insert(key),
-            (_, Err(ValidationOutcome::Forward(_))) if keyspace.home_region.is_some() => {}
+            // In a sealed keyspace, a later `SEAL` does not go with them: it succeeds here.
+            (_, Err(ValidationOutcome::Forward(_)))
+                if keyspace.home_region.is_some() && keyspace.definition.seal_state != SealState::Sealed => {}
             (Operation::Seal, Ok(())) => {
                 self.closing_keys.insert(key);
                 self.sealed_keys.insert(key);
@@ -159,10 +181,22 @@ impl<'a> RequestOrder<'a> {
             _ => 0,
         };
         let key = get_key_id(target);
-        let added_count = self.added_slot_counts.entry(key).or_default();
-        *added_count += u32::from(self.added_slots.insert((key, index)));
-        if stored_count + *added_count == slot_count {
+        let added_slots = self.added_slots.entry(key).or_default();
+        added_slots.insert_index(index);
+        if stored_count + added_slots.count_indexes() == slot_count {
             self.closing_keys.insert(key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn added_slots_count_each_index_once() {
+        let mut added_slots = AddedSlots::default();
+        [0, 63, 64, 0, 128, 64, 63, 65].into_iter().for_each(|index| added_slots.insert_index(index));
+        assert_eq!(added_slots.count_indexes(), 5);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, QueryPacker, Threshold};
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, QueryPacker, RegionId, Threshold};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
 use latchdb_store::ValidationOutcome;
@@ -19,6 +19,21 @@ fn begin_seal(replica: &mut Replica, keyspace: &str) {
 
 fn finish_seal(replica: &mut Replica, keyspace: &str) {
     replica.apply_schema_change(&SchemaChange::FinishSeal { keyspace: keyspace.to_owned() }).unwrap();
+}
+
+/// The `SEAL` succeeds without the home region, so it would not wait there for the increment.
+#[test]
+fn seal_in_a_sealed_keyspace_waits_for_a_forwarded_update_of_its_key() {
+    let mut replica = Replica::new(1);
+    begin_seal(&mut replica, "spend_eu");
+    finish_seal(&mut replica, "spend_eu");
+    let updates = [
+        create_update("spend_eu:a", create_increment(1, 1, 1)),
+        create_update("spend_eu:a", Operation::Seal),
+        create_update("spend_eu:b", Operation::Seal),
+    ];
+    let expected = [(0, ValidationOutcome::Forward(RegionId(0))), (1, ValidationOutcome::Blocked)];
+    assert_eq!(replica.prepare_batch(&updates, 2).1, expected);
 }
 
 /// Unlike `run_query`, this runs no deferred work.

@@ -220,6 +220,28 @@ mod tests {
         assert_token_is_refused(&mut tables[1..]);
     }
 
+    /// A known issue: see `journal/bugs/second_loss_hides_behind_retirement.md`.
+    #[test]
+    #[should_panic(expected = "before generation")]
+    fn token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired() {
+        let mut tables = [(1, None), (0, Some(Loss::Detected)), (0, Some(Loss::Detected))]
+            .map(|(batch_count, loss)| build_shortened_table(batch_count, loss));
+        let (membership, descriptor) = (build_membership(), build_descriptor(2));
+        let batch = Entry::Batch(
+            OwnStream::new(descriptor, &membership).append_batch(&tables[0], BatchContent::default()).clone(),
+        );
+        for (table, length) in tables.iter_mut().zip([1, 1, 0]) {
+            if length == 1 {
+                table.apply_entry(&batch, &membership);
+            }
+            let Entry::Close(mut close) = build_close(descriptor, length, None) else { unreachable!() };
+            close.is_unverified = length == 0;
+            table.apply_entry(&Entry::Close(close), &membership);
+        }
+        (3..5).for_each(|generation| append_stream(&mut tables, generation));
+        assert_token_is_refused(&mut tables[1..]);
+    }
+
     /// Such a batch does not tell whether it was written before or after the loss.
     #[test]
     fn batch_of_wire_version_5_ends_no_session() {

@@ -1,7 +1,7 @@
 //! Explores every reachable state of small clusters that run the code of this crate.
 //!
 //! Each model replaces timers and policy by a free choice at every step. Its mutants break one rule each, and must
-//! violate an invariant. The ignored tests have larger bounds; `docs/verification.md` says how to run them.
+//! violate an invariant. The ignored tests have larger bounds; `docs/testing.md` says how to run them.
 
 mod closing;
 mod explorer;

@@ -299,9 +299,13 @@ impl StorageModel {
                 if matches!(input, Input::FinishHandoverRound { .. }) {
                     replica.handover.get_or_insert_with(|| VoterHandover::new(&table)).finish_round(&round);
                 } else {
-                    let _ = replica.truncation.finish_round(&round, &mut replica.held);
+                    let _ = replica.truncation.finish_round(&round, &mut replica.held, &mut Default::default());
                     if self.bounds.is_truncation_atomic {
-                        let _ = std::mem::take(&mut replica.truncation).finish_round(&round, &mut replica.held);
+                        let _ = std::mem::take(&mut replica.truncation).finish_round(
+                            &round,
+                            &mut replica.held,
+                            &mut Default::default(),
+                        );
                     }
                 }
             }

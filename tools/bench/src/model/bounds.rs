@@ -57,11 +57,15 @@ impl Bounds {
             _ => None,
         };
         replay_lanes(schedule, &schedule.list_lanes(), range_us, |_, updates| {
-            // Plain loads overlap their cache misses, which the atomic updates below cannot.
-            let cells = updates.iter().filter_map(select_write).filter_map(|(cell, _)| self.find_upper_bound(cell));
-            std::hint::black_box(cells.fold(0, |bits, upper| bits ^ upper.load(Relaxed)));
+            self.prefetch_cells(updates.iter().filter_map(select_write).map(|(cell, _)| cell));
             updates.iter().filter_map(select_write).for_each(|(cell, amount)| self.raise_upper_bound(cell, amount));
         });
+    }
+
+    /// Plain loads overlap their cache misses, which atomic updates and unpredictable branches cannot.
+    pub fn prefetch_cells(&self, cells: impl Iterator<Item = Cell>) {
+        let bounds = cells.filter_map(|cell| self.find_upper_bound(cell));
+        std::hint::black_box(bounds.fold(0, |bits, upper| bits ^ upper.load(Relaxed)));
     }
 
     /// Returns `None` for a cell that is not modelled, or whose bound has overflowed.

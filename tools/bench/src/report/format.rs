@@ -111,6 +111,10 @@ impl Report {
             self.get_count(Count::UnknownUpdates),
             self.get_count(Count::UnsentUpdates),
         )?;
+        let late_count = self.get_count(Count::LateUpdates);
+        if late_count.0 > 0 {
+            writeln!(formatter, "late         {late_count} disputed results arrived after their rounds had sealed")?;
+        }
         for (code, errors) in &self.errors {
             writeln!(formatter, "errors       {} {code}, such as {:?}", HumanCount(errors.count), errors.example)?;
         }

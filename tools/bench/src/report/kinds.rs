@@ -45,6 +45,8 @@ pub enum Submission {
     Unsent,
     /// The update was refused, and `--retry` submits it again.
     Retried,
+    /// One of the two results for the disputed slot of a round arrived after the other had sealed that round.
+    Late,
 }
 
 impl Submission {
@@ -65,6 +67,8 @@ pub struct KindSummary {
     pub unsent_count: u64,
     /// Refusals after which `--retry` submitted the update again.
     pub retried_count: u64,
+    /// Disputed results that got `SEALED`, which is their correct reply and no failure.
+    pub late_count: u64,
     pub latency: LatencySummary,
 }
 
@@ -100,6 +104,7 @@ impl<const DIGITS: u8> KindMeasurements<DIGITS> {
                 unknown_count: get_count(Submission::Unknown),
                 unsent_count: get_count(Submission::Unsent),
                 retried_count: get_count(Submission::Retried),
+                late_count: get_count(Submission::Late),
                 latency: self.latencies[kind as usize].compute_summary(),
             };
             (kind, summary)

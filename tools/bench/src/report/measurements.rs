@@ -50,6 +50,8 @@ pub enum Count {
     UnsentUpdates,
     /// Refusals after which `--retry` submitted the update again.
     RetriedUpdates,
+    /// See [`Submission::Late`].
+    LateUpdates,
     VerifiedAnswers,
     VerifiedFeedEvents,
     /// Probes and rounds that are not timed at a replica, because that replica was down.
@@ -138,13 +140,14 @@ impl Measurements {
             Submission::Unknown => self.add_count(Count::UnknownUpdates, count),
             Submission::Unsent => self.add_count(Count::UnsentUpdates, count),
             Submission::Retried => self.add_count(Count::RetriedUpdates, count),
+            Submission::Late => self.add_count(Count::LateUpdates, count),
         }
         self.kinds.add_count(kind, submission, count);
         if let Some(interval) = self.find_interval(complete_us) {
             interval.kinds.add_count(kind, submission, count);
         }
-        // An update has one latency sample: that of its last submission.
-        if submission == Submission::Retried {
+        // An update has one latency sample: that of its last submission. A late one expects no acknowledgement.
+        if matches!(submission, Submission::Retried | Submission::Late) {
             return;
         }
         self.record_latency(Metric::Acknowledgement, scheduled_us, latency_us, count);

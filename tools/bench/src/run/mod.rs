@@ -3,6 +3,7 @@
 mod context;
 mod feeds;
 mod observer;
+mod pacer;
 mod queries;
 mod read_back;
 mod sender;

@@ -10,7 +10,7 @@ use super::context::Context;
 use super::sender::{LatencyGroups, Sender};
 use crate::connection::Connection;
 use crate::report::{Count, Metric};
-use crate::workload::{Cell, UpdateBuffer};
+use crate::workload::{Cell, SplitMix, UpdateBuffer};
 
 struct ScheduledQuery {
     time_us: u64,
@@ -30,8 +30,9 @@ impl QueryBatch {
     pub fn build_batches(senders: &[Arc<Sender>], indexes: &[u64]) -> Vec<QueryBatch> {
         let (context, region) = (&senders[0].context, senders[0].target.lane.region);
         let arrivals = context.schedule.get_query_arrivals(region);
-        let create_query = |&index: &u64| {
-            let (cell, mut random) = context.schedule.compute_query(region, index);
+        let draws = Vec::from_iter(indexes.iter().map(|&index| context.schedule.compute_query(region, index)));
+        context.bounds.prefetch_cells(draws.iter().map(|draw| draw.0));
+        let create_query = |(&index, (cell, mut random)): (&u64, (Cell, SplitMix))| {
             let lower = context.bounds.get_lower_bound(cell);
             let upper = context.bounds.get_upper_bound(cell).unwrap_or(lower);
             let threshold = match random.draw_below(4) {
@@ -42,7 +43,7 @@ impl QueryBatch {
             let threshold = threshold.clamp(1, cell.family.get_cap());
             ScheduledQuery { time_us: arrivals.get_time_us(index), cell, threshold, is_reached: threshold <= lower }
         };
-        let queries = Vec::from_iter(indexes.iter().map(create_query));
+        let queries = Vec::from_iter(indexes.iter().zip(draws).map(create_query));
         let build_batch = |(mut queries, sender): (Vec<ScheduledQuery>, &Arc<Sender>)| {
             if indexes[0].is_multiple_of(2)
                 && let Some(first) = queries.first_mut()

@@ -1,21 +1,22 @@
 //! Submits one lane's updates and queries on schedule, whether or not earlier requests have been answered.
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use latchdb_command::ErrorCode;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 
 use super::context::Context;
+use super::pacer::{Pacer, Window};
 use super::queries::QueryBatch;
-use crate::connection::Connection;
+use crate::connection::{Connection, Failure};
 use crate::deployment::Target;
 use crate::model::{Ledger, Outcome};
 use crate::report::{Measurements, Metric, Submission, UpdateKind};
-use crate::workload::{Cell, ScheduledUpdate, SplitMix, Write};
+use crate::workload::{Cell, ScheduledUpdate, Write};
 
 const MAX_REQUEST_LENGTH: usize = 8_192;
 /// Once this much of the schedule is unanswered, new requests are dropped and count as misses.
@@ -24,8 +25,8 @@ const MAX_BACKLOG_US: u64 = 10_000_000;
 const MAX_RETRIED_UPDATE_COUNT: u32 = 2_000_000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
-/// A generator that is behind its schedule combines at most this many send intervals into one request.
-const MAX_COMBINED_INTERVALS: u64 = 16;
+/// The updates per second of one lane that one thread computes. Further threads take the send intervals in turn.
+const PACER_THREAD_RATE: u64 = 1_500_000;
 /// The items of a request are timed in this many groups, each from the scheduled time of its earliest item.
 const LATENCY_GROUP_COUNT: usize = 16;
 
@@ -58,11 +59,17 @@ pub(super) async fn drive_lane(context: Arc<Context>, targets: Vec<Arc<Target>>)
         false => &[&[submit_updates, submit_queries]],
     };
     // The runtime's timers have a resolution of 1 ms, which would add to every latency.
-    let start_pacer = |&functions| {
-        let senders = senders.clone();
-        tokio::task::spawn_blocking(move || pace_requests(&senders, functions))
-    };
-    try_join_all(pacers.iter().map(start_pacer)).await.expect("a sender panicked");
+    let lane = senders[0].target.lane;
+    let thread_count = 1 + context.schedule.get_lane_rate(lane) / PACER_THREAD_RATE;
+    let mut threads = Vec::new();
+    for &functions in pacers {
+        let pacer = Arc::new(Mutex::new(Pacer::new(&context, lane)));
+        for _ in 0..thread_count {
+            let (senders, pacer) = (senders.clone(), pacer.clone());
+            threads.push(tokio::task::spawn_blocking(move || submit_windows(&senders, functions, &pacer)));
+        }
+    }
+    try_join_all(threads).await.expect("a sender panicked");
     for sender in &senders {
         drop(sender.update_permits.acquire_many(update_permit_count).await);
     }
@@ -73,19 +80,10 @@ pub(super) async fn drive_lane(context: Arc<Context>, targets: Vec<Arc<Target>>)
     })
 }
 
-fn pace_requests(senders: &[Arc<Sender>], functions: &[Submit]) {
-    let (context, lane) = (&senders[0].context, senders[0].target.lane);
-    let interval_us = context.send_interval_us;
-    // Each lane has its own phase, so that the replicas do not all receive their requests at once.
-    let mut due_us = 1 + SplitMix::new(lane.region as u64, lane.index as u64).draw_below(interval_us);
-    let mut start_us = 0;
-    while start_us < context.get_end_us() {
-        std::thread::sleep(context.get_duration_until(due_us, 0));
-        let missed_count =
-            (context.get_elapsed_us().saturating_sub(due_us) / interval_us).min(MAX_COMBINED_INTERVALS - 1);
-        let end_us = (due_us + missed_count * interval_us).min(context.get_end_us());
-        functions.iter().for_each(|submit| submit(senders, &Window { range_us: start_us..end_us, due_us }));
-        (start_us, due_us) = (end_us, end_us + interval_us);
+fn submit_windows(senders: &[Arc<Sender>], functions: &[Submit], pacer: &Mutex<Pacer>) {
+    let wait_for_window = || pacer.lock().expect("a sender panicked").wait_for_window(&senders[0].context);
+    while let Some(window) = wait_for_window() {
+        functions.iter().for_each(|submit| submit(senders, &window));
     }
 }
 
@@ -93,13 +91,13 @@ fn submit_updates(senders: &[Arc<Sender>], window: &Window) {
     let (context, mut updates) = (&senders[0].context, Vec::new());
     context.schedule.append_updates(senders[0].target.lane, window.range_us.clone(), &mut updates);
     for (sender, updates) in senders.iter().zip(context.router.divide_updates(&context.namer, updates)) {
-        for chunk in updates.chunks(MAX_REQUEST_LENGTH) {
-            match sender.acquire_update_permit(chunk.len()) {
-                Some(permit) => {
-                    drop(tokio::spawn(sender.clone().deliver_updates(chunk.to_vec(), window.due_us, permit)))
-                }
-                None => sender.drop_updates(chunk),
-            }
+        let submit_chunk = |chunk: Vec<ScheduledUpdate>| match sender.acquire_update_permit(chunk.len()) {
+            Some(permit) => drop(tokio::spawn(sender.clone().deliver_updates(chunk, window.due_us, permit))),
+            None => sender.drop_updates(&chunk),
+        };
+        match updates.len() {
+            1..=MAX_REQUEST_LENGTH => submit_chunk(updates),
+            _ => updates.chunks(MAX_REQUEST_LENGTH).map(<[_]>::to_vec).for_each(submit_chunk),
         }
     }
 }
@@ -121,12 +119,6 @@ fn submit_queries(senders: &[Arc<Sender>], window: &Window) {
 
 /// Starts the requests of one window of a lane's schedule.
 type Submit = fn(&[Arc<Sender>], &Window);
-
-struct Window {
-    range_us: Range<u64>,
-    /// When its requests were due.
-    due_us: u64,
-}
 
 /// For each outcome, kind and group of a request's updates, the earliest scheduled time and the number of updates.
 struct SubmissionGroups([[[(u64, u64); LATENCY_GROUP_COUNT]; UpdateKind::ALL.len()]; Submission::ALL.len()]);
@@ -178,6 +170,15 @@ impl LatencyGroups {
     }
 }
 
+fn classify_failure(failure: &Failure, may_retry: bool, is_disputed_result: impl FnOnce() -> bool) -> Submission {
+    match failure.error.code {
+        _ if failure.outcome != Outcome::Refused => Submission::Unknown,
+        code if may_retry && code.is_transient() => Submission::Retried,
+        ErrorCode::Sealed if is_disputed_result() => Submission::Late,
+        _ => Submission::Refused,
+    }
+}
+
 impl Sender {
     /// With `--retry`, it blocks until it has one permit for each update. Otherwise a request takes one, if there is one.
     fn acquire_update_permit(&self, update_count: usize) -> Option<OwnedSemaphorePermit> {
@@ -221,14 +222,13 @@ impl Sender {
         let (mut ledger, mut retried_updates, may_retry) = (Ledger::default(), Vec::new(), context.may_retry());
         let mut submissions = vec![Submission::Acknowledged; updates.len()];
         for failure in &failures {
-            let (update, is_refused) = (updates[failure.index], failure.outcome == Outcome::Refused);
-            submissions[failure.index] = if may_retry && is_refused && failure.error.code.is_transient() {
-                retried_updates.push(update);
-                Submission::Retried
-            } else {
-                ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome);
-                if is_refused { Submission::Refused } else { Submission::Unknown }
-            };
+            let update = updates[failure.index];
+            submissions[failure.index] =
+                classify_failure(failure, may_retry, || context.schedule.is_disputed_result(update.write));
+            match submissions[failure.index] {
+                Submission::Retried => retried_updates.push(update),
+                _ => ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome),
+            }
         }
         let failure_groups = Vec::from_iter(failures.chunk_by(|a, b| a.error.code == b.error.code));
         let submission_groups = SubmissionGroups::new(&updates, &submissions);
@@ -267,5 +267,26 @@ impl Sender {
             records.ledger.record_failure(self.target.lane, update.source, update.block, Outcome::Refused);
         }
         submission_groups.record_submissions(&mut records.measurements, self.context.get_elapsed_us());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::CommandError;
+
+    use super::*;
+
+    #[test]
+    fn only_a_disputed_result_that_gets_sealed_is_late() {
+        for (outcome, code, is_disputed, expected) in [
+            (Outcome::Refused, ErrorCode::Sealed, true, Submission::Late),
+            (Outcome::Refused, ErrorCode::Sealed, false, Submission::Refused),
+            (Outcome::Unknown, ErrorCode::Sealed, true, Submission::Unknown),
+            (Outcome::Refused, ErrorCode::Retired, true, Submission::Refused),
+            (Outcome::Refused, ErrorCode::Overloaded, true, Submission::Retried),
+        ] {
+            let failure = Failure { index: 0, outcome, error: CommandError::new(code, "injected") };
+            assert_eq!(classify_failure(&failure, true, || is_disputed), expected, "{outcome:?}, {code:?}");
+        }
     }
 }

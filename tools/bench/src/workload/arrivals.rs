@@ -28,6 +28,12 @@ impl Arrivals {
         (time_us as f64 / self.period_us).ceil() as u64
     }
 
+    /// Returns an upper bound on the arrivals at one lane during `window_us`: the number of its blocks.
+    pub fn count_lane_arrivals(&self, window_us: Range<u64>) -> u64 {
+        self.count_before(window_us.end).div_ceil(self.lane_count)
+            - self.count_before(window_us.start) / self.lane_count
+    }
+
     /// Returns the lane and the block of arrival `index`.
     pub fn locate_arrival(&self, index: u64) -> (usize, u64) {
         let block = index / self.lane_count;

@@ -39,6 +39,7 @@ impl Popularity {
         Popularity { buckets, alias: alias.expect("there is a bucket, and every weight is positive") }
     }
 
+    #[inline(always)]
     pub fn draw_rank(&self, random: &mut SplitMix) -> u64 {
         let (start, width) = self.buckets[self.alias.sample(random)];
         start + random.draw_below(width)

@@ -128,13 +128,26 @@ impl Schedule {
         &self.series[kind as usize]
     }
 
+    /// Whether `write` is one of the two results for slot 0 of a disputed round, which can seal with either alone.
+    pub fn is_disputed_result(&self, write: Write) -> bool {
+        matches!(write, Write::Step { kind, number, step: 0 | 1 } if self.get_series(kind).is_disputed(number))
+    }
+
+    /// Returns the players' updates per second at `lane`.
+    pub fn get_lane_rate(&self, lane: Lane) -> u64 {
+        self.player_arrivals[lane.region].count_lane_arrivals(0..1_000_000)
+    }
+
     /// Appends the updates of `lane` during `window_us` to `updates`.
     pub fn append_updates(&self, lane: Lane, window_us: Range<u64>, updates: &mut Vec<ScheduledUpdate>) {
         let arrivals = self.player_arrivals[lane.region];
-        updates.extend(arrivals.list_arrivals(lane.index, window_us.clone()).map(|(block, index)| {
+        let series_counts = self.series.iter().map(|series| series.arrivals.count_lane_arrivals(window_us.clone()));
+        updates.reserve((arrivals.count_lane_arrivals(window_us.clone()) + series_counts.sum::<u64>()) as usize);
+        for (block, index) in arrivals.list_arrivals(lane.index, window_us.clone()) {
             let write = self.compute_player_write(lane.region, index);
-            ScheduledUpdate { time_us: arrivals.get_time_us(index), source: Source::Players, block, write }
-        }));
+            let time_us = arrivals.get_time_us(index);
+            updates.push(ScheduledUpdate { time_us, source: Source::Players, block, write });
+        }
         for series in &self.series {
             let Ok(lane_index) = series.lanes.binary_search(&lane) else { continue };
             updates.extend(series.arrivals.list_arrivals(lane_index, window_us.clone()).filter_map(
@@ -179,6 +192,7 @@ impl Schedule {
         cells
     }
 
+    #[inline(always)]
     fn compute_player_write(&self, region: usize, index: u64) -> Write {
         let (family, is_redelivery, mut random) = self.classify_arrival(region, index);
         if is_redelivery && let Some((region, index)) = self.find_earlier_win(region, index, random.clone()) {
@@ -189,6 +203,7 @@ impl Schedule {
     }
 
     /// Returns the family of an arrival, whether it is meant to be a redelivery, and the rest of its random sequence.
+    #[inline(always)]
     fn classify_arrival(&self, region: usize, index: u64) -> (Family, bool, SplitMix) {
         let mut random = SplitMix::new(self.seed, self.identify_arrival(region, index));
         let position = random.draw_below(self.cumulative_rates[4]);
@@ -197,6 +212,7 @@ impl Schedule {
     }
 
     /// Returns an earlier first delivery of a tally event, half of the time from a random region.
+    #[cold]
     fn find_earlier_win(&self, region: usize, index: u64, mut random: SplitMix) -> Option<(usize, u64)> {
         let time_us = self.player_arrivals[region].get_time_us(index);
         let earlier_us = time_us.checked_sub(1 + random.draw_below(MAX_REDELIVERY_DELAY_US))?;
@@ -208,6 +224,7 @@ impl Schedule {
             .map(|index| (region, index))
     }
 
+    #[inline(always)]
     fn draw_write(
         &self,
         family: Family,
@@ -242,6 +259,7 @@ impl Schedule {
     }
 
     /// Player `p` lives in region `p % region_count`, where its rank is `p / region_count`.
+    #[inline(always)]
     fn draw_cell(&self, family: Family, region: usize, random: &mut SplitMix) -> Cell {
         let region_count = self.player_arrivals.len() as u64;
         let mut player_region = region as u64;

@@ -88,7 +88,7 @@ fn rejects_deeply_nested_type() {
 
 #[test]
 fn accepts_documented_example_and_documents_every_check() {
-    let manual = include_str!("../../../../docs/checking.md");
+    let manual = include_str!("../../../../docs/testing.md");
     let example = manual.split("```json\n").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("example");

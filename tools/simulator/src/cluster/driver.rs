@@ -201,7 +201,7 @@ impl Cluster {
 
     fn handle_output(&mut self, node: NodeIndex, output: Output) -> Result<(), Violation> {
         match output {
-            Output::Response { id, response } => self.deliver_reply(node, id, Reply::Response(response))?,
+            Output::Response { id, response } => self.deliver_reply(node, id, Reply::Response(response.expand()))?,
             Output::AdminResponse { id, response } => self.deliver_reply(node, id, Reply::Admin(response))?,
             Output::Send { destinations, lane, message } => self.send_message(node, &destinations, lane, &message),
             Output::Log(command) => self.get_process(node).log_queue.push(command),

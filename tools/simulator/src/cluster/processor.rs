@@ -1,7 +1,7 @@
 //! Makes joins and packets take virtual time, so that a cluster can be overloaded deterministically.
 //!
 //! A machine has one core for its engine, and one for its network. The costs are those of the two-core machines of
-//! `docs/performance.md`.
+//! `journal/runs-before-0.4.0.md`.
 
 use latchdb_replica::Lane;
 

@@ -1,14 +1,15 @@
 //! Catalog changes that the spanning region decides while the site of the first member is cut off.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ErrorCode, Operation, Path, ResponseBody, Update, UpdatePacker, UpdateTokens};
+use latchdb_command::{ErrorCode, Operation, Path, Query, ResponseBody, Update, UpdatePacker, UpdateTokens};
 use latchdb_replica::{Settings, encode_initial_catalog};
 
 use super::script::{Script, TIMEOUT};
 use crate::cluster::{NodeIndex, Reply};
+use crate::load::build_site_delays;
 use crate::scenario::define_members;
 use crate::spanning_scenario::define_spanning_member;
-use crate::time::SECOND;
+use crate::time::{MILLISECOND, SECOND};
 
 const DARK_NODE: NodeIndex = 0;
 const SURVIVING_NODE: NodeIndex = 3;
@@ -83,6 +84,57 @@ fn unknown_keyspace_is_rejected_only_after_a_spanning_member_confirms_the_schema
     assert_eq!(script.run_update(DARK_NODE, "added:ada", MAX), Some(ErrorCode::Lagging));
     assert_eq!(script.run_update(SURVIVING_NODE, "added:ada", MAX), None);
     assert_eq!(script.run_update(SURVIVING_NODE, "unknown:ada", MAX), Some(ErrorCode::Malformed));
+}
+
+/// Cuts off the third site. With these round trips, the others decide a change before its leases of them have ended.
+fn cut_distant_site() -> Script {
+    let mut script = start_cluster();
+    script.cluster.network.region_delays = build_site_delays();
+    script.run_for(5 * SECOND);
+    let [victims, survivors] = script.cluster.split_by_site(|site| site == 2);
+    script.cut(&victims, &survivors);
+    script
+}
+
+/// Adds the keyspace `added`, and returns as soon as `SURVIVING_NODE` has it.
+fn decide_addition(script: &mut Script) {
+    submit_and_run_until(script, &build_addition("[keyspaces.added]\ntype = 'max'"), |script| {
+        script.cluster.get_replica(SURVIVING_NODE).unwrap().get_schema().find_keyspace(b"added").is_some()
+    });
+}
+
+/// Returns the error code of an update or of a query of the keyspace `added`.
+fn use_added_keyspace(script: &mut Script, node: NodeIndex, is_update: bool) -> Option<ErrorCode> {
+    match is_update {
+        true => script.run_update(node, "added:ada", MAX),
+        false => script
+            .run_query(node, &Query::Progress { key: b"added:ada", path: Path::ROOT })
+            .err()
+            .map(|error| error.code),
+    }
+}
+
+#[test]
+fn site_that_has_just_been_cut_off_does_not_reject_a_new_keyspace() {
+    for (node, is_update) in [6, SPANNING_NODES[2]].into_iter().flat_map(|node| [(node, false), (node, true)]) {
+        let script = &mut cut_distant_site();
+        decide_addition(script);
+        let code = use_added_keyspace(script, node, is_update);
+        assert!(code.is_some_and(|code| code.is_transient()), "{code:?} at node {node}, is_update {is_update}");
+    }
+}
+
+#[test]
+fn spanning_member_that_resumes_does_not_reject_a_keyspace_from_its_pause() {
+    for (duration, is_update) in
+        [950 * MILLISECOND, 3 * SECOND].into_iter().flat_map(|time| [(time, false), (time, true)])
+    {
+        let script = &mut cut_distant_site();
+        script.cluster.pause_process(SPANNING_NODES[2], duration);
+        decide_addition(script);
+        let code = use_added_keyspace(script, SPANNING_NODES[2], is_update);
+        assert!(code.is_some_and(|code| code.is_transient()), "{code:?} after {duration} us, is_update {is_update}");
+    }
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub fn create_counter_dot(script: &mut Script) -> Dot {
     create_dot(script, 0)
 }
 
-fn create_dot(script: &mut Script, node: NodeIndex) -> Dot {
+pub fn create_dot(script: &mut Script, node: NodeIndex) -> Dot {
     let id = script.cluster.submit_admin_request(node, AdminRequest::CreateWriter);
     let Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) = script.wait_for_reply(id) else {
         panic!("node {node} issued no writer")

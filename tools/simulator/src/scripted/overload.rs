@@ -157,3 +157,54 @@ fn replica_that_catches_up_makes_no_other_refuse() {
         });
     }
 }
+
+/// Offers node 0 results of 1 KB at 2.2 MB a second for 3 s, and node 2 wins. Returns how many node 2 refused as `backlogged`.
+fn count_backlogged_wins(script: &mut Script) -> u64 {
+    for _ in 0..300 {
+        let mut packer = UpdatePacker::default();
+        for _ in 0..22 {
+            script.key_count += 1;
+            let (key, value) = (format!("rounds:{}", script.key_count), format!("{:01000}", script.key_count));
+            let operation = Operation::Fill { index: 0, value: value.as_bytes() };
+            packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+        }
+        script.cluster.submit_request(0, Request::Updates(packer.finish()));
+        script.submit_update(2, &format!("wins:{}", script.key_count), WIN);
+        script.run_for(10 * MILLISECOND);
+    }
+    script.get_status(2).refusals["backlogged"]
+}
+
+/// Node 2 can join about 3 MB a second, so the backlog of a pause takes over a second to drain.
+#[test]
+fn urgent_updates_are_refused_only_while_their_backlog_grows() {
+    run_scripts(&[3], &build_settings(), |script| {
+        add_keyspaces(script);
+        enable_processor_model(script);
+        multiply_costs(script, 2, 4);
+        script.cluster.pause_process(2, 700 * MILLISECOND);
+        assert_eq!(count_backlogged_wins(script), 0);
+        multiply_costs(script, 2, 2);
+        assert!(count_backlogged_wins(script) > 100);
+    });
+}
+
+/// The others take 4 MB a second for 6 s, of which the third replica joins about 3. Its peers tolerate a backlog of 8 MiB.
+#[test]
+fn small_backlog_of_one_replica_makes_no_other_refuse() {
+    let mut settings = build_settings();
+    settings.replication.inbox_bytes = 64 << 20;
+    run_scripts(&[3], &settings, |script| {
+        add_keyspaces(script);
+        enable_processor_model(script);
+        multiply_costs(script, 2, 4);
+        for step in 0..600 {
+            submit_mixed_request(script, step % 2, 40);
+            script.run_for(10 * MILLISECOND);
+        }
+        let [fast, slow] = [0, 2].map(|node| script.get_status(node).counters.applied_updates);
+        assert!(fast > slow + 2000, "the third replica has applied {slow} of {fast} updates, and is not behind");
+        assert_eq!([0, 1].map(|node| script.get_status(node).counters.refused_updates), [0, 0]);
+        script.wait_until(|script| script.get_status(2).is_ready);
+    });
+}

@@ -139,30 +139,34 @@ fn write_between_the_checks_of_a_removal(script: &mut Script) {
 }
 
 /// The sequence of seed 60000038 at `d7b751b4`.
+/// Lets the second check of a removal at node 2 time out, calls `inject_fault`, and then loses a disk that has passed that check.
+fn check_timed_out_removal(script: &mut Script, inject_fault: fn(&mut Script)) {
+    let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+    stop_nodes(script, &[0]);
+    script.run_for(5 * SECOND);
+    script.cut(&[2], &[5]);
+    script.cluster.submit_admin_request(2, removal.clone());
+    script.run_for(SECOND / 5);
+    stop_nodes(script, &[4]);
+    script.heal(&[2], &[5]);
+    script.run_for(10 * SECOND);
+    assert_eq!(script.get_status(2).members.len(), 5);
+    inject_fault(script);
+
+    stop_nodes(script, &[5]);
+    wipe_disk(script, 5);
+    start_nodes(script, &[5]);
+    script.run_for(3 * SECOND);
+    start_nodes(script, &[4]);
+    script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());
+    script.run_for(10 * SECOND);
+    assert_eq!(count_loss_alarms(script), 0, "a false alarm was raised");
+    script.time_seal(1);
+}
+
 #[test]
 fn removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked() {
-    run_scripts(&[6], &Settings::default(), |script| {
-        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
-        stop_nodes(script, &[0]);
-        script.run_for(5 * SECOND);
-        script.cut(&[2], &[5]);
-        script.cluster.submit_admin_request(2, removal.clone());
-        script.run_for(SECOND / 5);
-        stop_nodes(script, &[4]);
-        script.heal(&[2], &[5]);
-        script.run_for(10 * SECOND);
-        assert_eq!(script.get_status(2).members.len(), 5);
-
-        stop_nodes(script, &[5]);
-        wipe_disk(script, 5);
-        start_nodes(script, &[5]);
-        script.run_for(3 * SECOND);
-        start_nodes(script, &[4]);
-        script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());
-        script.run_for(10 * SECOND);
-        assert_eq!(count_loss_alarms(script), 0);
-        script.time_seal(1);
-    });
+    run_scripts(&[6], &Settings::default(), |script| check_timed_out_removal(script, |_| {}));
 }
 
 #[test]
@@ -329,5 +333,17 @@ fn removal_names_the_origin_of_an_uncommitted_stream_that_blocks_it() {
         let refusal = script.run_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() }).unwrap_err();
         assert!(refusal.message.contains("in a stream of n1"), "{refusal}");
         assert!(refusal.message.contains("holds an open stream"), "{refusal}");
+    });
+}
+
+/// A known issue: see `journal/bugs/removal_raises_false_loss_alarm.md`.
+#[test]
+#[should_panic(expected = "a false alarm was raised")]
+fn removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        check_timed_out_removal(script, |script| {
+            script.restart_node(2);
+            script.run_for(5 * SECOND);
+        })
     });
 }

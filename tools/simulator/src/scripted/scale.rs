@@ -7,7 +7,7 @@ use latchdb_replica::Settings;
 use super::counters::{commit_increment, create_counter_dot};
 use super::script::Script;
 use super::two_copies::start_nodes;
-use crate::cluster::{NodeIndex, NodeTraffic, ProcessorModel, StopKind, TrafficMeter};
+use crate::cluster::{NodeIndex, NodeTraffic, ProcessorModel, StopKind, TrafficMeter, list_links};
 use crate::scenario::define_members;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -36,8 +36,7 @@ struct LearnerTraffic {
 }
 
 impl LargeRegion {
-    /// Also returns the traffic of the start.
-    fn start_replicas(size: usize, settings: &Settings) -> (LargeRegion, LearnerTraffic) {
+    fn new(size: usize, settings: &Settings) -> LargeRegion {
         let mut script = Script::new(0, define_members(&[size, REMOTE_REGION_SIZE]), SCHEMA.to_owned(), settings);
         // The checks of every turn would take most of the time.
         script.cluster.processor_model = Some(ProcessorModel {
@@ -47,7 +46,12 @@ impl LargeRegion {
             packet_bytes: 1500,
             are_cores_shared: false,
         });
-        let mut region = LargeRegion { script, size };
+        LargeRegion { script, size }
+    }
+
+    /// Also returns the traffic of the start.
+    fn start_replicas(size: usize, settings: &Settings) -> (LargeRegion, LearnerTraffic) {
+        let mut region = LargeRegion::new(size, settings);
         let traffic = region.measure_traffic(|region| {
             for node in (0..size + REMOTE_REGION_SIZE).rev() {
                 region.script.cluster.start_process(node, 0).unwrap();
@@ -66,6 +70,17 @@ impl LargeRegion {
         for _ in 0..duration / UPDATE_INTERVAL {
             self.script.submit_scores(1, 1);
             self.script.run_for(UPDATE_INTERVAL);
+        }
+    }
+
+    /// Delivers the messages within the region only at the end of each `interval`.
+    fn delay_messages(&mut self, interval: Micros, duration: Micros) {
+        let nodes = Vec::from_iter(0..self.size);
+        let links = list_links(&nodes, &nodes);
+        for _ in 0..duration / interval {
+            let end = self.script.cluster.get_time() + interval;
+            self.script.cluster.network.stall_links(&links, end);
+            self.script.run_for(interval);
         }
     }
 
@@ -143,6 +158,42 @@ fn traffic_of_a_learner_grows_with_its_region_only_at_its_start() {
         assert!(large_traffic.byte_count <= small_traffic.byte_count * 5 / 4);
         assert!(large_traffic.peer_count.max(small_traffic.peer_count) <= max_peer_count);
     }
+}
+
+/// The first two thirds of the region start early. No learner waits for a probe interval to find the others.
+#[test]
+fn members_that_start_late_cause_few_messages_and_are_found_at_once() {
+    let mut region = LargeRegion::new(2 * REGION_SIZE, &Settings::default());
+    let nodes = Vec::from_iter(0..region.size);
+    let (early, late) = nodes.split_at(2 * region.size / 3 + 1);
+    early.iter().for_each(|&node| region.script.cluster.start_process(node, 0).unwrap());
+    region.script.run_for(3 * SECOND);
+    let script = &mut region.script;
+    script.cluster.traffic = Some(TrafficMeter::default());
+    script.run_for(4 * SECOND);
+    let traffic = script.cluster.traffic.take().unwrap().nodes;
+    let late_count: usize = late.iter().filter_map(|node| traffic.get(node)).map(|node| node.message_count).sum();
+    let origin_count = traffic[&0].message_count;
+    println!("{late_count} messages to the late members, and {origin_count} at an origin");
+    assert!(late_count <= 1300 && origin_count <= 2800);
+    late.iter().for_each(|&node| script.cluster.start_process(node, 0).unwrap());
+    let duration = script.wait_until(|script| count_reachable_nodes(script, late) == late.len());
+    assert!(duration <= SECOND / 10, "the late members were found after {duration} us");
+    script.wait_until(|script| script.get_status(late[0]).is_serving);
+}
+
+#[test]
+fn brief_overload_adds_no_origin_and_no_message_at_a_learner() {
+    let (mut region, _) = LargeRegion::start_replicas(2 * REGION_SIZE, &Settings::default());
+    let idle = region.measure_traffic(|region| region.script.run_for(3 * SECOND));
+    // This delay makes the origins busy, and hardly lengthens the failure timeout.
+    region.delay_messages(30 * MILLISECOND, 4 * SECOND);
+    let is_origin = |&node: &NodeIndex| region.script.cluster.get_replica(node).unwrap().get_replicator().is_origin();
+    assert_eq!((0..region.size).filter(is_origin).count(), ORIGIN_COUNT);
+    region.delay_messages(300 * MILLISECOND, 2 * SECOND);
+    let overloaded = region.measure_traffic(|region| region.delay_messages(300 * MILLISECOND, 3 * SECOND));
+    println!("{idle:?}, {overloaded:?}");
+    assert!(overloaded.message_count <= idle.message_count, "{idle:?}, {overloaded:?}");
 }
 
 /// The limits also hold for a learner that probes each member which its origin does not report.

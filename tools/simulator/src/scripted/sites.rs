@@ -1,8 +1,10 @@
 //! The spanning region, with the round trips of the `peak` workload, while whole sites fail.
 
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, Path, Query, QueryPacker, Request};
 use latchdb_replica::{RequestId, Settings};
 
+use super::counters::create_dot;
 use super::script::Script;
 use crate::cluster::{NodeIndex, list_links};
 use crate::load::{build_site_delays, is_success};
@@ -126,6 +128,29 @@ fn every_site_seals_while_two_do_not_reach_each_other() {
     script.cut(&left, &right);
     let delay = seal_rounds(script, &Vec::from_iter(0..SITE_COUNT), 4 * SECOND, |_| {});
     assert!(delay <= 2 * SECOND, "a seal took {delay} us");
+}
+
+/// One spanning origin owns every writer of an ordinary region, so each pair of sites is cut in turn.
+#[test]
+fn every_site_increments_while_two_do_not_reach_each_other() {
+    let script = &mut start_cluster(&build_settings());
+    let schema = "[keyspaces.hits]\ntype = 'counter'\nsurvives = 'region'".to_owned();
+    script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+    for cut_sites in (0..SITE_COUNT).map(|site| [site, (site + 2) % SITE_COUNT]) {
+        let [left, right] = cut_sites.map(|cut_site| script.cluster.split_by_site(|site| site == cut_site)[0].clone());
+        let nodes = [left[0], right[0]];
+        let old_dots = nodes.map(|node| create_dot(script, node));
+        script.cut(&left, &right);
+        script.run_for(3 * SECOND);
+        let new_dots = nodes.map(|node| create_dot(script, node));
+        for (node, dot) in nodes.into_iter().cycle().zip([old_dots, new_dots].concat()) {
+            let increment = Operation::Increment { amount: 1, dot };
+            let delay = script.wait_until(|script| script.run_update(node, "hits:a", increment).is_none());
+            assert!(delay <= 2 * SECOND, "an increment at node {node} took {delay} us with cut_sites {cut_sites:?}");
+        }
+        script.heal(&left, &right);
+        script.run_for(SECOND);
+    }
 }
 
 #[test]

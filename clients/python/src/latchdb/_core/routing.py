@@ -98,7 +98,8 @@ class Router:
     def __init__(
         self, addresses: list[str], options: ClientOptions, transport: Transport, cluster_id: int | None = None
     ) -> None:
-        """Without a `cluster_id`, the first replica that answers determines it."""
+        """Without a `cluster_id`, the first replica that answers determines it, unless that belongs to one of several shards.
+        Any shard can list them all, so the failure of the first must not exclude the others."""
         self.addresses = addresses
         self._endpoints = [_Endpoint(parse_address(text)) for text in addresses]
         self._options = options
@@ -235,9 +236,9 @@ class Router:
 
         try:
             identity = connection.get_identity()
-            if self._cluster_id is None:
+            if self._cluster_id is None and not identity.is_sharded:
                 self._cluster_id = identity.cluster_id
-            if identity.cluster_id != self._cluster_id:
+            if self._cluster_id is not None and identity.cluster_id != self._cluster_id:
                 connection.discard_connection()
                 return InvalidRequestError(
                     f"{endpoint.address} is in cluster {identity.cluster_id:016x}, expected {self._cluster_id:016x}"

@@ -3,7 +3,7 @@
 //! It is a tag, the close timestamp if the array is frozen, and a list of candidates in index order. A candidate is its
 //! slot index, its value and, unless the array is frozen, the earliest timestamp of its slot.
 
-use latchdb_encoding::varint::{HIGH_BITS, gather_septets, get_varint_size};
+use latchdb_encoding::varint::{HIGH_BITS, gather_septets, get_varint_size, write_varint};
 use latchdb_encoding::{Reader, put_bytes, put_varint};
 
 use super::Slots;
@@ -27,6 +27,26 @@ impl Candidate<'_> {
             put_varint(output, self.timestamp);
         }
     }
+
+    #[inline(always)]
+    pub fn get_encoded_size(&self, has_timestamp: bool) -> usize {
+        let timestamp_size = if has_timestamp { get_varint_size(self.timestamp) } else { 0 };
+        get_varint_size(self.index.into())
+            + get_varint_size(self.value.len() as u64)
+            + self.value.len()
+            + timestamp_size
+    }
+
+    /// Does what `encode` does. `output` has `get_encoded_size` bytes.
+    #[inline(always)]
+    pub fn encode_into(&self, output: &mut [u8], has_timestamp: bool) {
+        let output = write_varint(write_varint(output, self.index.into()), self.value.len() as u64);
+        let (value, output) = output.split_at_mut(self.value.len());
+        value.copy_from_slice(self.value);
+        if has_timestamp {
+            write_varint(output, self.timestamp);
+        }
+    }
 }
 
 /// A candidate with its location in an encoding.
@@ -43,9 +63,8 @@ impl EncodedCandidate<'_> {
     /// Returns whether no varint has a redundant byte.
     #[inline(always)]
     pub fn is_canonical(&self) -> bool {
-        let Candidate { index, value, timestamp } = self.candidate;
-        self.value_end == get_varint_size(index.into()) + get_varint_size(value.len() as u64) + value.len()
-            && (self.end == self.value_end || self.end - self.value_end == get_varint_size(timestamp))
+        self.value_end == self.candidate.get_encoded_size(false)
+            && (self.end == self.value_end || self.end - self.value_end == get_varint_size(self.candidate.timestamp))
     }
 
     /// Does what [`Candidate::encode`] does. With `has_timestamp`, the input is not that of a frozen array.

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use latchdb_encoding::Reader;
-use latchdb_encoding::varint::MAX_VARINT_BYTES;
 
 use super::Slots;
 use super::encoding::{Candidate, CandidateReader, EncodedCandidate, write_header};
@@ -179,22 +178,27 @@ impl PackedSlots {
         if candidate_count > MAX_CANDIDATE_COUNT || self.get_encoding().len() + new.value.len() > MAX_BYTES {
             return None;
         }
-        let mut inserted = Vec::with_capacity(new.value.len() + 3 * MAX_VARINT_BYTES);
-        new.encode(&mut inserted, has_timestamps);
+        let inserted_size = new.get_encoded_size(has_timestamps);
         let skip_table = (candidate_count >= SKIP_TABLE_CANDIDATE_COUNT).then(|| {
-            let (offsets, growth) = (self.read_skip_table(), inserted.len().wrapping_sub(replaced.len()) as u16);
+            let (offsets, growth) = (self.read_skip_table(), inserted_size.wrapping_sub(replaced.len()) as u16);
             let is_after = |entry| entry > find_skip_entry(new.index);
             std::array::from_fn(|entry| offsets[entry].wrapping_add(if is_after(entry) { growth } else { 0 }))
         });
-        self.replace_range(replaced, &inserted, skip_table);
+        new.encode_into(self.resize_range(replaced, inserted_size, skip_table), has_timestamps);
         self.0[LENGTH_BYTES + count_offset] = candidate_count;
         Some(true)
     }
 
-    /// Replaces the bytes at `range` of the encoding with `inserted`.
-    fn replace_range(&mut self, range: Range<usize>, inserted: &[u8], skip_table: Option<[u16; SKIP_ENTRY_COUNT]>) {
+    /// Replaces the bytes at `range` of the encoding with `inserted_size` bytes, and returns those for the caller to write.
+    #[inline(always)]
+    fn resize_range(
+        &mut self,
+        range: Range<usize>,
+        inserted_size: usize,
+        skip_table: Option<[u16; SKIP_ENTRY_COUNT]>,
+    ) -> &mut [u8] {
         let old_length = self.get_encoding().len();
-        let length = old_length - range.len() + inserted.len();
+        let length = old_length - range.len() + inserted_size;
         let size = LENGTH_BYTES + length + skip_table.map_or(0, |_| SKIP_TABLE_BYTES);
         if size > self.0.len() {
             let mut grown = vec![0; size.next_power_of_two().min(size.next_multiple_of(CAPACITY_STEP))];
@@ -203,12 +207,12 @@ impl PackedSlots {
         }
         let (length_bytes, encoding) = self.0.split_at_mut(LENGTH_BYTES);
         length_bytes.copy_from_slice(&(length as u16 | skip_table.map_or(0, |_| SKIP_TABLE_FLAG)).to_le_bytes());
-        encoding.copy_within(range.end..old_length, range.start + inserted.len());
-        encoding[range.start..][..inserted.len()].copy_from_slice(inserted);
+        encoding.copy_within(range.end..old_length, range.start + inserted_size);
         if let Some(offsets) = skip_table {
             let table_start = encoding.len() - SKIP_TABLE_BYTES;
             encoding[table_start..].copy_from_slice(offsets.map(u16::to_le_bytes).as_flattened());
         }
+        &mut encoding[range.start..][..inserted_size]
     }
 
     /// Joins the candidates of `reader` in one pass, and returns whether `self` changed. Returns `None`, without a

@@ -173,6 +173,29 @@ pub(super) fn plan_move_cancellation(
     Ok(propose_schema_changes(vec![SchemaChange::CancelMove { source: source.to_owned() }]))
 }
 
+/// Succeeds only on a retired `destination`, which no later catalog version reverts, so an old schema confirms nothing.
+pub(super) fn plan_named_cancellation(
+    state: &ReplicatedState,
+    source: &str,
+    destination: &str,
+) -> Result<Step, CommandError> {
+    let schema = state.get_store().get_schema();
+    if schema.find_move_destination(source).is_some_and(|unfinished| unfinished.name == destination) {
+        return Ok(propose_schema_changes(vec![SchemaChange::CancelMove { source: source.to_owned() }]));
+    }
+    let moved_to = schema.find_keyspace(source.as_bytes()).and_then(|keyspace| keyspace.moved_to.as_deref());
+    match schema.find_keyspace(destination.as_bytes()) {
+        Some(keyspace) if keyspace.is_retired && moved_to != Some(destination) => Ok(Step::Done),
+        Some(_) => {
+            Err(CommandError::new_malformed(format!("keyspace {source:?} has no unfinished move to {destination:?}")))
+        }
+        None => Ok(Step::Wait(CommandError::new(
+            ErrorCode::Unknown,
+            format!("this replica knows no move of keyspace {source:?} to {destination:?}; repeat the request"),
+        ))),
+    }
+}
+
 /// The progress of the move to the keyspace with `destination_index`.
 #[derive(Default)]
 struct CopyProgress {

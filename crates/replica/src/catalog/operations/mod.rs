@@ -25,7 +25,7 @@ use latchdb_store::MoveCursor;
 use rand_chacha::ChaCha8Rng;
 
 use self::completion::Completion;
-use self::key_move::{KeyMover, plan_move_cancellation};
+use self::key_move::{KeyMover, plan_move_cancellation, plan_named_cancellation};
 use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
@@ -357,6 +357,16 @@ impl CatalogOperation {
             AdminRequest::SealKeyspace { keyspace } => self.plan_seal(state, outbox, keyspace.clone()),
             AdminRequest::CancelMove { source } => {
                 plan_move_cancellation(state, source, self.deadline - OPERATION_TIMEOUT)
+            }
+            AdminRequest::PlanMoveCancellation { source } => {
+                if let Some(destination) = state.get_store().get_schema().find_move_destination(source) {
+                    self.task.report.push(destination.name.clone());
+                    return Ok(Step::Done);
+                }
+                plan_move_cancellation(state, source, self.deadline - OPERATION_TIMEOUT)
+            }
+            AdminRequest::CancelNamedMove { source, destination } => {
+                plan_named_cancellation(state, source, destination)
             }
             AdminRequest::AcceptLoss => self.plan_loss_acceptance(state),
             _ => Ok(Step::Done),

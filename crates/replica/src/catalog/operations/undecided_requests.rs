@@ -1,5 +1,6 @@
 //! Keeps the repetition of a request from being rejected while the proposal of an earlier attempt can still take effect.
 //! Another replica or process may have made that attempt, so only the proposal itself identifies it.
+//! A replica in a minority may not know that attempt, or any other recent change, so it rejects no schema permanently.
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
@@ -16,10 +17,30 @@ pub(super) fn adjust_error(state: &ReplicatedState, request: &AdminRequest, erro
     let mut proposals = values.iter().filter_map(|value| postcard::from_bytes(value).ok());
     let is_undecided = proposals.any(|change| is_proposal_of_request(state, &change, request))
         || matches!(request, AdminRequest::SealKeyspace { keyspace } if is_seal_requested(state, keyspace));
-    if error.code == ErrorCode::Unknown || !is_undecided {
+    if error.code == ErrorCode::Unknown {
         return error;
     }
+    if !is_undecided {
+        return adjust_rejection_in_minority(state, request, error);
+    }
     CommandError::new(ErrorCode::Unknown, format!("an earlier attempt is not final yet, and {}", error.message))
+}
+
+/// A schema can name a region or keyspace that was added after this replica was cut off, so its rejection is not final.
+fn adjust_rejection_in_minority(state: &ReplicatedState, request: &AdminRequest, error: CommandError) -> CommandError {
+    let has_schema = matches!(
+        request,
+        AdminRequest::ApplySchema { .. }
+            | AdminRequest::PlanSchema { .. }
+            | AdminRequest::MoveKeyspace { .. }
+            | AdminRequest::PrepareMove { .. }
+            | AdminRequest::PlanMove { .. }
+    );
+    if error.code != ErrorCode::Malformed || !has_schema || !state.get_replicator().is_in_minority() {
+        return error;
+    }
+    let cause = "this replica reaches no majority of its region, so its schema may be outdated";
+    CommandError::new(ErrorCode::Lagging, format!("{cause}, and {}", error.message))
 }
 
 fn is_proposal_of_request(state: &ReplicatedState, change: &CatalogChange, request: &AdminRequest) -> bool {

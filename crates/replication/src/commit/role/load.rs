@@ -75,10 +75,11 @@ impl LoadMonitor {
             && self.origin_lost_at.is_none_or(|lost_at| view.now >= lost_at + RECOVERY_PERIOD)
     }
 
-    /// Makes this learner an additional origin if the region has needed one for the failure timeout.
+    /// Makes this learner an additional origin if the region has needed one for the failure timeout. A new origin connects
+    /// to every member. With many members those handshakes would prolong a brief overload, so the need must last longer.
     pub fn try_expand(&mut self, view: &ClusterView) -> bool {
-        let busy_load =
-            self.busy_sample.and_then(|sample| sample.measure_origin_load(view, view.get_failure_timeout()));
+        let duration = view.get_failure_timeout().max(if view.has_many_members() { RECOVERY_PERIOD } else { 0 });
+        let busy_load = self.busy_sample.and_then(|sample| sample.measure_origin_load(view, duration));
         self.expansion = busy_load.map(|busy_load| (busy_load, LoadSample::new(view)));
         self.is_expanded()
     }

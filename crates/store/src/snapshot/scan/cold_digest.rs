@@ -23,6 +23,7 @@ const MIN_KEYS_PER_JOB: usize = 64 << 10;
 /// A job has fewer keys if their values are larger than this.
 const JOB_BYTES_PER_KEY: usize = 128;
 const MAX_JOB_COUNT: usize = 2;
+const PART_LIST_LENGTH: usize = 4096;
 
 /// What memory has of a key that may have a record.
 struct MemoryPart {
@@ -33,7 +34,11 @@ struct MemoryPart {
     group_indexes: Vec<u32>,
 }
 
-fn compute_correction((series, hasher): &(Series, KeyHasher), mut parts: Vec<MemoryPart>) -> Result<u128, ColdError> {
+fn compute_correction(
+    (series, hasher): &(Series, KeyHasher),
+    part_lists: Vec<Vec<MemoryPart>>,
+) -> Result<u128, ColdError> {
+    let mut parts = Vec::from_iter(part_lists.into_iter().flatten());
     parts.sort_unstable_by_key(|part| part.hash);
     let (mut lookup, mut sum) = (ColdLookup::new(&series.files), 0u128);
     for MemoryPart { hash, name, mut cell, group_indexes } in parts {
@@ -49,8 +54,21 @@ fn compute_correction((series, hasher): &(Series, KeyHasher), mut parts: Vec<Mem
 
 struct KeyspaceParts {
     series: Arc<(Series, KeyHasher)>,
-    parts: Vec<MemoryPart>,
+    /// Lists of up to `PART_LIST_LENGTH`. A single one would copy tens of megabytes in the turn in which it grows.
+    part_lists: Vec<Vec<MemoryPart>>,
+    part_count: usize,
     heap_bytes: usize,
+}
+
+impl KeyspaceParts {
+    fn push_part(&mut self, part: MemoryPart) {
+        self.heap_bytes += part.cell.value.get_heap_size();
+        self.part_count += 1;
+        match self.part_lists.last_mut() {
+            Some(parts) if parts.len() < PART_LIST_LENGTH => parts.push(part),
+            _ => self.part_lists.push(vec![part]),
+        }
+    }
 }
 
 pub struct ColdDigest {
@@ -71,7 +89,9 @@ impl ColdDigest {
             ColdDigest { keyspaces: BTreeMap::new(), new_keys: Vec::new(), tasks: Vec::new(), keys_per_job, sum: 0 };
         for keyspace in keyspaces.iter_with_cold_files() {
             let series = Arc::new((Series::new(keyspace), KeyHasher::new(schema, keyspace)));
-            digest.keyspaces.insert(keyspace.index, KeyspaceParts { series, parts: Vec::new(), heap_bytes: 0 });
+            digest
+                .keyspaces
+                .insert(keyspace.index, KeyspaceParts { series, part_lists: Vec::new(), part_count: 0, heap_bytes: 0 });
             digest.sum = digest.sum.wrapping_add(keyspace.cold.totals.digest);
             if keyspace.layout != Layout::Cell {
                 // Until its load, a number without an entry can have one acknowledgement in memory and in its record.
@@ -116,17 +136,16 @@ impl ColdDigest {
                 Vec::from_iter(acknowledgements.filter(|&(_, epoch)| epoch < start_epoch).map(|pair| pair.0));
             if !(cell.is_bottom() && group_indexes.is_empty()) {
                 let pending = self.keyspaces.get_mut(&keyspace_index).expect("includes_keyspace precedes add_key");
-                pending.heap_bytes += cell.value.get_heap_size();
-                pending.parts.push(MemoryPart { hash: key.hash, name, cell, group_indexes });
+                pending.push_part(MemoryPart { hash: key.hash, name, cell, group_indexes });
             }
         }
-        for KeyspaceParts { series, parts, heap_bytes } in self.keyspaces.values_mut() {
-            if parts.len() >= if is_walk_finished { 1 } else { self.keys_per_job }
+        for KeyspaceParts { series, part_lists, part_count, heap_bytes } in self.keyspaces.values_mut() {
+            if *part_count >= if is_walk_finished { 1 } else { self.keys_per_job }
                 || *heap_bytes >= self.keys_per_job * JOB_BYTES_PER_KEY
             {
-                let (series, parts) = (series.clone(), std::mem::take(parts));
-                self.tasks.push(jobs.spawn_job(ColdLane::Background, move || compute_correction(&series, parts)));
-                *heap_bytes = 0;
+                let (series, part_lists) = (series.clone(), std::mem::take(part_lists));
+                self.tasks.push(jobs.spawn_job(ColdLane::Background, move || compute_correction(&series, part_lists)));
+                (*part_count, *heap_bytes) = (0, 0);
             }
         }
         self.tasks.retain(|task| {

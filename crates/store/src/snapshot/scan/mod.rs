@@ -13,6 +13,7 @@ mod cold_digest;
 mod digest;
 mod selection;
 mod snapshot;
+mod stamp_table;
 
 use std::task::Poll;
 
@@ -353,17 +354,20 @@ impl Store {
         if let Some(chunk) = snapshot.sink.take_chunk(false) {
             return SnapshotStep::Chunk(chunk);
         }
+        // The walk never waits for cold chunks, because the entries ahead of it cannot be evicted.
         let is_finished = snapshot.advance_scan(&self.keyspaces, &self.observers.feeds);
         match snapshot.sink.take_chunk(is_finished) {
             Some(chunk) => SnapshotStep::Chunk(chunk),
-            None if is_finished => match snapshot.sink.poll_cold_chunk(&self.cold.jobs) {
-                Poll::Pending => SnapshotStep::InProgress,
-                Poll::Ready(Some(chunk)) => SnapshotStep::Chunk(chunk),
-                Poll::Ready(None) => {
-                    self.cancel_scan(scan);
-                    SnapshotStep::Finished
+            None if is_finished || snapshot.sink.is_partial_delta() => {
+                match snapshot.sink.poll_cold_chunk(&self.cold.jobs) {
+                    Poll::Ready(Some(chunk)) => SnapshotStep::Chunk(chunk),
+                    Poll::Ready(None) if is_finished => {
+                        self.cancel_scan(scan);
+                        SnapshotStep::Finished
+                    }
+                    _ => SnapshotStep::InProgress,
                 }
-            },
+            }
             None => SnapshotStep::InProgress,
         }
     }
@@ -401,7 +405,8 @@ impl Store {
     /// Whether polling `scan` is futile until a `ColdJob` has been executed.
     pub fn is_scan_waiting(&self, scan: ScanId) -> bool {
         let Scans { snapshots, digests, .. } = &self.observers.scans;
-        snapshots.iter().any(|other| other.id == scan && other.sink.cold_chunks.is_waiting())
+        let mut walked_snapshots = snapshots.iter().filter(|other| other.walk.ordinal == END_ORDINAL);
+        walked_snapshots.any(|other| other.id == scan && other.sink.cold_chunks.is_waiting())
             || digests
                 .iter()
                 .any(|other| other.id == scan && other.sink.cold.is_waiting(other.walk.ordinal == END_ORDINAL))

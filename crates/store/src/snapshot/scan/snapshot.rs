@@ -6,6 +6,7 @@ use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_disk::ColdError;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, StampedSplitter};
 
+use super::stamp_table::StampTable;
 use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;
 use crate::codec::chunk::{ChunkWriter, Stamp};
@@ -55,8 +56,8 @@ enum LargeValue {
 
 pub struct SnapshotSink {
     writer: ChunkWriter,
-    /// In a stamped snapshot, the first epoch of each stamp above the lowest.
-    stamp_epochs: Option<Vec<Epoch>>,
+    /// Only a stamped snapshot has one.
+    stamp_table: Option<StampTable>,
     /// `None` selects everything.
     selection: Option<Selection>,
     large_values: Vec<LargeValue>,
@@ -64,12 +65,8 @@ pub struct SnapshotSink {
     inactive_groups: Vec<InactiveGroup>,
     payload: Vec<u8>,
     releaser: Releaser,
-    /// They follow the chunks of the tables.
+    /// They follow the chunks of the tables, unless `is_partial_delta`.
     pub cold_chunks: ColdScan<Vec<u8>>,
-}
-
-fn convert_to_stamp(stamp_epochs: &[Epoch], epoch: Epoch) -> Stamp {
-    Stamp::MIN.saturating_add(stamp_epochs.partition_point(|&first| first <= epoch) as u8)
 }
 
 /// Writes the marks of the key `name`. Every record of the key directly follows them, in the same chunk.
@@ -140,7 +137,7 @@ impl SnapshotSink {
             .collect();
         SnapshotSink {
             writer,
-            stamp_epochs,
+            stamp_table: stamp_epochs.map(StampTable::new),
             selection,
             large_values,
             proposals: if has_counters { proposals } else { ProposalScan::default() },
@@ -153,17 +150,21 @@ impl SnapshotSink {
 
     /// Adds the cold records whose stamp is at least `since`, except to a stamped snapshot, which has a `ColdManifest`.
     pub fn add_cold_files(&mut self, keyspaces: &Keyspaces, since: u64) {
-        let is_included = |keyspace: &&Keyspace| self.stamp_epochs.is_none() && self.includes_keyspace(keyspace);
+        let is_included = |keyspace: &&Keyspace| !self.is_stamped() && self.includes_keyspace(keyspace);
         let series = keyspaces.iter_with_cold_files().filter(is_included).map(Series::new);
         let (selection, groups) = (self.selection.clone(), self.inactive_groups.clone());
-        self.cold_chunks = ColdScan::new(series, since, move |series, mut records| {
-            records.retain(|record| selection.as_ref().is_none_or(|selection| selection.includes_name(&record.name)));
-            encode_records(series, &records, &groups)
-        });
+        self.cold_chunks =
+            ColdScan::new(series, since, move |series, records| encode_records(series, &records, &groups))
+                .filter_names(move |name| selection.as_ref().is_none_or(|selection| selection.includes_name(name)));
     }
 
     pub fn is_stamped(&self) -> bool {
-        self.stamp_epochs.is_some()
+        self.stamp_table.is_some()
+    }
+
+    /// Whether this is a state delta with a base. Most steps of its walk yield no chunk, so it reads cold files meanwhile.
+    pub fn is_partial_delta(&self) -> bool {
+        self.selection.as_ref().is_some_and(|selection| selection.since > 0)
     }
 
     pub fn poll_cold_chunk(&mut self, jobs: &Jobs) -> Poll<Option<Vec<u8>>> {
@@ -212,8 +213,8 @@ impl Sink for SnapshotSink {
 
     #[inline(always)]
     fn set_epoch(&mut self, epoch: Epoch) {
-        if let Some(epochs) = &self.stamp_epochs {
-            self.writer.stamp = Some(convert_to_stamp(epochs, epoch));
+        if let Some(stamp_table) = &self.stamp_table {
+            self.writer.stamp = Some(stamp_table.get_stamp(epoch));
         }
     }
 
@@ -231,9 +232,9 @@ impl Sink for SnapshotSink {
         let (table, close_timestamp) = (keyspace.get_table_id(), cell.get_close_timestamp());
         if cell.value.get_heap_size() > PIECE_BYTES {
             let (name, value) = (name.to_vec(), cell.value.clone());
-            self.large_values.push(match self.stamp_epochs.as_ref().zip(self.writer.stamp) {
-                Some((epochs, stamp)) => {
-                    let reached_epochs = &epochs[..usize::from(stamp.get() - Stamp::MIN.get())];
+            self.large_values.push(match self.stamp_table.as_ref().zip(self.writer.stamp) {
+                Some((stamp_table, stamp)) => {
+                    let reached_epochs = stamp_table.list_first_epochs(stamp);
                     let pieces = StampedSplitter::new(value, reached_epochs.iter().rev().copied());
                     LargeValue::StampedCell { table, name, close_timestamp, stamp, pieces }
                 }
@@ -291,8 +292,7 @@ impl Sink for SnapshotSink {
                 // Closing the key may be its last change, which must get its stamp.
                 Cell::put_header(close_timestamp.filter(|_| pieces.is_in_last_pass()), &mut self.payload);
                 let epoch = pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
-                self.writer.stamp =
-                    self.stamp_epochs.as_ref().map(|epochs| convert_to_stamp(epochs, epoch).min(*stamp));
+                self.writer.stamp = self.stamp_table.as_ref().map(|table| table.get_stamp(epoch).min(*stamp));
                 put_marks(&mut self.writer, &self.inactive_groups, *table, name);
                 self.writer.put_record(*table, name, &self.payload);
                 pieces.is_finished()
