@@ -8,7 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{ClientConfigKey, MultipartUpload, ObjectStoreExt, RetryConfig};
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::{
+    ClientOptions, GetOptions, GetRange, HeaderMap, HeaderValue, MultipartId, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use tokio::runtime::{Builder, Runtime};
 
 const MIN_PART_BYTES: u64 = 8 << 20;
@@ -16,10 +19,17 @@ const MIN_PART_BYTES: u64 = 8 << 20;
 const MAX_PART_COUNT: u64 = 10_000;
 const CONCURRENT_PART_COUNT: usize = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// High enough for `RETRY_TIMEOUT` to end the retries.
+const MAX_RETRY_COUNT: usize = 1000;
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// The default of 30 s covers a whole download, so it would limit the size of a backup.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 pub struct S3Object {
     url: String,
     store: AmazonS3,
+    /// Sends `If-None-Match: *`, which `object_store` has no option for in the completion of an upload.
+    completion_store: AmazonS3,
     key: object_store::path::Path,
     runtime: Runtime,
 }
@@ -35,17 +45,21 @@ impl S3Object {
             "{url:?} names no object: expected s3://bucket/key"
         );
         let key = object_store::path::Path::parse(key).with_context(|| format!("{url:?} has an invalid key"))?;
-        let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-        let store = AmazonS3Builder::from_env()
-            // The default timeout of 30 s covers a whole download, so it would limit the size of a backup.
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "24h")
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "2m")
-            .with_bucket_name(bucket)
-            .with_retry(retry)
-            .build()?;
+        let retry =
+            RetryConfig { retry_timeout: RETRY_TIMEOUT, max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        let options = read_client_options().with_timeout(REQUEST_TIMEOUT).with_read_timeout(READ_TIMEOUT);
+        let store = builder.clone().with_client_options(options.clone()).build()?;
+        let mut headers = HeaderMap::new();
+        if builder.get_config_value(&AmazonS3ConfigKey::ConditionalPut).as_deref() != Some("disabled") {
+            headers.insert("if-none-match", HeaderValue::from_static("*"));
+        }
+        // The requests for credentials must not have that header.
+        let builder = builder.with_credentials(store.credentials().clone());
         Ok(Some(S3Object {
             url: url.to_owned(),
             store,
+            completion_store: builder.with_client_options(options.with_default_headers(headers)).build()?,
             key,
             runtime: Builder::new_current_thread().enable_all().build()?,
         }))
@@ -59,44 +73,79 @@ impl S3Object {
         }
     }
 
-    /// The object appears only once it is complete.
+    /// The object appears only once it is complete. Of simultaneous uploads, the server completes only one.
     pub fn upload_file(&self, file: &File) -> anyhow::Result<()> {
         let context = || format!("cannot upload {:?}", self.url);
-        let mut upload = self.runtime.block_on(self.store.put_multipart(&self.key)).with_context(context)?;
-        let result = (self.runtime.block_on(upload_parts(upload.as_mut(), file)))
-            .and_then(|()| self.require_absence())
-            .and_then(|()| self.runtime.block_on(upload.complete()).map_err(flatten_error));
+        let upload_id = self.runtime.block_on(self.store.create_multipart(&self.key)).with_context(context)?;
+        let result = self.runtime.block_on(self.upload_parts(&upload_id, file)).and_then(|parts| {
+            // Some servers ignore the condition of the completion.
+            self.require_absence()?;
+            let completion = self.completion_store.complete_multipart(&self.key, &upload_id, parts);
+            self.runtime.block_on(completion).map_err(|error| match self.runtime.block_on(self.store.head(&self.key)) {
+                Ok(_) => anyhow!("the object exists, but may be that of another backup: {error}"),
+                Err(_) => flatten_error(error),
+            })
+        });
         if result.is_err()
-            && let Err(error) = self.runtime.block_on(upload.abort())
+            && let Err(error) = self.runtime.block_on(self.store.abort_multipart(&self.key, &upload_id))
         {
             eprintln!("warning: the parts of the incomplete upload are not deleted: {error}");
         }
         result.map(drop).with_context(context)
     }
 
+    async fn upload_parts(&self, upload_id: &MultipartId, file: &File) -> anyhow::Result<Vec<PartId>> {
+        let file_bytes = file.metadata()?.len();
+        let part_bytes = MIN_PART_BYTES.max(file_bytes.div_ceil(MAX_PART_COUNT));
+        let requests = (0..file_bytes.div_ceil(part_bytes) as usize).map(|index| {
+            let mut part = Vec::new();
+            let request = (file.take(part_bytes).read_to_end(&mut part))
+                .map(|_| self.store.put_part(&self.key, upload_id, index, part.into()));
+            async { request?.await.map_err(flatten_error) }
+        });
+        stream::iter(requests).buffered(CONCURRENT_PART_COUNT).try_collect().await
+    }
+
+    /// The retries of `object_store` end `RETRY_TIMEOUT` after the start of a request, so each request that has delivered
+    /// bytes before its failure is followed by one for the rest of the same object.
     pub fn download_object(&self, output: &mut File) -> anyhow::Result<()> {
         self.runtime.block_on(async {
-            let mut chunks = self.store.get(&self.key).await.map_err(flatten_error)?.into_stream();
-            while let Some(chunk) = chunks.try_next().await.map_err(flatten_error)? {
-                output.write_all(&chunk)?;
+            let (mut options, mut offset) = (GetOptions::default(), 0);
+            loop {
+                let response = self.store.get_opts(&self.key, options.clone()).await.map_err(flatten_error)?;
+                let (first_offset, object_bytes) = (offset, response.meta.size);
+                options.if_match = response.meta.e_tag.clone();
+                let mut chunks = response.into_stream();
+                loop {
+                    match chunks.try_next().await {
+                        Ok(Some(chunk)) => {
+                            output.write_all(&chunk)?;
+                            offset += chunk.len() as u64;
+                        }
+                        Ok(None) => return Ok(()),
+                        Err(_) if offset == object_bytes => return Ok(()),
+                        Err(_) if offset > first_offset && options.if_match.is_some() => break,
+                        Err(error) => return Err(flatten_error(error)),
+                    }
+                }
+                options.range = Some(GetRange::Offset(offset));
             }
-            Ok(())
         })
     }
+}
+
+/// Returns the HTTP options of the environment. `AmazonS3Builder` reads them too, but does not expose them.
+fn read_client_options() -> ClientOptions {
+    std::env::vars_os().fold(ClientOptions::new(), |options, (name, value)| {
+        let key = name.to_str().filter(|name| name.starts_with("AWS_")).map(|name| name.to_ascii_lowercase().parse());
+        match (key, value.to_str()) {
+            (Some(Ok(AmazonS3ConfigKey::Client(key))), Some(value)) => options.with_config(key, value),
+            _ => options,
+        }
+    })
 }
 
 /// The message of `error` already includes those of its sources.
 fn flatten_error(error: object_store::Error) -> anyhow::Error {
     anyhow!("{error}")
-}
-
-async fn upload_parts(upload: &mut dyn MultipartUpload, file: &File) -> anyhow::Result<()> {
-    let file_bytes = file.metadata()?.len();
-    let part_bytes = MIN_PART_BYTES.max(file_bytes.div_ceil(MAX_PART_COUNT));
-    let requests = (0..file_bytes.div_ceil(part_bytes)).map(|_| {
-        let mut part = Vec::new();
-        let request = file.take(part_bytes).read_to_end(&mut part).map(|_| upload.put_part(part.into()));
-        async { request?.await.map_err(flatten_error) }
-    });
-    stream::iter(requests).buffered(CONCURRENT_PART_COUNT).try_collect().await
 }
