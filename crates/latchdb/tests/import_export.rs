@@ -445,16 +445,16 @@ async fn writes_nothing_from_file_with_one_bad_row() {
 }
 
 #[tokio::test]
-async fn accepts_a_row_without_line_end_if_the_complete_row_would_repair_it() {
+async fn accepts_a_row_without_line_end_only_if_its_last_cell_gives_no_field() {
     let cluster = start_cluster().await;
-    for (content, is_repairable) in [
-        ("key,event_id,value\nwins:ada,a,13", true),
+    for (content, is_harmless) in [
+        ("key,event_id,value\nwins:ada,a,13", false),
         ("key,value,event_id\nwins:ada,13,a", false),
         ("key,value,event_id\nwins:ada,13,", false),
         ("value,key\n13,wins:ada", false),
-        ("key,member,value\nleaders:may,ada,13", true),
+        ("key,member,value\nleaders:may,ada,13", false),
         ("key,member,value\nleaders:may,ada,-13", false),
-        ("key,path,value\nseasons:1,\"[\"\"ada\"\",\"\"best\"\"]\",13", true),
+        ("key,path,value\nseasons:1,\"[\"\"ada\"\",\"\"best\"\"]\",13", false),
         ("key,path,value\nseasons:1,\"[\"\"ada\"\",\"\"fastest\"\"]\",13", false),
         ("key,value,path\nseasons:1,13,\"[\"\"ada\"\",\"\"fastest\"\"]\"", true),
         ("key,member\nfriends:ada,bob", false),
@@ -465,8 +465,8 @@ async fn accepts_a_row_without_line_end_if_the_complete_row_would_repair_it() {
     ] {
         let arguments = "rows.csv --event-id redis --deliver-events --ignore-others --dry-run";
         match import_file(&cluster, arguments, content) {
-            Ok(_) => assert!(is_repairable, "{content}"),
-            Err(error) => assert!(!is_repairable && error.contains("--allow-missing-line-end"), "{content}: {error}"),
+            Ok(_) => assert!(is_harmless, "{content}"),
+            Err(error) => assert!(!is_harmless && error.contains("--allow-missing-line-end"), "{content}: {error}"),
         }
         import_file(&cluster, &format!("{arguments} --allow-missing-line-end"), content).unwrap();
     }

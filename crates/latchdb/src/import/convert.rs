@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::Interpretation;
 use super::mapping::Row;
+use super::truncation::UnterminatedCell;
 use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE, POSITION_STATE, has_outer_white_space};
 
 /// Converts the rows of one pass over a file.
@@ -142,13 +143,12 @@ impl<'a> Converter<'a> {
         if let Operation::Tally { amount, .. } = operation {
             self.large_amount_count += u64::from(keyspace.max_amount.is_some_and(|limit| amount > limit));
         }
+        // A missing row can be the conflict of a round, or the count of a player whose prize has been paid.
+        let requires_all_rows = self.has_slot_rows || self.options.acknowledge_events;
+        let is_harmless = |cell| cell == UnterminatedCell::Irrelevant && !requires_all_rows;
         ensure!(
-            self.options.allow_missing_line_end
-                || fields
-                    .row
-                    .unterminated_cell
-                    .is_none_or(|cell| !self.has_slot_rows && cell.is_repairable(&operation)),
-            "the row has no line end, so the file may be truncated, which no later import could correct: check that \
+            self.options.allow_missing_line_end || fields.row.unterminated_cell.is_none_or(is_harmless),
+            "the row has no line end, so the file may be truncated, which a later import may not correct: check that \
              it is complete, and pass --allow-missing-line-end"
         );
         let update = Update { key: &key, path, operation };

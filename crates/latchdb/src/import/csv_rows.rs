@@ -64,12 +64,12 @@ pub fn visit_csv_rows(
             !is_header(&cells, &layout),
             "line {line_number} is a second header with other columns: import each file by itself"
         );
-        let is_export = layout.is_export_row(&cells);
+        let is_export = layout.is_export();
         let unterminated_cell = (!has_line_end).then(|| layout.classify_last_cell(&cells));
         let row = check_cell_count(&cells, &layout, mapping)
             .and_then(|()| layout.build_row(&CsvCells { cells, is_export }, layout.has_tally_total()))
             .with_context(|| format!("line {line_number}"))?;
-        visit(line_number, Row { may_have_padding: !row.has_export_state(), unterminated_cell, ..row })?;
+        visit(line_number, Row { may_have_padding: !is_export, unterminated_cell, ..row })?;
     }
     Ok(repeated_header_count)
 }

@@ -10,6 +10,8 @@ use crate::row::{EXPORT_STATES, OPEN_STATE, TALLY_TOTAL_COLUMN};
 pub const FIELD_NAMES: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
 /// The last two fields only describe an export.
 const MAPPABLE_FIELD_NAMES: &[&str] = FIELD_NAMES.split_at(6).0;
+/// The CSV header of the exports of releases 0.1.0 and 0.2.0.
+const EXPORT_COLUMNS_WITHOUT_TOTAL: [&str; 7] = ["key", "path", "member", "index", "value", "state", "encoding"];
 
 type Assignment<C> = (&'static str, Template<C>);
 
@@ -192,30 +194,24 @@ impl Mapping {
 }
 
 impl Layout {
-    /// Whether the row with `cells` is from an export. Other systems have a column `state` too, so its value decides.
-    pub fn is_export_row(&self, cells: &[String]) -> bool {
-        let assignments = self.assignments.iter().filter(|assignment| assignment.0 == "state");
-        let indexes = assignments.flat_map(|assignment| iter_columns(&assignment.1)).chain(&self.hidden_state_index);
-        let mut states = indexes.filter_map(|&index| cells.get(index));
-        self.tally_total_index.is_some() || states.any(|state| EXPORT_STATES.contains(&state.as_str()))
+    /// Whether the header is that of an export. Other systems have a column `state` too, even with the same values.
+    pub fn is_export(&self) -> bool {
+        self.has_tally_total() || self.columns == EXPORT_COLUMNS_WITHOUT_TOTAL
     }
 
     /// Returns what the last of `cells` gives.
     pub fn classify_last_cell(&self, cells: &[String]) -> UnterminatedCell {
         let (index, cell) = (cells.len() - 1, cells.last().expect("a record has a cell"));
         let is_partial_state = EXPORT_STATES.iter().any(|state| state != cell && state.starts_with(cell));
-        let is_affected = |(field, template): &&Assignment<usize>| {
+        let is_affected = |(field, template): &Assignment<usize>| {
             template.contains(&Part::Column(index)) && (*field != "state" || is_partial_state)
         };
-        match Vec::from_iter(self.assignments.iter().filter(is_affected))[..] {
-            [("value", template)] if template.len() == 1 => UnterminatedCell::Value,
-            [_, ..] => UnterminatedCell::OtherField,
-            [] if self.tally_total_index == Some(index) && !cell.is_empty() => UnterminatedCell::Value,
+        let gives_field = self.assignments.iter().any(is_affected)
+            || (self.tally_total_index == Some(index) && !cell.is_empty())
             // Any other prefix of a JSON array is invalid.
-            [] if self.path_index == Some(index) && cell.is_empty() => UnterminatedCell::OtherField,
-            [] if self.hidden_state_index == Some(index) && is_partial_state => UnterminatedCell::OtherField,
-            [] => UnterminatedCell::Irrelevant,
-        }
+            || (self.path_index == Some(index) && cell.is_empty())
+            || (self.hidden_state_index == Some(index) && is_partial_state);
+        if gives_field { UnterminatedCell::Field } else { UnterminatedCell::Irrelevant }
     }
 
     pub fn iter_used_columns(&self) -> impl Iterator<Item = &String> {
