@@ -2,19 +2,29 @@
 
 use crate::{Counter, LatticeType, Map, Record, Value};
 
+impl Counter {
+    /// Returns a counter with the same total, in which each column `i` is added to column `map_column(i)`.
+    pub fn map_columns(&self, map_column: &impl Fn(u8) -> u8) -> Counter {
+        let mut mapped = Counter::default();
+        (0..).zip(self.get_columns()).for_each(|(column, &amount)| _ = mapped.add(map_column(column), amount));
+        mapped
+    }
+}
+
 impl Value {
     /// Returns a value with the same answers, in which each counter has its total in `column`.
     pub fn merge_columns(&self, lattice_type: &LatticeType, column: u8) -> Value {
+        self.map_columns(lattice_type, &|_| column)
+    }
+
+    /// Returns a value with the same answers, in which each column `i` of a counter is added to column `map_column(i)`.
+    pub fn map_columns(&self, lattice_type: &LatticeType, map_column: &impl Fn(u8) -> u8) -> Value {
         let assign_child = |child: &Value, child_type: &LatticeType, target: &mut Value| {
-            *target = child.merge_columns(child_type, column);
+            *target = child.map_columns(child_type, map_column);
             *target != Value::Bottom
         };
         match (self, lattice_type) {
-            (Value::Counter(counter), _) => {
-                let mut merged = Counter::default();
-                merged.add(column, counter.get_total());
-                merged.into()
-            }
+            (Value::Counter(counter), _) => counter.map_columns(map_column).into(),
             (Value::Map(map), LatticeType::Map(element)) if element.has_counter() => {
                 let mut merged = Map::default();
                 for (member, child) in map.iter() {

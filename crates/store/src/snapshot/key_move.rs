@@ -11,7 +11,7 @@ use std::task::Poll;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
-use latchdb_command::{CommandError, Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
+use latchdb_command::{CommandError, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, UpdatePacker};
 use latchdb_lattice::{Counter, LatticeType, MAX_TOTAL, Splitter, Value};
 use latchdb_schema::Keyspace as Definition;
 
@@ -66,11 +66,16 @@ impl MoveCursor {
     }
 }
 
+/// Returns the counter column with the copied totals of a destination whose increments are in that of `home_region`.
+pub(super) fn select_copy_column(home_region: RegionId) -> u8 {
+    u8::from(home_region.0 == 0)
+}
+
 impl Keyspace {
     /// Returns the counter column with the copied totals, if this is the destination of a move and has counters.
     pub(crate) fn find_copy_column(&self) -> Option<u8> {
         let home_region = self.home_region.filter(|_| self.definition.moved_from.is_some())?;
-        self.get_type().has_counter().then_some(u8::from(home_region.0 == 0))
+        self.get_type().has_counter().then_some(select_copy_column(home_region))
     }
 
     /// Returns the pieces that copy `value`, a result of `source.read_entry` or a cold value, to this keyspace.

@@ -99,6 +99,27 @@ fn restore_amid_a_move_counts_the_copy_once() {
 }
 
 #[test]
+fn restore_adds_a_copied_total_to_increments_that_are_in_another_record() {
+    for ((options, path), home_region) in KEYSPACES.into_iter().flat_map(|keyspace| [(keyspace, 0), (keyspace, 1)]) {
+        let [mut copied, mut incremented] = [(); 2].map(|()| create_replica(home_region, options));
+        commit_increment(&mut copied, "old:a", path, 1, 10);
+        [&mut copied, &mut incremented].into_iter().for_each(|replica| begin_move(replica, options, home_region));
+        copy_keys(&mut copied);
+        [&mut copied, &mut incremented].into_iter().for_each(finish_move);
+        commit_increment(&mut incremented, "new:a", path, 2, 5);
+
+        let mut restored = create_replica(home_region, options);
+        begin_move(&mut restored, options, home_region);
+        finish_move(&mut restored);
+        let regions = REGION_NAMES.map(|name| (name.to_owned(), STREAM));
+        let chunks = [copied.take_snapshot(0), incremented.take_snapshot(0)].concat();
+        let chunks = Vec::from_iter(chunks.iter().flat_map(|chunk| copied.convert_chunk(chunk, &regions).unwrap()));
+        restored.install_snapshot(&chunks, RegionSet::ALL);
+        assert!(has_total(&mut restored, path, 15), "{options} with home region {home_region}");
+    }
+}
+
+#[test]
 fn sealed_counter_stays_sealed() {
     let (options, path) = KEYSPACES[1];
     let mut replica = create_replica(0, options);
