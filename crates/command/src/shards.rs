@@ -193,4 +193,7 @@ pub struct ShardReplica {
     pub http_address: String,
     /// `None` if the answering replica does not monitor it, as with every replica of another region.
     pub is_ready: Option<bool>,
+    /// Whether the answering replica may redirect clients to it, although it may not be ready.
+    #[serde(default)]
+    pub is_reachable: bool,
 }

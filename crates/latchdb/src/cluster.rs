@@ -255,6 +255,9 @@ async fn restart_replicas(cluster: &Cluster, mut names: Vec<String>) -> anyhow::
         }
         result => result?,
     }
+    if !is_degraded && let Err(error) = cluster.wait_until_routing(&names, DEGRADED_READY_TIMEOUT).await {
+        eprintln!("warning: restarted, but the keys of a paused shard are refused: {error}");
+    }
     Ok(())
 }
 

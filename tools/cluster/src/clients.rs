@@ -2,6 +2,7 @@
 
 use latchdb_client::{AdminRequest, AdminResponse, Client, ClientOptions};
 use latchdb_command::admin::Status;
+use latchdb_command::shards::ShardListing;
 
 use crate::Cluster;
 use crate::error::{Context, Result};
@@ -42,5 +43,15 @@ impl Cluster {
             Err(error) => Err(error.to_string()),
         };
         result.with_operation(format_args!("get the status of {name}"))
+    }
+
+    pub(crate) async fn list_shards(&self, name: &str) -> Result<ShardListing> {
+        let client = self.connect_pinned_client(name).await?;
+        let result = match client.send_admin_request(AdminRequest::ListShards).await {
+            Ok(AdminResponse::Shards(listing)) => Ok(listing),
+            Ok(response) => Err(format!("unexpected response {response:?}")),
+            Err(error) => Err(error.to_string()),
+        };
+        result.with_operation(format_args!("list the shards at {name}"))
     }
 }

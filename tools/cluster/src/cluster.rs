@@ -75,7 +75,8 @@ impl Cluster {
         let names = self.list_names()?;
         let start_all = async {
             self.spawn_replicas(&names).await?;
-            self.wait_until_ready(&names, WAIT_TIMEOUT.max(START_TIMEOUT_PER_REPLICA * names.len() as u32)).await
+            self.wait_until_ready(&names, WAIT_TIMEOUT.max(START_TIMEOUT_PER_REPLICA * names.len() as u32)).await?;
+            self.wait_until_routing(&names, WAIT_TIMEOUT).await
         };
         let result = start_all.await;
         if result.is_err() {

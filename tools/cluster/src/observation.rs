@@ -41,6 +41,29 @@ impl Cluster {
         self.wait_for_status(names, "are ready", timeout, |status| status.is_ready).await
     }
 
+    /// Waits until the replicas redirect the keys of every other shard. A ready replica may not have reached those yet.
+    pub async fn wait_until_routing(&self, names: &[impl AsRef<str>], timeout: Duration) -> Result<()> {
+        let manifest = self.load_manifest()?;
+        let mut replicas =
+            if manifest.cluster_ids.is_empty() { Vec::new() } else { manifest.select_replicas(names)? };
+        poll_until("the replicas reach every shard", timeout, async || {
+            while let Some(replica) = replicas.last() {
+                let listing = match self.list_shards(&replica.name).await {
+                    Ok(listing) => listing,
+                    Err(error) => return Ok(Err(error.to_string())),
+                };
+                let members = listing.replicas.iter().filter(|member| member.region == listing.region);
+                let is_reached = |shard| members.clone().any(|member| member.shard == shard && member.is_reachable);
+                if let Some(member) = members.clone().find(|member| !is_reached(member.shard)) {
+                    return Ok(Err(format!("{} reaches no replica of shard {}", replica.name, member.shard)));
+                }
+                replicas.pop();
+            }
+            Ok(Ok(()))
+        })
+        .await
+    }
+
     /// Waits until the replicas have loaded their data and answer status requests, which needs no peer.
     pub async fn wait_until_responding(&self, names: &[impl AsRef<str>], timeout: Duration) -> Result<()> {
         self.wait_for_status(names, "respond", timeout, |_| true).await

@@ -152,6 +152,7 @@ mod tests {
                     region: region.to_owned(),
                     is_spanning: false,
                     is_ready: None,
+                    is_reachable: false,
                 }
             }));
         }

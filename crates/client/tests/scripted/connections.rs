@@ -109,7 +109,16 @@ async fn connects_although_the_first_shard_fails_before_it_lists_the_shards() {
         });
         let (region, resp_address, http_address) = ("eu".to_owned(), replica.address.clone(), String::new());
         let (is_spanning, is_ready) = (false, None);
-        listed_replicas.push(ShardReplica { name, shard, region, is_spanning, resp_address, http_address, is_ready });
+        listed_replicas.push(ShardReplica {
+            name,
+            shard,
+            region,
+            is_spanning,
+            resp_address,
+            http_address,
+            is_ready,
+            is_reachable: true,
+        });
     }
     let options = ClientOptions {
         request_timeout: Duration::from_secs(1),

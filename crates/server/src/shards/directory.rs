@@ -100,6 +100,7 @@ impl ShardDirectory {
             resp_address: member.resp_address.clone(),
             http_address: member.http_address.clone(),
             is_ready: self.find_health(&member.name).map(|health| health == Health::Ready),
+            is_reachable: self.find_health(&member.name) > Some(Health::Unreachable),
         }));
         replicas.sort_by_key(|replica| replica.shard);
         let removed_names = self.book.read().unwrap().list_removed_names();
