@@ -18,7 +18,7 @@ unpack_package() {
 # Puts the server $1 on the PATH. If it is missing, unpacks the package of that name, and installs only its libraries.
 provide_server() {
   export PATH="$PATH:$PWD/target/$1/usr/sbin"
-  "$1" -v &>/dev/null && return
+  { "$1" -v || "$1" --version; } &>/dev/null && return
   require_apt "$1"
   run_apt_get update
   unpack_package "$1" "$1"

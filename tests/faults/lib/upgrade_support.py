@@ -39,9 +39,12 @@ def replace_executable(cluster: Cluster, name: str, binary: Path | str) -> None:
     start_executable(cluster, binary, name)
 
 
-def list_race_positions(cluster: Cluster, name: str, trigger: str = "race") -> dict[str, int]:
+def list_race_positions(
+    cluster: Cluster, name: str, trigger: str = "race", options: tuple[object, ...] = ()
+) -> dict[str, int]:
     connection, cursor, positions = cluster.open_session(name), "0", {}
-    while isinstance(page := connection.execute_command("FEED", trigger, "payer", "CURSOR", cursor), list) and page[1]:
+    command = ("FEED", trigger, "payer", *options)
+    while isinstance(page := connection.execute_command(*command, "CURSOR", cursor), list) and page[1]:
         cursor = page[0]
         positions |= {key: position for key, _, position in page[1]}
     return positions
