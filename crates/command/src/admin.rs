@@ -189,6 +189,9 @@ pub struct Status {
     /// Whether it refuses updates that would grow the store, although it may be ready.
     #[serde(default)]
     pub has_reached_memory_limit: bool,
+    /// Whether the cluster was restored from a backup, and `replica accept-loss` has not succeeded since.
+    #[serde(default)]
+    pub is_restore_unaccepted: bool,
     /// The open keyspaces that refuse updates even at a ready replica, each with the reason.
     #[serde(default)]
     pub refusing_keyspaces: BTreeMap<String, String>,

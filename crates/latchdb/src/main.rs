@@ -21,6 +21,7 @@ mod input_file;
 mod log_queue;
 mod member_shards;
 mod output_file;
+mod replay_order;
 mod replica;
 mod restore;
 mod rotation;

@@ -11,6 +11,7 @@ use latchdb_schema::Schema;
 use crate::confirmation::require_confirmation;
 use crate::connection::ConnectionArguments;
 use crate::input_file::InputFile;
+use crate::replay_order::check_no_replay_is_pending;
 use crate::rotation;
 use crate::schema_change::{change_schema, require_equal_schemas};
 use crate::shards::Shards;
@@ -37,6 +38,9 @@ enum Action {
         /// Deliver to a new trigger or group only the keys that fire from now on.
         #[arg(long)]
         no_backfill: bool,
+        /// Allow --no-backfill between a restore and `accept-loss`: the updates that preceded the group have been sent again.
+        #[arg(long, requires = "no_backfill")]
+        earlier_updates_replayed: bool,
         /// Validate the file against the cluster's schema, print the changes, and make none.
         #[arg(long)]
         dry_run: bool,
@@ -87,8 +91,11 @@ pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let request = match arguments.action {
         Action::Show => return show_schema(&Shards::discover(&arguments.connection)?),
-        Action::Apply { file, backfill, no_backfill, dry_run } => {
+        Action::Apply { file, backfill, no_backfill, earlier_updates_replayed, dry_run } => {
             let (schema, backfill) = (read_schema_file(&file)?, (backfill || no_backfill).then_some(backfill));
+            if no_backfill && !earlier_updates_replayed {
+                check_no_replay_is_pending(&Shards::discover(&arguments.connection)?, &schema)?;
+            }
             match dry_run {
                 true => AdminRequest::PlanSchema { schema, backfill },
                 false => AdminRequest::ApplySchema { schema, backfill },

@@ -49,7 +49,7 @@ fn find_incompatibility(source: &Keyspace, destination: &Keyspace) -> Option<Str
 }
 
 impl Schema {
-    /// Returns the name that the keys of `keyspace` had before their first move. Feed event IDs derive from it.
+    /// Returns the name that the keys of `keyspace` had before their first move. Feed event IDs can derive from it.
     pub fn get_original_name<'a>(&'a self, keyspace: &'a Keyspace) -> &'a str {
         &self.get_original_keyspace(keyspace).name
     }

@@ -50,6 +50,8 @@ pub struct Store {
     pub(crate) event_seed: u64,
     /// The schema index of the first keyspace that was added after `enable_keyed_event_hash`.
     pub(crate) first_keyed_index: Option<u32>,
+    /// See `enable_trigger_event_ids`.
+    pub(crate) has_trigger_event_ids: bool,
     pub(crate) applied_update_count: u64,
     pub(crate) retired_record_count: usize,
     pub(crate) wall_clock: Timestamp,
@@ -87,12 +89,19 @@ impl Store {
             scratch: None,
             event_seed,
             first_keyed_index: None,
+            has_trigger_event_ids: false,
             applied_update_count: 0,
             retired_record_count: 0,
             wall_clock: 0,
             gate: FinalityGate::default(),
             region_names: Vec::new(),
         }
+    }
+
+    /// Derives each feed event ID from the names of its trigger and its key alone, as a trigger's name is never reused. The
+    /// original name of the keyspace is otherwise part of it, and a restored cluster may not know that of a later keyspace.
+    pub fn enable_trigger_event_ids(&mut self) {
+        self.has_trigger_event_ids = true;
     }
 
     /// Replaces the random seed of the key tables' indexes, for a deterministic run. `index_seed` must be secret, and the

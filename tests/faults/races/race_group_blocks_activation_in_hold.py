@@ -35,7 +35,8 @@ def check_activation(cluster: Cluster) -> Verdict:
     schema = SCHEMA.format(groups=["payer"] if IS_CONTROL else ["payer", "auditor"])
     for text in (schema, schema + TRIGGER):
         schema_path = cluster.write_file("new.toml", text)
-        cluster.try_latchdb("schema", "apply", schema_path, "--no-backfill", "--timeout-seconds", 5, at="eu-1")
+        options = ("--no-backfill", "--earlier-updates-replayed", "--timeout-seconds", 5)
+        cluster.try_latchdb("schema", "apply", schema_path, *options, at="eu-1")
     cluster.require_replies(["eu-1"], ("TALLY", "kills:ada", "match-1"), "OK")
     command = ("FEED", "badge", "mailer")
     wait_until(lambda: isinstance(cluster.execute_command("eu-1", *command), list), 15)

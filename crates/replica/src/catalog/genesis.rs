@@ -12,6 +12,9 @@ use crate::wire::version::WireVersions;
 /// The first line of `Genesis::schema` in a cluster whose initial keyspaces hash event IDs with SipHash. The catalog
 /// cannot record that, because a replica may accept updates to them before it has any catalog change.
 const KEYED_EVENT_HASH_LINE: &str = "keyed_event_hash = true\n";
+/// Follows that line in a cluster that was initialized with wire version 7 or later. No activation can add it: a backup from
+/// before the activation would not show which IDs the triggers had that the lost cluster created later.
+const TRIGGER_EVENT_IDS_LINE: &str = "trigger_event_ids = true\n";
 
 /// Every replica starts from the same value. Later changes are replicated through the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,9 +63,19 @@ impl Genesis {
         self.schema.starts_with(KEYED_EVENT_HASH_LINE)
     }
 
+    /// Call it once, for a new cluster, before `enable_keyed_event_hash`. See `Store::enable_trigger_event_ids`.
+    pub fn enable_trigger_event_ids(&mut self) {
+        self.schema.insert_str(0, TRIGGER_EVENT_IDS_LINE);
+    }
+
+    pub(crate) fn has_trigger_event_ids(&self) -> bool {
+        self.schema.strip_prefix(KEYED_EVENT_HASH_LINE).is_some_and(|text| text.starts_with(TRIGGER_EVENT_IDS_LINE))
+    }
+
     /// Returns the schema file from which the cluster was initialized.
     pub fn get_schema_text(&self) -> &str {
         let text = self.schema.strip_prefix(KEYED_EVENT_HASH_LINE).unwrap_or(&self.schema);
+        let text = if self.has_trigger_event_ids() { &text[TRIGGER_EVENT_IDS_LINE.len()..] } else { text };
         text.strip_suffix(SPANNING_DEFAULT_LINE).unwrap_or(text)
     }
 

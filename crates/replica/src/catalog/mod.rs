@@ -235,6 +235,9 @@ impl Catalog {
         if genesis.has_keyed_event_hash() {
             store.enable_keyed_event_hash();
         }
+        if genesis.has_trigger_event_ids() {
+            store.enable_trigger_event_ids();
+        }
         for change in Schema::plan_genesis(genesis.get_schema_text(), genesis.has_spanning_default())
             .map_err(describe_schema_error)?
         {

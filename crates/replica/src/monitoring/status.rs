@@ -171,6 +171,7 @@ pub(crate) fn build_status(
             && !replicator.is_lagging(),
         has_reached_memory_limit: replicator.has_reached_memory_limit(),
         refusing_keyspaces: list_refusing_keyspaces(state),
+        is_restore_unaccepted: state.get_store().get_suspension_release_key().is_some(),
         is_routable: replicator.is_routable(),
         impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
             reason: impairment.get_name().to_owned(),

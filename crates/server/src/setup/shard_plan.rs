@@ -59,6 +59,7 @@ pub(super) fn plan_shards<'a>(
             });
         }
         let mut genesis = Genesis { cluster_id, event_seed, members, shard, schema: schema.to_owned() };
+        genesis.enable_trigger_event_ids();
         genesis.enable_keyed_event_hash();
         genesis.record_spanning_default();
         validate_genesis(&genesis)?;

@@ -211,6 +211,22 @@ impl FinalityGate {
             && (phase == Some(SuspensionPhase::Replaying) || self.is_reopened_by_loss(keyspace, cell))
     }
 
+    /// Returns the lowest timestamp that no watermark of `keyspace` can have reached, while it accepts replayed updates.
+    pub fn find_replay_timestamp(
+        &self,
+        keyspace: &Keyspace,
+        release_timestamp: Option<Timestamp>,
+    ) -> Option<Timestamp> {
+        let restore = self.restore.as_ref();
+        let backup_watermark = restore.map(|restore| restore.get_backup_watermark(&keyspace.definition));
+        let phase = restore.map(|restore| restore.get_phase(release_timestamp, self.watermarks.global));
+        let limit = match phase {
+            Some(SuspensionPhase::Replaying) => backup_watermark,
+            _ => Some(self.find_loss_watermark(keyspace)?).max(backup_watermark),
+        };
+        limit?.checked_add(1)
+    }
+
     /// Whether `keyspace` is the source of a move, and accepts updates on a globally admitted stream because its copy will
     /// be repeated after the acceptance of a loss.
     pub fn is_move_source_reopened(&self, keyspace: &Keyspace) -> bool {
@@ -221,15 +237,20 @@ impl FinalityGate {
 
     fn is_reopened_by_loss(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
         let Some(watermarks) = &self.loss else { return false };
-        let watermark = match keyspace.home_region {
-            Some(region) => watermarks.regional.get(usize::from(region.0)).copied(),
-            None => Some(watermarks.global),
-        };
+        let watermark = self.find_loss_watermark(keyspace);
         let is_open = match keyspace.definition.seal_state {
             SealState::Open => true,
             SealState::Sealing => !watermarks.may_finish_seals,
             SealState::Sealed => false,
         };
         is_open && watermark.is_some_and(|limit| !cell.is_final(limit))
+    }
+
+    fn find_loss_watermark(&self, keyspace: &Keyspace) -> Option<Timestamp> {
+        let watermarks = self.loss.as_ref()?;
+        match keyspace.home_region {
+            Some(region) => watermarks.regional.get(usize::from(region.0)).copied(),
+            None => Some(watermarks.global),
+        }
     }
 }

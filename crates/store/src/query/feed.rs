@@ -31,7 +31,10 @@ impl Evaluation<'_> {
         // Counting the merge of partitions as output bounds the work of a request with many short pages.
         self.reply_bytes += PARTITION_COUNT.min(feed.get_pending_count() as usize) * size_of::<u64>();
         let (mut cursor, mut events) = (Cursor::parse(cursor, feed, shard)?, Vec::new());
-        let id_prefix = format!("{trigger}/{}:", store.schema.get_original_name(&keyspace.definition));
+        let id_prefix = match store.has_trigger_event_ids {
+            true => format!("{trigger}/"),
+            false => format!("{trigger}/{}:", store.schema.get_original_name(&keyspace.definition)),
+        };
         let limit = MAX_PAGE_EVENTS.min(count as usize);
         for name in cursor.read_page(limit, store.wall_clock) {
             let key = keyspace.format_key(name);

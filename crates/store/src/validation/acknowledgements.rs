@@ -46,7 +46,14 @@ impl Preparation<'_> {
                 // `schema seal` makes an unwritten key final, but fires no event for it.
                 let is_met =
                     keyspace.find_entry(target).is_some() && keyspace.meets_condition(trigger, name, &cell, decisions);
-                if !is_met || trigger.winner_count.is_some() && decisions.find_position(trigger, name).is_none() {
+                let lacks_position = trigger.winner_count.is_some() && decisions.find_position(trigger, name).is_none();
+                if is_met
+                    && lacks_position
+                    && !decisions.has_lost_race(trigger, name)
+                    && let Some(timestamp) = self.find_replayed_claim_timestamp(keyspace)
+                {
+                    self.put_replayed_claim(keyspace, trigger, name, timestamp)?;
+                } else if !is_met || lacks_position {
                     // Another replica may have delivered the event, so only one that cannot fire is rejected permanently.
                     let (code, problem) = if decisions.has_lost_race(trigger, name) {
                         (ErrorCode::Malformed, format!("is not among the first keys of trigger {trigger_name:?}"))

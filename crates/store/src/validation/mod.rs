@@ -10,6 +10,7 @@ mod context;
 mod home_region;
 mod moves;
 mod outcome;
+mod replayed_positions;
 mod request_order;
 mod rulings;
 mod seals;

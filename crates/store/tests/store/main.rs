@@ -14,6 +14,7 @@ mod model;
 mod queries;
 mod races;
 mod recovery;
+mod replayed_positions;
 mod request_order;
 mod routine_eviction;
 mod rulings;

@@ -1,0 +1,21 @@
+# Applying the current schema file after a restore changed event IDs
+
+**Found by** an independent tester (a model), at `75b4de3f`. It is fixed only for clusters that release 0.5.0 or later has initialized.
+
+**Symptom.** A keyspace was created and moved after the backup. The operator applied the file with its new name, and every prize came again under another ID.
+
+**Cause.** An event ID was a hash of the trigger, the keyspace's original name and the key. Nothing in the backup or the file has that name.
+
+**Fix.** In a new cluster, the ID omits the keyspace, since a trigger's name is never reused. The genesis records that, and a restore keeps it.
+
+**Rejected for existing clusters.**
+
+| Option | Why not |
+|---|---|
+| Change all IDs at the activation of wire version 7 | Every event in flight would be paid twice. |
+| Change only those of later triggers | A backup from before the activation does not show which IDs a later trigger had. An operator who follows the manual would then pay twice. |
+| Refuse a new keyspace with a trigger during the replay | The file of the mistake has the same form as that of the correct step. |
+
+Left to try: a setting in the schema file with the original name, which `schema move` demands.
+
+**Tests.** `backup/current_schema_after_restore_pays_twice`. `upgrade/current_schema_after_restore_pays_twice_in_old_cluster` is expected to fail.
