@@ -11,4 +11,5 @@
 
 **Cost.** A start with shards takes up to 250 ms longer.
 
-**Test.** `shards/ready_replica_refuses_other_shard`.
+**Tests.** `shards/ready_replica_refuses_other_shard` did not fail in over 400 starts of the unfixed program on a saturated machine, where the start's own polling is slower
+than the window. A replica's log did show readiness 65 ms after it listened. `shards/start_returns_before_late_shard_route` widens the window, and failed without the fix.
