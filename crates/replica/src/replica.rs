@@ -532,11 +532,19 @@ impl Replica {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
             }
             PeerMessage::Forward(request) => {
-                self.updates.submit_forwarded_request(state, outbox, source, request, UpdateTokens::default(), 0)
+                self.updates.submit_forwarded_request(state, outbox, source, request, Default::default(), None)
             }
             PeerMessage::ForwardWithTokens { request, tokens, token_timeout } => {
                 if let Some(tokens) = UpdateTokens::decode(&tokens) {
-                    self.updates.submit_forwarded_request(state, outbox, source, request, tokens, token_timeout)
+                    self.updates.submit_forwarded_request(state, outbox, source, request, (tokens, token_timeout), None)
+                }
+            }
+            PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts } => {
+                if let Some(tokens) =
+                    tokens.map_or(Some(UpdateTokens::default()), |tokens| UpdateTokens::decode(&tokens))
+                {
+                    let tokens = (tokens, token_timeout);
+                    self.updates.submit_forwarded_request(state, outbox, source, request, tokens, Some(timeouts))
                 }
             }
             PeerMessage::ForwardReply { issuer, id, failures, frontier } => {

@@ -7,7 +7,6 @@ use latchdb_command::{CommandError, ErrorCode};
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
 
 const NOT_CLAIMED: CommandError = CommandError::new_static(
@@ -80,8 +79,7 @@ impl AwaitedClaims {
 
     pub fn expire_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let now = state.get_time();
-        for (sub_request, mut keys) in
-            self.sub_requests.extract_if(.., |(sub_request, _)| now >= sub_request.received_at + REQUEST_TIMEOUT)
+        for (sub_request, mut keys) in self.sub_requests.extract_if(.., |(sub_request, _)| sub_request.is_expired(now))
         {
             keys.retain(|(_, key)| state.get_store().is_awaiting_claim(key));
             cover_claims(state, &sub_request);

@@ -56,7 +56,7 @@ impl AwaitedRulings {
 
     pub fn expire_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         self.answer_sub_requests(state, outbox, open, |state, sub_request| {
-            state.get_time() >= sub_request.received_at + sub_request.ruling_timeout
+            state.get_time() >= sub_request.deadlines.ruling
         });
     }
 

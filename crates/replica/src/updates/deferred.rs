@@ -30,7 +30,7 @@ pub(super) struct DeferredSubRequests {
     /// The sub-requests that wait for admission, for their sender's frontier, for the decision or the backfill of
     /// a race, or for a cold key.
     polled: Vec<PolledSubRequest>,
-    /// By scope, the updates to closed keys with their latest close timestamp, oldest sub-request first.
+    /// By scope, the updates to closed keys with their latest close timestamp, in the order of their deadlines.
     late: [VecDeque<(SubRequest, Timestamp)>; 2],
     /// By scope, a lower bound on the close timestamps in `late`.
     min_close_timestamps: [Timestamp; 2],
@@ -60,7 +60,7 @@ impl DeferredSubRequests {
             (&mut self.late[scope.get_index()], &mut self.min_close_timestamps[scope.get_index()]);
         *minimum = close_timestamp.min(*minimum);
         sub_requests.insert(
-            sub_requests.partition_point(|(other, _)| other.received_at <= sub_request.received_at),
+            sub_requests.partition_point(|(other, _)| other.deadlines.update <= sub_request.deadlines.update),
             (sub_request, close_timestamp),
         );
     }
@@ -94,12 +94,12 @@ impl DeferredSubRequests {
         timeout: Micros,
     ) -> impl Iterator<Item = SubRequest> {
         self.polled
-            .extract_if(.., move |polled| now >= polled.sub_request.received_at + timeout)
+            .extract_if(.., move |polled| polled.sub_request.is_wait_over(now, timeout))
             .map(|polled| polled.sub_request)
     }
 
-    pub fn pop_expired_late_sub_request(&mut self, now: Micros, timeout: Micros) -> Option<SubRequest> {
-        let is_expired = |(sub_request, _): &mut (SubRequest, Timestamp)| now >= sub_request.received_at + timeout;
+    pub fn pop_expired_late_sub_request(&mut self, now: Micros) -> Option<SubRequest> {
+        let is_expired = |(sub_request, _): &mut (SubRequest, Timestamp)| sub_request.is_expired(now);
         self.late.iter_mut().find_map(|late| late.pop_front_if(is_expired)).map(|(sub_request, _)| sub_request)
     }
 }

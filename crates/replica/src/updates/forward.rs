@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use latchdb_command::{CommandError, ErrorCode, Frontier, Operation, ReasonCode, RegionId, ReplicaId};
 use latchdb_replication::Micros;
 use latchdb_stream::Membership;
@@ -10,7 +11,6 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
 use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
 
@@ -25,6 +25,7 @@ pub(crate) const NOT_CONFIRMED: CommandError = CommandError::new_static(
 /// In a `ForwardReply`, it stands for the previous error. The text of a refusal is several times as large as its update.
 const REPEATED_ERROR: CommandError = CommandError::new_static(ErrorCode::Unknown, "");
 const REPEATED_ERROR_WIRE_VERSION: u16 = 6;
+const FORWARD_TIMEOUT_WIRE_VERSION: u16 = 7;
 
 pub(crate) fn abbreviate_repeated_errors(failures: &mut [(u32, CommandError)], wire_version: u16) {
     if wire_version >= REPEATED_ERROR_WIRE_VERSION {
@@ -159,7 +160,7 @@ impl Forwarder {
             after,
             updates,
         };
-        outbox.send_message(state, target, build_forward_message(state, &sub_request, request));
+        outbox.send_message(state, target, build_forward_message(state, &sub_request, target, request));
         let loss_count = count_losses(state);
         self.sent.insert(self.last_id, SentSubRequest { sub_request, target, incarnation, loss_count });
     }
@@ -226,24 +227,42 @@ impl Forwarder {
     }
 }
 
-/// Adds the tokens of `sub_request` to `request` if its receiver may know an open race.
-fn build_forward_message(state: &ReplicatedState, sub_request: &SubRequest, request: ForwardedRequest) -> PeerMessage {
+/// Returns the tokens of `sub_request` if its receiver may know an open race.
+fn encode_needed_tokens(state: &ReplicatedState, sub_request: &SubRequest) -> Option<Bytes> {
     let has_newer_catalog =
         || sub_request.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
     if sub_request.tokens.is_empty()
         || state.get_wire_version() < RACE_ORDER_WIRE_VERSION
         || !(state.get_store().has_undecided_races() || has_newer_catalog())
     {
-        return PeerMessage::Forward(request);
+        return None;
     }
+    Some(sub_request.tokens.encode().into())
+}
+
+/// Adds the timeouts and the tokens of `sub_request` to `request`.
+fn build_forward_message(
+    state: &ReplicatedState,
+    sub_request: &SubRequest,
+    target: ReplicaId,
+    request: ForwardedRequest,
+) -> PeerMessage {
+    let tokens = encode_needed_tokens(state, sub_request);
     let token_timeout = sub_request.token_deadline.saturating_sub(state.get_time());
-    PeerMessage::ForwardWithTokens { request, tokens: sub_request.tokens.encode().into(), token_timeout }
+    if state.get_wire_version() >= FORWARD_TIMEOUT_WIRE_VERSION {
+        let round_trip = state.get_replicator().find_round_trip(target);
+        let timeouts = sub_request.deadlines.compute_receiver_timeouts(state.get_time(), round_trip);
+        return PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts };
+    }
+    match tokens {
+        Some(tokens) => PeerMessage::ForwardWithTokens { request, tokens, token_timeout },
+        None => PeerMessage::Forward(request),
+    }
 }
 
 fn is_expired(sub_request: &SubRequest, now: Micros) -> bool {
     let has_ruling = || sub_request.updates.iter().any(|update| matches!(update.operation, Operation::Rule(_)));
-    now >= sub_request.received_at + sub_request.ruling_timeout
-        || (now >= sub_request.received_at + REQUEST_TIMEOUT && !has_ruling())
+    now >= sub_request.deadlines.ruling || (sub_request.is_expired(now) && !has_ruling())
 }
 
 #[cfg(test)]

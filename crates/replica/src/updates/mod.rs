@@ -5,6 +5,7 @@ mod awaited_claims;
 mod awaited_rulings;
 mod batch_limit;
 pub(crate) mod compact_response;
+pub(crate) mod deadlines;
 mod deferred;
 mod forward;
 pub(crate) mod open_requests;
@@ -31,6 +32,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::awaited_claims::AwaitedClaims;
+use self::deadlines::Timeouts;
 use self::deferred::DeferredSubRequests;
 use self::overdue::allow_short_wait;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
@@ -186,7 +188,7 @@ impl UpdatePipeline {
             self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
         sub_request.tokens = context.tokens;
         sub_request.is_backdated = counted_delay > 0;
-        sub_request.ruling_timeout -= context.delay.min(MAX_UNCOUNTED_DELAY);
+        sub_request.deadlines.ruling -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_sub_request(state, outbox, sub_request);
     }
 
@@ -196,8 +198,8 @@ impl UpdatePipeline {
         outbox: &mut Outbox,
         source: ReplicaId,
         request: ForwardedRequest,
-        tokens: UpdateTokens,
-        token_timeout: Micros,
+        (tokens, token_timeout): (UpdateTokens, Micros),
+        timeouts: Option<Timeouts>,
     ) {
         let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
         let Ok(updates) = PackedUpdates::parse(updates) else { return };
@@ -213,6 +215,8 @@ impl UpdatePipeline {
         let requester = Requester::Peer { source, issuer, id, hop_count, kind };
         let mut sub_request = self.open.open_request(requester, updates, state.get_time());
         sub_request.after = Some(Arc::new(after));
+        let timeouts = timeouts.unwrap_or_else(|| Timeouts::from_hop_count(hop_count));
+        sub_request.deadlines.apply_timeouts(state.get_time(), timeouts);
         (sub_request.tokens, sub_request.token_deadline) =
             (tokens, sub_request.received_at + token_timeout.min(TOKEN_TIMEOUT));
         self.admit_sub_request(state, outbox, sub_request);
@@ -326,7 +330,7 @@ impl UpdatePipeline {
 
     fn resume_unblocked_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         for sub_request in self.open.take_unblocked_sub_requests() {
-            if state.get_time() < sub_request.received_at + REQUEST_TIMEOUT {
+            if !sub_request.is_expired(state.get_time()) {
                 self.enqueue_sub_request(sub_request);
             } else {
                 let error =
@@ -519,7 +523,7 @@ impl UpdatePipeline {
         for (scope, offsets) in rulings.filter(|(_, offsets)| !offsets.is_empty()) {
             self.open.record_ruling(sub_request);
             let mut selected = self.open.select_updates(sub_request, &offsets);
-            allow_short_wait(state, &mut selected, scope, sub_request.ruling_timeout);
+            allow_short_wait(state, &mut selected, scope);
             self.rulings.add_sub_request(self.open.begin_finality_wait(selected));
         }
         if !unknown_offsets.is_empty() {
@@ -539,7 +543,7 @@ impl UpdatePipeline {
         for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
             if !offsets.is_empty() {
                 let mut selected = self.open.select_updates(sub_request, &offsets);
-                allow_short_wait(state, &mut selected, scope, REQUEST_TIMEOUT);
+                allow_short_wait(state, &mut selected, scope);
                 let late = self.open.begin_finality_wait(selected);
                 match late.kind {
                     RequestKind::Overdue => self.open.fail_sub_request(state, outbox, &late, &NOT_FINAL),
@@ -607,7 +611,7 @@ impl UpdatePipeline {
         for sub_request in self.deferred.take_expired_polled_sub_requests(now, timeout) {
             self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
-        while let Some(sub_request) = self.deferred.pop_expired_late_sub_request(now, REQUEST_TIMEOUT) {
+        while let Some(sub_request) = self.deferred.pop_expired_late_sub_request(now) {
             self.open.fail_sub_request(state, outbox, &sub_request, &NOT_FINAL);
         }
         for sub_request in self.repetitions.take_expired_sub_requests(now) {
@@ -618,7 +622,7 @@ impl UpdatePipeline {
             batch
                 .sub_requests
                 .extract_if(.., |sub_request| {
-                    now >= sub_request.received_at + REQUEST_TIMEOUT || (is_cut_off && !sub_request.is_privileged())
+                    sub_request.is_expired(now) || (is_cut_off && !sub_request.is_privileged())
                 })
                 .for_each(|sub_request| self.open.fail_sub_request(state, outbox, &sub_request, &NOT_ON_TWO_DISKS));
         }
@@ -634,7 +638,7 @@ impl UpdatePipeline {
     fn expire_undecided_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
         for (sub_request, error) in
-            self.undecided.extract_if(.., |(sub_request, _)| now >= sub_request.received_at + OWNER_TIMEOUT)
+            self.undecided.extract_if(.., |(sub_request, _)| sub_request.is_wait_over(now, OWNER_TIMEOUT))
         {
             self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
@@ -646,7 +650,7 @@ impl UpdatePipeline {
         let (timeouts, mut retained) = (self.shedder.get_queue_timeouts(now), Vec::new());
         while let Some(sub_request) = self.dequeue_sub_request(|first| now >= first.received_at + timeouts.bulk) {
             let is_new = sub_request.is_sheddable();
-            if now >= sub_request.received_at + if is_new { timeouts.urgent } else { REQUEST_TIMEOUT } {
+            if sub_request.is_wait_over(now, if is_new { timeouts.urgent } else { REQUEST_TIMEOUT }) {
                 self.open.fail_sub_request(state, outbox, &sub_request, &QUEUE_TIMED_OUT);
             } else if is_new {
                 retained.extend(self.open.shed_bulk_updates(state, outbox, sub_request, &QUEUE_TIMED_OUT));

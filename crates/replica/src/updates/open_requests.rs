@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::RULING_TIMEOUT;
 use crate::updates::TOKEN_TIMEOUT;
 use crate::updates::compact_response::{CompactResponse, ShedUpdates};
+use crate::updates::deadlines::Deadlines;
 use crate::updates::forward::abbreviate_repeated_errors;
 use crate::updates::sub_request_order::{NextStep, SubRequestOrder};
 use crate::wire::PeerMessage;
@@ -94,8 +94,7 @@ pub(crate) struct SubRequest {
     pub received_at: Micros,
     /// Whether `received_at` includes time that the request spent in its connection, or waiting for its tokens.
     pub is_backdated: bool,
-    /// `RULING_TIMEOUT`, less the time in its connection that `received_at` omits.
-    pub ruling_timeout: Micros,
+    pub deadlines: Deadlines,
     pub updates: PackedUpdates,
     /// They are indexed by offset.
     pub tokens: UpdateTokens,
@@ -119,6 +118,15 @@ pub(crate) struct SubRequest {
 impl SubRequest {
     pub fn is_privileged(&self) -> bool {
         self.kind == RequestKind::Operation
+    }
+
+    pub fn is_expired(&self, now: Micros) -> bool {
+        now >= self.deadlines.update
+    }
+
+    /// Whether it is expired, or `timeout` has passed since its arrival.
+    pub fn is_wait_over(&self, now: Micros, timeout: Micros) -> bool {
+        self.is_expired(now) || now >= self.received_at + timeout
     }
 
     /// Whether it proposes a catalog version to the spanning region.
@@ -260,7 +268,7 @@ impl OpenRequests {
             request: self.next_key,
             received_at,
             is_backdated: false,
-            ruling_timeout: RULING_TIMEOUT,
+            deadlines: Deadlines::new(received_at),
             updates,
             tokens: UpdateTokens::default(),
             token_deadline: received_at + TOKEN_TIMEOUT,

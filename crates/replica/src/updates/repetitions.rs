@@ -8,7 +8,6 @@ use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replication::Micros;
 
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
 use crate::updates::open_requests::SubRequest;
 
 pub(super) const COPIES_NOT_CONFIRMED: CommandError = CommandError::new_static(
@@ -43,7 +42,7 @@ impl RepeatedIncrements {
 
     pub fn take_expired_sub_requests(&mut self, now: Micros) -> Vec<SubRequest> {
         let (expired, remaining): (VecDeque<_>, _) =
-            self.sub_requests.drain(..).partition(|(sub_request, _)| now >= sub_request.received_at + REQUEST_TIMEOUT);
+            self.sub_requests.drain(..).partition(|(sub_request, _)| sub_request.is_expired(now));
         self.sub_requests = remaining;
         expired.into_iter().map(|(sub_request, _)| sub_request).collect()
     }

@@ -35,7 +35,8 @@ impl UnknownNames {
         self.rejections.retain_mut(|Rejection { sub_request, errors, catalog_version, rejected_at }| {
             let is_outdated = *catalog_version != state.get_catalog().get_version();
             let is_confirmed = !is_outdated && state.get_replicator().is_schema_confirmed_since(*rejected_at);
-            if !is_outdated && !is_confirmed && state.get_time() < *rejected_at + CONFIRMATION_TIMEOUT {
+            let deadline = sub_request.deadlines.update.min(*rejected_at + CONFIRMATION_TIMEOUT);
+            if !is_outdated && !is_confirmed && state.get_time() < deadline {
                 return true;
             }
             for (offset, error) in (0..sub_request.updates.get_count()).zip(errors.drain(..)) {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::EncodedChange;
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
 use crate::recovery::sample_check::SampleQuery;
+use crate::updates::deadlines::Timeouts;
 use crate::updates::open_requests::RequestKind;
 use crate::wire::encoding::encode_with_prefix;
 
@@ -201,6 +202,13 @@ pub(crate) enum PeerMessage {
     ReportSampleVerdicts {
         round_id: u64,
         verdicts: Vec<Option<bool>>,
+    },
+    /// Replaces `Forward` and `ForwardWithTokens` from wire version 7 on.
+    ForwardWithTimeouts {
+        request: ForwardedRequest,
+        tokens: Option<Bytes>,
+        token_timeout: Micros,
+        timeouts: Timeouts,
     },
 }
 

@@ -70,6 +70,11 @@ impl Refusal {
 }
 
 impl Replicator {
+    /// Returns the round trip to `replica` without queues, or `None` before its first reply.
+    pub fn find_round_trip(&self, replica: ReplicaId) -> Option<Micros> {
+        self.view.detector.get_base_round_trip(replica)
+    }
+
     /// Reports a limit that this replica has reached outside replication.
     pub fn set_reached_limit(&mut self, limit: Option<Impairment>) {
         self.reached_limit = limit;
