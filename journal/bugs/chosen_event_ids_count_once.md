@@ -15,13 +15,9 @@ updates to an initial keyspace before it has any catalog change.
 
 **What has no fix.**
 
-- An existing keyspace keeps XXH3. Its IDs are not stored, so its hashes cannot be converted. Using the new hash for IDs that a replica has not seen would count an event twice
-  whenever its first delivery is in another partition, or in a backup.
+- The hashes of an existing keyspace cannot be converted, since its IDs are not stored. [Its new events get the keyed hash](chosen_event_ids_collide_in_old_keyspace.md).
 - Any hash of a fixed size has accidental collisions. Among `n` events of one tally their probability is about n² / 2⁶⁵: 8 in a billion for 30 million tallies of 100
   wins together. A collision lowers a total by one event, so it causes no false yes. Storing whole IDs would remove it for new keyspaces, at several times the
   memory of a tally and with another encoding in every format. That was not attempted.
 
 **Tests.** `security/chosen_event_ids_count_once`, `event_hashes.rs` in the store's tests, and the redelivery in `upgrade/released_data_opens_whole`.
-
-`upgrade/chosen_event_ids_collide_in_old_keyspace` shows the part that is open, and is expected to fail.
-`upgrade/old_tallies_are_imported_with_keyed_hash` follows the documented conversion.

@@ -98,6 +98,8 @@ pub enum SchemaChange {
         keyspace: String,
         hash_tag: String,
     },
+    /// Since wire version 7. It changes no definition. The caller has applied every event that has an unkeyed hash.
+    FinishRekeying,
 }
 
 /// Reports the change after it has taken effect.
@@ -148,6 +150,9 @@ impl fmt::Display for SchemaChange {
             }
             Self::LimitTrigger { trigger, winner_count } => {
                 write!(formatter, "limited trigger {trigger} to the first {winner_count} keys")
+            }
+            Self::FinishRekeying => {
+                write!(formatter, "switched the tallies from before release 0.3.0 to the keyed hash")
             }
             Self::FinishSeal { keyspace } => write!(formatter, "sealed keyspace {keyspace}"),
             Self::BeginRetirement { keyspace } | Self::BeginSeal { keyspace } => {

@@ -200,6 +200,7 @@ impl Schema {
             SchemaChange::RequireSeal { keyspace } => self.get_modifiable_keyspace(keyspace)?.add_seal_slot(),
             SchemaChange::SetHashTag { keyspace, hash_tag } => self.set_hash_tag(keyspace, hash_tag),
             SchemaChange::LimitAmount { keyspace, max_amount } => self.limit_amount(keyspace, *max_amount),
+            SchemaChange::FinishRekeying => Ok(()),
             SchemaChange::BeginSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealing),
             SchemaChange::FinishSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealed),
             SchemaChange::LimitTrigger { trigger, winner_count } => {

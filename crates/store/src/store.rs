@@ -6,6 +6,7 @@ use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
 use crate::apply::Scratch;
 use crate::cold::ColdTier;
+use crate::deduplication::event_hash::RekeyingPhase;
 use crate::deduplication::writers::Writers;
 use crate::feed::InactiveGroup;
 use crate::finality::gate::FinalityGate;
@@ -50,6 +51,7 @@ pub struct Store {
     pub(crate) event_seed: u64,
     /// The schema index of the first keyspace that was added after `enable_keyed_event_hash`.
     pub(crate) first_keyed_index: Option<u32>,
+    pub(crate) rekeying_phase: RekeyingPhase,
     /// See `enable_trigger_event_ids`.
     pub(crate) has_trigger_event_ids: bool,
     pub(crate) applied_update_count: u64,
@@ -89,6 +91,7 @@ impl Store {
             scratch: None,
             event_seed,
             first_keyed_index: None,
+            rekeying_phase: RekeyingPhase::NotBegun,
             has_trigger_event_ids: false,
             applied_update_count: 0,
             retired_record_count: 0,
@@ -183,6 +186,7 @@ impl Store {
             }
             // The trigger has no group yet, so no keyspace has a copy of it.
             SchemaChange::LimitTrigger { .. } => {}
+            SchemaChange::FinishRekeying => self.rekeying_phase = RekeyingPhase::Finished,
             SchemaChange::FinishSeal { keyspace } => {
                 self.refresh_definitions();
                 self.announce_seal(keyspace);

@@ -1,11 +1,10 @@
-"""Two event IDs with one XXH3 hash count once in a keyspace that release 0.2.0 (`LATCHDB_0_2_0`) has created.
+"""Two event IDs with one XXH3 hash count as two in a keyspace that release 0.2.0 (`LATCHDB_0_2_0`) has created.
 
 Steps: start a cluster with 0.2.0, upgrade it, and activate the newest wire version. Send two event IDs whose XXH3 hashes
 are equal under its `event_seed`.
 Control: the hashes differ.
 Promises: G6, Q3.
 Expected: the tally has the total 2.
-Cause: the keyspace has stored only XXH3 hashes, so another hash would count each redelivered event twice.
 
 Tags: wrong
 """

@@ -1,4 +1,4 @@
-"""The documented conversion of a keyspace from release 0.2.0 (`LATCHDB_0_2_0`) ends its collisions, and pays no prize twice.
+"""An import of the totals of a keyspace from release 0.2.0 (`LATCHDB_0_2_0`) ends its collisions, and pays no prize twice.
 
 Steps: under 0.2.0, ada wins the prize, and bob has one win of three. Upgrade. Seal and export the keyspace, and import its
 totals into a new one. There, send bob the two event IDs of `chosen_event_ids_collide_in_old_keyspace`.

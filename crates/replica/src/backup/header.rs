@@ -217,8 +217,11 @@ impl BackupHeader {
         let hold = CatalogChange::HoldFinality { watermarks: self.list_suspension_limits()? };
         let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest);
         let additions = [hold, activation, CatalogChange::SetHoldEnd(Timestamp::MAX)];
+        // No event of the old cluster can follow the snapshot, so the rekeying needs no barrier.
+        let rekeying = self.create_store()?.begin_rekeying().then(|| defer_changes(vec![SchemaChange::FinishRekeying]));
+        let changes = self.catalog.iter().map(translate_change).chain(additions).chain(rekeying);
         Ok(encode_value(&CheckpointHeader {
-            catalog: self.catalog.iter().map(translate_change).chain(additions).map(Into::into).collect(),
+            catalog: changes.map(Into::into).collect(),
             removed: Vec::new(),
             position: SnapshotPosition { streams, visible },
         }))

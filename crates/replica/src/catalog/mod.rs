@@ -33,6 +33,8 @@ use crate::wire::version::WireVersions;
 const PAGE_BYTES: usize = 4 << 20;
 /// A keyspace that is added after the activation of this version hashes event IDs with SipHash.
 const KEYED_EVENT_HASH_WIRE_VERSION: u16 = 5;
+/// Its activation switches the earlier keyspaces to that hash too.
+const REKEYING_WIRE_VERSION: u16 = 7;
 /// From this wire version on, the catalog names the voters of each region.
 pub(crate) const VOTERS_WIRE_VERSION: u16 = 5;
 /// From this wire version on, the voters of a region can have a tie loser.
@@ -44,7 +46,7 @@ const DRAINED_CLOSE_WIRE_VERSION: u16 = 5;
 pub(crate) enum CatalogChange {
     Void,
     Schema(Vec<SchemaChange>),
-    /// `ActivateGroup` or `FinishSeal` changes. A replica defers them until it has applied `frontier`, which covers the
+    /// `ActivateGroup`, `FinishSeal` or `FinishRekeying` changes. A replica defers them until it has applied `frontier`, which covers the
     /// acknowledgements of the events that the groups must not see, or every update to the keyspaces.
     Activate {
         changes: Vec<SchemaChange>,
@@ -177,6 +179,8 @@ pub(crate) struct Catalog {
     has_spanning_home: bool,
     /// The keyspaces with a race that a member may lack, and whose finishers it would then accept in no order.
     unconfirmed_race_keyspaces: BTreeSet<String>,
+    /// Whether the store has begun its rekeying, and the catalog lacks `FinishRekeying`.
+    is_rekeying_undecided: bool,
     /// 0 until the first `ActivateWireVersion`.
     activated_wire_version: u16,
 }
@@ -380,6 +384,10 @@ impl Catalog {
         &self.deferred_activations
     }
 
+    pub fn is_rekeying_undecided(&self) -> bool {
+        self.is_rekeying_undecided
+    }
+
     pub fn has_deferred_activations(&self) -> bool {
         !self.deferred_activations.is_empty()
     }
@@ -502,6 +510,7 @@ impl Catalog {
                         store.stop_marking(trigger, group);
                     }
                 }
+                self.is_rekeying_undecided &= !changes.contains(&SchemaChange::FinishRekeying);
                 self.deferred_activations.push((frontier.clone(), changes.clone()))
             }
             CatalogChange::AddReplicas(added) if self.validate_members(added).is_ok() => {
@@ -545,6 +554,13 @@ impl Catalog {
             CatalogChange::SetCatalogHome => self.has_spanning_home = true,
             CatalogChange::SetHoldEnd(timestamp) => store.set_suspension_end(*timestamp),
             CatalogChange::ActivateWireVersion(version) => {
+                // A catalog that starts with that version belongs to a new cluster.
+                if self.activated_wire_version < REKEYING_WIRE_VERSION
+                    && *version >= REKEYING_WIRE_VERSION
+                    && !self.changes.is_empty()
+                {
+                    self.is_rekeying_undecided = store.begin_rekeying();
+                }
                 self.activated_wire_version = self.activated_wire_version.max(*version);
                 if *version >= KEYED_EVENT_HASH_WIRE_VERSION {
                     store.enable_keyed_event_hash();

@@ -77,8 +77,8 @@ impl Evaluation<'_> {
         let (cell, is_met);
         if let (lattice::Threshold::Contains(event_id), LatticeType::Tally { cap: None }) = (threshold, path_type) {
             cell = keyspace.read_key(&target);
-            let event_hash = self.store.hash_event_id(keyspace, event_id);
-            is_met = has_event(cell.value.get_path(keyspace.get_type(), path.iter()), event_hash)?;
+            let tally = cell.value.get_path(keyspace.get_type(), path.iter());
+            is_met = has_event(tally, self.store.select_event_hash(keyspace, tally, event_id))?;
         } else {
             path_type.check_threshold(&threshold).map_err(convert_type_error)?;
             cell = keyspace.read_summary(&target);

@@ -16,7 +16,11 @@ impl<'a> Preparation<'a> {
         target: &Target<'a>,
     ) -> Result<(), ValidationOutcome> {
         let requirement = match update.operation {
-            Operation::Tally { .. } if !self.store.is_marking_keys(keyspace) => Requirement::OpenTally,
+            Operation::Tally { .. }
+                if !self.store.is_marking_keys(keyspace) && !self.store.has_two_event_hashes(keyspace) =>
+            {
+                Requirement::OpenTally
+            }
             Operation::FeedAck { trigger, group }
                 if !self.context.is_baseline && self.has_event(trigger, group, target) =>
             {

@@ -55,7 +55,7 @@ impl<'a> Preparation<'a> {
             return self.prepare_copy(update, keyspace, target);
         }
         self.check_baseline_memory(keyspace)?;
-        let lattice_update = match self.convert_operation(update, keyspace)? {
+        let mut lattice_update = match self.convert_operation(update, keyspace)? {
             ConvertedOperation::Lattice(lattice_update) => lattice_update,
             ConvertedOperation::Seal => return self.prepare_seal(update, keyspace, target),
             ConvertedOperation::RedundantSeal => return Ok(()),
@@ -69,6 +69,16 @@ impl<'a> Preparation<'a> {
         };
         check_update_type(update, &lattice_update, keyspace)?;
         self.route_update(update, keyspace, target)?;
+        let mut is_rekeying = false;
+        if self.store.has_two_event_hashes(keyspace)
+            && let (Operation::Tally { event_id, .. }, lattice::Update::Tally { event_hash, .. }) =
+                (update.operation, &mut lattice_update)
+        {
+            let cell = keyspace.read_key(target);
+            let tally = cell.value.get_path(keyspace.get_type(), update.path.iter());
+            *event_hash = self.store.select_event_hash(keyspace, tally, event_id);
+            is_rekeying = self.store.is_rekeying();
+        }
         let Containment { is_contained, logged_dot } =
             self.find_containment(update, &lattice_update, keyspace, target)?;
         if is_contained && self.context.is_state_durable {
@@ -76,6 +86,9 @@ impl<'a> Preparation<'a> {
                 self.acknowledge_baseline(update, &lattice_update, keyspace, target, true);
             }
             return Ok(());
+        }
+        if is_rekeying {
+            return Err(ValidationOutcome::Deferred);
         }
         if is_contained {
             self.admit_repetition(keyspace)?;

@@ -38,6 +38,28 @@ fn ids_with_one_xxh3_hash_are_two_events_in_a_new_keyspace() {
 }
 
 #[test]
+fn rekeyed_keyspace_separates_new_events_and_recognizes_earlier_ones() {
+    let mut replica = create_upgraded_replica();
+    assert!(replica.begin_rekeying());
+    replica.apply_schema_change(&SchemaChange::FinishRekeying).unwrap();
+    for event_id in [build_colliding_ids(), build_colliding_ids()].concat() {
+        replica.commit_update("old:ada", Operation::Tally { event_id, amount: 1 }, 2);
+    }
+    assert_eq!(replica.validate_update(create_update("old:ada", create_tally("match-1"))), Outcome::Contained);
+    replica.commit_update("old:ada", Operation::Tally { event_id: b"match-1", amount: 2 }, 3);
+    replica.assert_total("old:ada", 4);
+}
+
+#[test]
+fn rekeying_defers_only_the_new_events_of_earlier_keyspaces() {
+    let mut replica = create_upgraded_replica();
+    assert!(replica.begin_rekeying());
+    let outcomes = [("old:ada", "match-1"), ("old:ada", "match-2"), ("new:ada", "match-2")]
+        .map(|(key, event_id)| replica.validate_update(create_update(key, create_tally(event_id))));
+    assert_eq!(outcomes, [Outcome::Contained, Outcome::Deferred, Outcome::Added]);
+}
+
+#[test]
 fn earlier_keyspace_recognizes_its_events_also_after_a_move() {
     let mut replica = create_upgraded_replica();
     assert_eq!(replica.validate_update(create_update("old:ada", create_tally("match-1"))), Outcome::Contained);

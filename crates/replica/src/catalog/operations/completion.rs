@@ -57,6 +57,9 @@ impl Completion<'_> {
         if !is_completing_member(self.state) {
             return None;
         }
+        if self.state.get_catalog().is_rekeying_undecided() {
+            return self.plan_rekeying();
+        }
         let group_indexes = self.state.get_store().list_activatable_groups();
         if group_indexes.is_empty() && !self.state.get_store().list_marking_groups().is_empty() {
             return None;
@@ -69,6 +72,14 @@ impl Completion<'_> {
         } else {
             self.plan_activation(group_indexes)
         }
+    }
+
+    fn plan_rekeying(&mut self) -> Option<CatalogChange> {
+        let awaited_names = self.task.poll_barrier(self.state, self.outbox, None);
+        (awaited_names.is_none() && !self.state.is_installing()).then(|| {
+            let frontier = self.state.get_visible_frontier();
+            CatalogChange::Activate { changes: vec![SchemaChange::FinishRekeying], frontier }
+        })
     }
 
     fn plan_race_confirmation(&mut self) -> Option<CatalogChange> {

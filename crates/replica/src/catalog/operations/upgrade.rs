@@ -101,6 +101,13 @@ impl VersionActivation {
                 "cannot activate wire version {version}: version {active_version} is active, which cannot be undone"
             )));
         }
+        if version == active_version && state.get_store().is_rekeying() {
+            let message = format!(
+                "wire version {version} is active, and the tallies from before release 0.3.0 accept no event until every \
+                 member has it; repeat the request"
+            );
+            return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
+        }
         if version == active_version && !lacks_voters(state) {
             task.report.extend(task.report.is_empty().then(|| format!("wire version {version} is active")));
             return Ok(Step::Done);
