@@ -7,4 +7,4 @@
   succeeds locally instead, so nothing ordered it after the forwarded update.
 - **Wrong guess:** that the connection records no barrier for a keyspace that is not `sealable`. The keyspace was `sealable`, and both commands were in one request.
 - **Fix:** in a sealed keyspace, a forwarded update blocks the next `SEAL` of its key until it has its outcome.
-- **Tests:** `ordering/seal_passes_unknown_update_in_sealed_keyspace`, and `seal_in_a_sealed_keyspace_waits_for_a_forwarded_update_of_its_key`.
+- **Tests:** `ordering/seal_passes_unknown_increment_in_sealed_keyspace`, `ordering/seal_passes_unknown_update_in_sealed_keyspace`, and `seal_in_a_sealed_keyspace_waits_for_a_forwarded_update_of_its_key`.

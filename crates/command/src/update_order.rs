@@ -82,15 +82,22 @@ pub struct RetryBarriers<'a> {
 }
 
 impl<'a> RetryBarriers<'a> {
-    /// `failures` has indexes into `updates`, in any order.
-    pub fn from_failures(updates: &'a PackedUpdates, failures: &[(u32, CommandError)]) -> RetryBarriers<'a> {
+    /// `failures` has indexes into `updates`, in any order. In a baseline, a `FEEDACK` precedes the updates that would
+    /// fire its event.
+    pub fn from_failures(
+        updates: &'a PackedUpdates,
+        failures: &[(u32, CommandError)],
+        is_baseline: bool,
+    ) -> RetryBarriers<'a> {
         let failures = failures.iter().filter(|failure| is_retryable(&failure.1));
         let errors = BTreeMap::from_iter(failures.map(|(index, error)| (*index, error)));
         let mut first_indexes = BTreeMap::new();
         for (update, index) in updates.iter().zip(0..errors.keys().last().map_or(0, |last| last + 1)) {
-            if let Some(barrier) =
-                errors.get(&index).and_then(|error| RetryBarrier::from_failure(&update.operation, error))
-            {
+            let find_barrier = |error| match update.operation {
+                Operation::FeedAck { .. } if is_baseline => Some(RetryBarrier::AllUpdates),
+                _ => RetryBarrier::from_failure(&update.operation, error),
+            };
+            if let Some(barrier) = errors.get(&index).copied().and_then(find_barrier) {
                 first_indexes.entry((update.key, barrier)).or_insert(index);
             }
         }

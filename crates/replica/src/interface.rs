@@ -18,10 +18,13 @@ pub struct UpdateContext {
     /// closed key get `NOT_FINAL` at once if its seals are stalled, so
     /// that the timeouts of a pipeline do not add up.
     pub is_overdue: bool,
-    /// How long they were held behind earlier updates of their connection, which shortens their timeout.
+    /// How long they were held behind earlier commands of their connection, which shortens their timeout.
     pub delay: Micros,
     /// An update that finishes a key ranks it after the finishers that its token covers.
     pub tokens: UpdateTokens,
+    /// Earlier updates of their connection that have had a retryable error. Each blocks the `SEAL` of its key, unless
+    /// `Store::is_update_settled` holds.
+    pub failed_updates: Vec<PackedUpdates>,
 }
 
 pub enum Input {

@@ -16,7 +16,7 @@ use latchdb_command::{
     Answer, CommandError, ErrorCode, PackedQueries, ReasonCode, Response, ResponseBody, SessionToken, StreamId,
 };
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_store::{FeedWait, QueryBudget, WatchId};
+use latchdb_store::{FeedWait, QueryBudget, WatchId, find_unknown_name_error};
 
 use self::lagging::{LaggingQueries, LaggingQuery, has_outdated_result};
 use self::pass::Pass;
@@ -71,6 +71,13 @@ struct OpenQuery {
     watches: Vec<WatchId>,
     /// With each of `watches`, the key of an entry in `watchers`.
     wait_number: u64,
+}
+
+impl OpenQuery {
+    /// Returns when it stops waiting for its token, or for a name that the schema lacks.
+    fn get_lag_deadline(&self) -> Micros {
+        self.lag_until.saturating_sub(self.token_age).max(self.wait_until)
+    }
 }
 
 /// The requests to evaluate. Separate queues keep a hot key, or large pages, from starving new requests.
@@ -264,9 +271,7 @@ impl QueryPipeline {
                 open.unjoined_tokens.extend(state.list_unjoined_tokens(request.token.take()));
                 open.queued_at = state.get_time();
                 self.queues.push_request(id, open);
-            } else if let Some(reason) =
-                request.find_refusal(state, open.lag_until.saturating_sub(open.token_age).max(open.wait_until))
-            {
+            } else if let Some(reason) = request.find_refusal(state, open.get_lag_deadline()) {
                 self.open.remove(&id);
                 outbox.send_response(state, id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
             } else {
@@ -381,9 +386,12 @@ impl QueryPipeline {
         // The store answers `LAGGING` for a value that it is still loading, sorting or indexing. That can begin just
         // before the end of a wait.
         let load_until = request.lag_until.max(request.wait_until + SHORT_WAIT);
-        let lagging_index = (results.iter())
-            .position(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging))
-            .filter(|_| state.get_time() < load_until);
+        let may_wait = |error: &CommandError| {
+            let deadline =
+                if find_unknown_name_error(error).is_some() { request.get_lag_deadline() } else { load_until };
+            error.code == ErrorCode::Lagging && state.get_time() < deadline
+        };
+        let lagging_index = results.iter().position(|result| result.as_ref().is_err_and(may_wait));
         let lagging_index = lagging_index.into_iter().chain(withheld_index).min();
         let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
         let has_empty_page = results.iter().any(is_empty_page);

@@ -171,7 +171,7 @@ impl UpdatePipeline {
         updates: PackedUpdates,
     ) {
         let sub_request = self.open.open_request(requester, updates, state.get_time());
-        self.admit_sub_request(state, outbox, sub_request);
+        self.admit_sub_request(state, outbox, sub_request, &[]);
     }
 
     pub fn submit_request_with_context(
@@ -189,7 +189,7 @@ impl UpdatePipeline {
         sub_request.tokens = context.tokens;
         sub_request.is_backdated = counted_delay > 0;
         sub_request.deadlines.ruling -= context.delay.min(MAX_UNCOUNTED_DELAY);
-        self.admit_sub_request(state, outbox, sub_request);
+        self.admit_sub_request(state, outbox, sub_request, &context.failed_updates);
     }
 
     pub fn submit_forwarded_request(
@@ -219,19 +219,27 @@ impl UpdatePipeline {
         sub_request.deadlines.apply_timeouts(state.get_time(), timeouts);
         (sub_request.tokens, sub_request.token_deadline) =
             (tokens, sub_request.received_at + token_timeout.min(TOKEN_TIMEOUT));
-        self.admit_sub_request(state, outbox, sub_request);
+        self.admit_sub_request(state, outbox, sub_request, &[]);
     }
 
-    fn admit_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
+    /// See `UpdateContext::failed_updates`.
+    fn admit_sub_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        sub_request: SubRequest,
+        failed_updates: &[PackedUpdates],
+    ) {
         let queue_bytes = self.queue_bytes + self.forwarder.get_sent_bytes();
-        match self.shedder.check_request(state, queue_bytes, sub_request.updates.as_bytes().len()) {
-            None => self.enqueue_after_tokens(state, sub_request),
-            Some(Shedding::All(error)) => self.open.fail_sub_request(state, outbox, &sub_request, &error),
-            Some(Shedding::Bulk(error)) => {
-                if let Some(urgent) = self.open.shed_bulk_updates(state, outbox, sub_request, &error) {
-                    self.enqueue_after_tokens(state, urgent);
-                }
-            }
+        let admitted = match self.shedder.check_request(state, queue_bytes, sub_request.updates.as_bytes().len()) {
+            None => Some(sub_request),
+            Some(Shedding::All(error)) => return self.open.fail_sub_request(state, outbox, &sub_request, &error),
+            Some(Shedding::Bulk(error)) => self.open.shed_bulk_updates(state, outbox, sub_request, &error),
+        };
+        if let Some(admitted) = admitted
+            && let Some(unblocked) = self.open.refuse_blocked_seals(state, outbox, admitted, failed_updates)
+        {
+            self.enqueue_after_tokens(state, unblocked);
         }
     }
 

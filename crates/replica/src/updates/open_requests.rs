@@ -389,22 +389,53 @@ impl OpenRequests {
     /// Refuses the updates that would overtake the retry of an earlier update of their key.
     fn unblock_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
         let request = self.get_request(&sub_request);
-        let barriers = RetryBarriers::from_failures(&request.updates, &request.failures);
+        let is_baseline = sub_request.kind == RequestKind::Baseline;
+        let barriers = RetryBarriers::from_failures(&request.updates, &request.failures, is_baseline);
         if barriers.is_empty() {
             return self.unblocked_sub_requests.push(sub_request);
         }
         let blocked_offsets = RetryBarrier::list_blocked_offsets(sub_request.updates.iter(), |offset, update| {
             barriers.find_barrier(update.key, sub_request.get_index(offset))
         });
+        let remaining = self.refuse_blocked_updates(state, outbox, sub_request, blocked_offsets);
+        self.unblocked_sub_requests.extend(remaining);
+    }
+
+    /// Refuses each `SEAL` that would omit one of `failed_updates`, and the later updates of its key. Returns the others.
+    pub fn refuse_blocked_seals(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        sub_request: SubRequest,
+        failed_updates: &[PackedUpdates],
+    ) -> Option<SubRequest> {
+        let failed_updates = failed_updates.iter().flat_map(PackedUpdates::iter);
+        let unsettled_updates = failed_updates.filter(|update| !state.get_store().is_update_settled(update));
+        let keys = BTreeSet::from_iter(unsettled_updates.map(|update| update.key));
+        if keys.is_empty() {
+            return Some(sub_request);
+        }
+        let blocked_offsets = RetryBarrier::list_blocked_offsets(sub_request.updates.iter(), |_, update| {
+            keys.contains(update.key).then_some(RetryBarrier::Seals)
+        });
+        self.refuse_blocked_updates(state, outbox, sub_request, blocked_offsets)
+    }
+
+    /// Fails the updates at the sorted `blocked_offsets` with `EARLIER_UPDATE_FAILED`, and returns the others.
+    fn refuse_blocked_updates(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        sub_request: SubRequest,
+        blocked_offsets: Vec<u32>,
+    ) -> Option<SubRequest> {
         let offsets =
             Vec::from_iter(sub_request.list_offsets().filter(|offset| blocked_offsets.binary_search(offset).is_err()));
         let failures = blocked_offsets.into_iter().map(|offset| (offset, EARLIER_UPDATE_FAILED));
         outbox.count_refusals(&EARLIER_UPDATE_FAILED, failures.len() as _);
-        if !offsets.is_empty() {
-            let remaining = self.select_updates(&sub_request, &offsets);
-            self.unblocked_sub_requests.push(remaining);
-        }
+        let remaining = (!offsets.is_empty()).then(|| self.select_updates(&sub_request, &offsets));
         self.resolve_sub_request(state, outbox, &sub_request, failures);
+        remaining
     }
 
     pub fn has_unblocked_sub_requests(&self) -> bool {

@@ -7,6 +7,8 @@ use std::time::Instant;
 pub(super) struct ArrivalTimes {
     /// The offset of the next command in the connection's input.
     executed_bytes: u64,
+    /// The size of all input that has been read.
+    read_bytes: u64,
     /// The end offset and the time of each read that can complete a command.
     reads: VecDeque<(u64, Instant)>,
 }
@@ -16,6 +18,7 @@ impl ArrivalTimes {
     pub fn record_input(&mut self, unexecuted_bytes: usize, get_time: impl FnOnce() -> Instant) {
         while self.reads.pop_front_if(|(end, _)| *end <= self.executed_bytes).is_some() {}
         let end = self.executed_bytes + unexecuted_bytes as u64;
+        self.read_bytes = end.max(self.read_bytes);
         if end > self.reads.back().map_or(self.executed_bytes, |(end, _)| *end) {
             self.reads.push_back((end, get_time()));
         }
@@ -24,6 +27,14 @@ impl ArrivalTimes {
     #[inline]
     pub fn record_command(&mut self, byte_count: usize) {
         self.executed_bytes += byte_count as u64;
+    }
+
+    pub fn get_executed_bytes(&self) -> u64 {
+        self.executed_bytes
+    }
+
+    pub fn get_read_bytes(&self) -> u64 {
+        self.read_bytes
     }
 
     /// Call it when the unexecuted input has no complete command.

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, Response, ResponseBody, SessionToken, ShardedToken};
+use latchdb_command::{
+    Answer, CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Response, ResponseBody, SessionToken, ShardedToken,
+};
 use latchdb_protocol::ReplyWriter;
 
 use super::context::{Context, Submission};
@@ -70,6 +72,11 @@ impl Group {
             }
             _ => false,
         }
+    }
+
+    /// Whether every item was answered with `EARLIER_UPDATE_FAILED`.
+    pub fn is_refused_by_barriers(&self) -> bool {
+        self.is_refused() && self.list_update_errors().iter().all(|error| *error.1 == EARLIER_UPDATE_FAILED)
     }
 
     /// Returns the index and the error of each update that has failed.

@@ -197,6 +197,7 @@ impl<'a> Handler<'a> {
         self.pipeline.submit_groups(&self.context, self.context.output.len() < max_output_bytes);
         // A group that was refused at submission is answered already.
         self.pipeline.write_replies(&mut self.context.output, self.context.version);
+        self.pipeline.record_written_groups(&self.context);
     }
 
     /// Executes the command at the start of `input`, and returns its size in bytes.

@@ -8,6 +8,7 @@ mod batches;
 mod cluster;
 mod connection;
 mod context;
+mod failed_updates;
 mod group;
 mod handler;
 mod info;

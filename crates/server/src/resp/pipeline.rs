@@ -25,9 +25,10 @@ use latchdb_protocol::{ReplyWriter, RespVersion};
 use latchdb_replica::{Input, RequestId, UpdateContext};
 
 use super::context::Context;
+use super::failed_updates::{Barriers, FailedUpdates};
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::{FailedUpdates, UpdatesInFlight};
+use super::update_order::UpdatesInFlight;
 use crate::engine::{Delivery, Event, RequestKind};
 use crate::metrics::Listener;
 
@@ -56,14 +57,8 @@ struct UpdateGroup {
     is_order_sensitive: bool,
     /// When its first update was read.
     received_at: Instant,
-    /// Since when it conflicts with a group in flight.
-    held_since: Option<Instant>,
-}
-
-impl UpdateGroup {
-    fn is_held(&self) -> bool {
-        self.held_since.is_some()
-    }
+    /// Whether it conflicts with a group in flight.
+    is_held: bool,
 }
 
 enum PendingReply {
@@ -144,13 +139,13 @@ impl Pipeline {
     /// Whether `push_update` has to wait for a response.
     #[inline]
     pub fn is_update_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held() && self.updates.is_full())
+        self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full())
             || self.is_read_pending(context, update.key)
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
     pub fn are_combined_updates_blocked(&mut self, context: &Context<'_>, updates: &[Update<'_>]) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held() && self.can_pack_updates(updates) == Ok(false))
+        self.open_updates.is_some_and(|open| open.is_held && self.can_pack_updates(updates) == Ok(false))
             || updates.iter().any(|update| self.is_read_pending(context, update.key))
     }
 
@@ -222,10 +217,11 @@ impl Pipeline {
             Some(session) => session.find_part(context.gateway.identity.cluster_id),
         };
         self.update_tokens.push_token(self.updates.get_count() - 1, token);
+        self.failed_updates.record_open_update(self.updates.get_count() - 1, context.arrivals.get_executed_bytes());
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
-        if !open.is_held() && !self.updates_in_flight.is_empty() && self.updates_in_flight.conflicts_with(update) {
-            open.held_since = Some(Instant::now());
+        if !open.is_held && !self.updates_in_flight.is_empty() && self.updates_in_flight.conflicts_with(update) {
+            open.is_held = true;
         }
         Ok(())
     }
@@ -310,7 +306,7 @@ impl Pipeline {
 
     /// Submits the groups that may be submitted. Without `may_submit_queries`, queries stay deferred.
     pub fn submit_groups(&mut self, context: &Context<'_>, may_submit_queries: bool) {
-        if self.open_updates.is_some_and(|open| !open.is_held() || self.updates_in_flight.is_empty()) {
+        if self.open_updates.is_some_and(|open| !open.is_held || self.updates_in_flight.is_empty()) {
             self.submit_updates(context);
         }
         self.defer_queries();
@@ -368,6 +364,10 @@ impl Pipeline {
         }
         if let Some(updates) = self.updates_in_flight.remove_group(index) {
             self.record_update_errors(context, index, &updates);
+            // A new connection would let the refused updates overtake the retries that they wait for.
+            if self.get_group(index).is_refused_by_barriers() {
+                return;
+            }
             self.refusal_period = self.get_group(index).is_refused().then(|| {
                 let now = Instant::now();
                 (self.refusal_period.map_or(now, |(start, _)| start), now)
@@ -377,10 +377,17 @@ impl Pipeline {
 
     fn record_update_errors(&mut self, context: &Context<'_>, index: GroupIndex, updates: &PackedUpdates) {
         let errors = self.groups[index - self.first_group].list_update_errors();
-        if !errors.is_empty() {
+        if !errors.is_empty() || !self.failed_updates.is_empty() {
             let keyspaces = context.gateway.engine.triggers.read().unwrap().clone();
-            self.failed_updates.record_errors(&keyspaces, updates, errors, self.updates.get_count());
+            self.failed_updates.record_outcomes(&keyspaces, index, updates, errors);
         }
+    }
+
+    /// Call it after `write_replies`, before more input is read.
+    #[inline]
+    pub fn record_written_groups(&mut self, context: &Context<'_>) {
+        let submitted_bytes = self.open_updates.is_none().then(|| context.arrivals.get_executed_bytes());
+        self.failed_updates.record_written_groups(self.first_group, context.arrivals.get_read_bytes(), submitted_bytes);
     }
 
     /// Returns the unanswered requests of queries.
@@ -454,8 +461,7 @@ impl Pipeline {
                 let (index, received_at) = (self.create_group(None), context.arrivals.get_arrival_time(byte_count));
                 self.finality_timeout_at.take_if(|timeout_at| *timeout_at < received_at);
                 self.get_group(index).is_overdue = self.finality_timeout_at.is_some();
-                self.open_updates =
-                    Some(UpdateGroup { index, is_order_sensitive: false, received_at, held_since: None });
+                self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, received_at, is_held: false });
                 index
             }
         }
@@ -463,15 +469,17 @@ impl Pipeline {
 
     fn submit_updates(&mut self, context: &Context<'_>) {
         let Some(open) = self.open_updates.take() else { return };
-        assert!(!open.is_held() || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
+        assert!(!open.is_held || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
         let updates = self.updates.finish();
-        let delay = open.held_since.map(|since| since.elapsed()).filter(|&delay| delay > MAX_UNREPORTED_DELAY);
+        let delay = Some(open.received_at.elapsed()).filter(|&delay| delay > MAX_UNREPORTED_DELAY);
+        let Barriers { refused_indexes, failed_updates } =
+            self.failed_updates.take_barriers(&updates, open.received_at);
         let update_context = UpdateContext {
+            failed_updates,
             is_overdue: self.get_group(open.index).is_overdue,
             delay: delay.unwrap_or_default().as_micros() as u64,
             tokens: std::mem::take(&mut self.update_tokens),
         };
-        let refused_indexes = self.failed_updates.take_blocked_indexes(&updates, open.received_at);
         let delivery = Delivery { update_context, refused_indexes, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
         if self.get_group(open.index).is_answered() {

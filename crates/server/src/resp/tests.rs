@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use latchdb_command::{
-    Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
-    UpdateTokens,
+    Answer, ClusterId, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody,
+    RetryBarrier, SessionToken, StreamId, UpdateTokens,
 };
 use latchdb_replica::{Input, RequestId};
 use proptest::prelude::*;
@@ -16,6 +16,7 @@ use crate::engine::{Completion, Event};
 use crate::testing::{CLUSTER_ID, create_gateway};
 
 mod backpressure;
+mod retry_barriers;
 mod shared_limits;
 
 const ISSUER: u64 = 5;
@@ -32,6 +33,8 @@ struct Harness<'a> {
     overdue_count: usize,
     last_delay: u64,
     last_tokens: UpdateTokens,
+    /// By request, the keys whose `failed_updates` the model does not contain.
+    unsettled_keys: HashMap<RequestId, HashSet<Vec<u8>>>,
     values: HashMap<Vec<u8>, i64>,
     sealed_keys: HashSet<Vec<u8>>,
 }
@@ -53,6 +56,7 @@ impl Harness<'_> {
             overdue_count: 0,
             last_delay: 0,
             last_tokens: UpdateTokens::default(),
+            unsettled_keys: HashMap::new(),
             values: HashMap::new(),
             sealed_keys: HashSet::new(),
         }
@@ -73,6 +77,12 @@ impl Harness<'_> {
                     self.overdue_count += usize::from(context.is_overdue);
                     self.last_delay = context.delay;
                     self.last_tokens = context.tokens;
+                    let failed_updates = context.failed_updates.iter().flat_map(|updates| updates.iter());
+                    let unsettled = failed_updates.filter(|update| match update.operation {
+                        Operation::Max(value) => self.values.get(update.key).is_none_or(|&stored| stored < value),
+                        _ => true,
+                    });
+                    self.unsettled_keys.insert(id, unsettled.map(|update| update.key.to_vec()).collect());
                     self.unanswered.push((id, Request::Updates(updates)));
                 }
                 Event::Input(Input::BackdateQueries { .. }) => {}
@@ -95,8 +105,13 @@ impl Harness<'_> {
         let body = match request {
             Request::Updates(updates) => {
                 let mut failures = Vec::new();
+                let unsettled_keys = self.unsettled_keys.remove(&id).unwrap_or_default();
+                let blocked_offsets = RetryBarrier::list_blocked_offsets(updates.iter(), |_, update| {
+                    unsettled_keys.contains(update.key).then_some(RetryBarrier::Seals)
+                });
                 for (index, update) in (0..).zip(updates.iter()) {
                     match update.operation {
+                        _ if blocked_offsets.contains(&index) => failures.push((index, EARLIER_UPDATE_FAILED)),
                         Operation::FeedAck { .. } if update.key.starts_with(b"k") => {
                             if !self.values.contains_key(update.key) {
                                 failures.push((index, CommandError::new(ErrorCode::Lagging, "model")));
@@ -278,44 +293,12 @@ fn each_update_has_the_token_of_its_own_session() {
     let gateway = create_gateway();
     let mut harness = Harness::new(&gateway);
     let [imported, given] = [build_token(6, 2), build_token(7, 3)];
-    harness.send_input(&format!("SESSION {}\r\nMIN z 1\r\n", imported.format_text()));
+    harness.send_input(&format!("SESSION {}\r\nFILL z 0 x\r\n", imported.format_text()));
     // The `SEAL` is refused before its submission, which shifts the indexes of the others.
     harness.send_input(&format!("SEAL z\r\nMAX a 1\r\nMAX b 1 AFTER new\r\nMAX c 1 AFTER {}\r\n", given.format_text()));
     harness.take_replies();
     let tokens = [0, 1, 2].map(|index| harness.last_tokens.find_token(index).map(|token| &**token));
     assert_eq!(tokens, [Some(&imported), None, Some(&given)]);
-}
-
-/// The model refuses every `MIN`.
-#[test]
-fn seal_is_refused_once_after_a_transient_error_of_its_key() {
-    let gateway = create_gateway();
-    for separator in ["", "PROGRESS a AFTER new\r\n", "SESSION NEW\r\n"] {
-        let mut harness = Harness::new(&gateway);
-        harness.send_input("MIN a 1\r\nMAX b -1\r\n");
-        harness.send_input(&format!("{separator}SEAL a\r\nSEAL b\r\n"));
-        let replies = harness.take_replies();
-        assert!(replies.ends_with("retry that one first [reason=earlier_update]\r\n+OK\r\n"), "{replies:?}");
-        assert!(!harness.sealed_keys.contains(&b"a"[..]));
-        harness.send_input("SEAL a\r\n");
-        assert_eq!(harness.take_replies(), "+OK\r\n");
-    }
-}
-
-#[test]
-fn only_the_retry_of_a_failed_update_lets_a_later_seal_and_its_successors_run() {
-    let gateway = create_gateway();
-    for (next_value, expected_refusal_count) in [(1, 0), (2, 2)] {
-        let mut harness = Harness::new(&gateway);
-        harness.send_input("MAX a 1\r\n");
-        let (id, _) = harness.unanswered.remove(0);
-        harness.send_response(id, ResponseBody::Failed(CommandError::new(ErrorCode::Unknown, "model")));
-        harness.send_input(&format!("MAX a {next_value}\r\n"));
-        harness.take_replies();
-        harness.send_input("SEAL a\r\nMAX a 3\r\n");
-        assert_eq!(harness.take_replies().matches("-REFUSED").count(), expected_refusal_count);
-        assert_eq!(harness.values[&b"a"[..]], next_value);
-    }
 }
 
 #[test]

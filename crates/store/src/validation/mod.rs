@@ -14,6 +14,7 @@ mod replayed_positions;
 mod request_order;
 mod rulings;
 mod seals;
+mod settled_updates;
 mod stages;
 mod urgency;
 
@@ -61,7 +62,7 @@ impl Store {
             context,
             builder,
             dots: DotValidator::new(&self.writers, context),
-            order: RequestOrder::new(updates),
+            order: RequestOrder::new(updates, context.is_baseline),
             update_index: 0,
             marked_keys: HashSet::new(),
         };

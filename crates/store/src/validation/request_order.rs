@@ -22,6 +22,7 @@ fn get_key_id<'a>(target: &Target<'a>) -> KeyId<'a> {
 
 pub struct RequestOrder<'a> {
     updates: &'a PackedUpdates,
+    is_baseline: bool,
     /// By key, the index of the first update that is no `FEEDACK`. It is built when it is first needed.
     first_change_indexes: Option<HashMap<&'a [u8], u32>>,
     /// The keys with an earlier `FEEDACK` that may be validated again, because its event has not fired or is not loaded.
@@ -58,9 +59,10 @@ impl AddedSlots {
 }
 
 impl<'a> RequestOrder<'a> {
-    pub fn new(updates: &'a PackedUpdates) -> RequestOrder<'a> {
+    pub fn new(updates: &'a PackedUpdates, is_baseline: bool) -> RequestOrder<'a> {
         RequestOrder {
             updates,
+            is_baseline,
             first_change_indexes: None,
             undecided_keys: HashSet::new(),
             closing_keys: HashSet::new(),
@@ -103,6 +105,12 @@ impl<'a> RequestOrder<'a> {
     #[cold]
     fn record_outcome(&mut self, index: u32, update: &Update<'a>, exception: &ValidationOutcome) -> bool {
         match (update.operation, exception) {
+            // The rows of a baseline must not fire their event before the retry of its acknowledgement.
+            (Operation::FeedAck { .. }, ValidationOutcome::Rejected(error))
+                if self.is_baseline && error.code.is_transient() =>
+            {
+                _ = self.undecided_keys.insert(update.key)
+            }
             // An origin that is behind the sender of the request defers the update instead of replying `LAGGING`.
             (_, ValidationOutcome::Rejected(error)) if error.code != ErrorCode::Lagging => return false,
             (Operation::FeedAck { .. }, _) => _ = self.undecided_keys.insert(update.key),

@@ -143,6 +143,13 @@ impl Writers {
         Some(dots)
     }
 
+    /// Whether an increment with `dot` has counted, in any region.
+    pub fn has_applied_dot(&self, dot: Dot) -> bool {
+        let ids = [dot.writer_id, WriterId(dot.writer_id.0 | validation::ALIAS_FLAG)];
+        let mut writers = self.tables.iter().flat_map(|table| ids.into_iter().filter_map(|id| table.find_writer(id)));
+        writers.any(|writer| matches!(writer.window.find_dot(dot.sequence), DotState::Applied { .. }))
+    }
+
     fn has_legacy_dot(&self, dot: Dot) -> bool {
         self.legacy_dots.iter().any(|dots| dots.contains(dot.writer_id.0, dot.sequence))
     }

@@ -1,0 +1,85 @@
+//! What a connection refuses after a retryable error. The model refuses every `MIN` and `FILL`.
+
+use super::*;
+
+const UNKNOWN: CommandError = CommandError::new_static(ErrorCode::Unknown, "model");
+
+impl Harness<'_> {
+    /// Sends `text`, and fails its first request with `error`. Returns all replies.
+    fn fail_first_request(&mut self, text: &str, error: CommandError) -> String {
+        self.send_input(text);
+        let (id, _) = self.unanswered.remove(0);
+        self.send_response(id, ResponseBody::Failed(error));
+        self.take_replies()
+    }
+
+    /// Sends `text`, and returns the number of its commands that a barrier refuses.
+    fn count_blocked_commands(&mut self, text: &str) -> usize {
+        self.send_input(text);
+        self.take_replies().matches("[reason=earlier_update]").count()
+    }
+}
+
+#[test]
+fn every_seal_is_refused_after_a_transient_error_of_its_key() {
+    let gateway = create_gateway();
+    for separator in ["", "PROGRESS a AFTER new\r\n", "SESSION NEW\r\n"] {
+        let mut harness = Harness::new(&gateway);
+        harness.send_input("MIN a 1\r\nMAX b -1\r\n");
+        harness.send_input(&format!("{separator}SEAL a\r\nSEAL b\r\n"));
+        let replies = harness.take_replies();
+        assert!(replies.ends_with("retry that one first [reason=earlier_update]\r\n+OK\r\n"), "{replies:?}");
+        assert_eq!([(); 2].map(|()| harness.count_blocked_commands("SEAL a\r\n")), [1, 1]);
+        assert!(!harness.sealed_keys.contains(&b"a"[..]));
+    }
+}
+
+#[test]
+fn seal_and_its_successors_run_only_once_the_failed_update_is_settled() {
+    let gateway = create_gateway();
+    for (next_input, stored_value, expected_count) in [("MAX a 2\r\n", 0, 0), ("MAX a 1\r\n", 0, 2), ("", 2, 0)] {
+        let mut harness = Harness::new(&gateway);
+        harness.fail_first_request("MAX a 2\r\n", UNKNOWN);
+        assert_eq!(harness.count_blocked_commands("SEAL a\r\n"), 1);
+        // Another connection has written it.
+        harness.values.insert(b"a".to_vec(), stored_value);
+        assert_eq!(harness.count_blocked_commands(&format!("{next_input}SEAL a\r\nMAX a 3\r\n")), expected_count);
+        assert_ne!(harness.values[&b"a"[..]], 3);
+    }
+}
+
+#[test]
+fn expired_update_blocks_one_seal() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.fail_first_request("MAX a 1\r\n", CommandError::new(ErrorCode::Expired, "model"));
+    assert_eq!([(); 2].map(|()| harness.count_blocked_commands("SEAL a\r\n")), [1, 0]);
+}
+
+#[test]
+fn update_after_a_failed_seal_does_not_block_the_retries_in_their_order() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.fail_first_request("MAX a 1\r\nSEAL a\r\nMAX a 2\r\n", UNKNOWN);
+    assert_eq!([(); 2].map(|()| harness.count_blocked_commands("SEAL a\r\n")), [1, 1]);
+    assert_eq!(harness.count_blocked_commands("MAX a 1\r\nSEAL a\r\n"), 0);
+    assert_eq!(harness.values[&b"a"[..]], 1);
+}
+
+#[test]
+fn update_that_was_read_before_the_error_of_a_seal_was_written_is_refused() {
+    let gateway = create_gateway();
+    for separator in ["PROGRESS a AFTER new\r\n", "SESSION NEW\r\n", "FEED trigger group AFTER new\r\n"] {
+        let mut harness = Harness::new(&gateway);
+        let replies = harness.fail_first_request(&format!("SEAL a\r\n{separator}MAX a 1\r\n"), UNKNOWN);
+        assert!(replies.ends_with("[reason=earlier_update]\r\n"), "{replies:?}");
+        assert_eq!(harness.count_blocked_commands("SEAL a\r\n"), 0);
+    }
+    // The error waits for the reply to an earlier query.
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("PROGRESS b AFTER new\r\n");
+    harness.send_input("SEAL a\r\n");
+    let (id, _) = harness.unanswered.remove(1);
+    harness.send_response(id, ResponseBody::Failed(UNKNOWN));
+    assert_eq!([(); 2].map(|()| harness.count_blocked_commands("MAX a 1\r\n")), [1, 0]);
+}

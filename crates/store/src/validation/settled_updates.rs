@@ -1,0 +1,43 @@
+//! Tells whether the retry of a failed update could still change its key. Any replica can do so, without a batch.
+
+use latchdb_command::{Operation, Update};
+use latchdb_lattice as lattice;
+
+use crate::Store;
+use crate::keyspace::Requirement;
+
+impl Store {
+    /// Whether the state contains `update`, or its retry would be rejected permanently. A cold key is loaded for a later call.
+    pub fn is_update_settled(&self, update: &Update<'_>) -> bool {
+        let Some(target) = self.keyspaces.locate_key(update.key, false) else { return false };
+        let keyspace = &self.keyspaces[target.keyspace_index as usize];
+        let lattice_update = match update.operation {
+            Operation::Increment { dot, .. } if self.writers.has_applied_dot(dot) => return true,
+            Operation::Tally { amount, .. } if keyspace.definition.max_amount.is_some_and(|max| amount > max) => {
+                return true;
+            }
+            Operation::Tally { event_id, amount } => {
+                lattice::Update::Tally { event_hash: self.hash_event_id(keyspace, event_id), amount }
+            }
+            Operation::Increment { amount, .. } => lattice::Update::Increment { column: 0, amount },
+            Operation::Max(number) => lattice::Update::Max(number),
+            Operation::Min(number) => lattice::Update::Min(number),
+            Operation::Add { member } => lattice::Update::Add { member },
+            Operation::Score { member, score } => lattice::Update::Score { member, score },
+            Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
+                lattice::Update::Fill { index, value, timestamp: 0 }
+            }
+            _ => return true,
+        };
+        if !keyspace.definition.is_sealable
+            || keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update).is_err()
+        {
+            return true;
+        }
+        if keyspace.request_if_cold(&target, Requirement::Value) {
+            return false;
+        }
+        let cell = keyspace.read_key(&target);
+        keyspace.is_final(&cell) || cell.value.contains_update(keyspace.get_type(), update.path.iter(), &lattice_update)
+    }
+}
