@@ -55,6 +55,6 @@ A first count of the events found only 3, because it trusted the broker's end of
 | Two sinks that publish to one JetStream stream lost one of the two messages of each event. The stream deduplicates by message ID, across subjects. | The ID includes the subject. |
 | With `synchronous_commit = off`, a crash of PostgreSQL lost the row of an acknowledged event. | The session turns it on. |
 | `wins:{{winner}}` counted every win in one key, and a constant `ban_key` banned nobody. | Both are rejected. |
-| An invalid message near the size limit was retried forever, since its dead letter has headers too. | The payload is truncated. |
+| An invalid message near the size limit was retried forever, since its dead letter has headers too. | The payload is [divided](bugs/dead_letter_is_truncated.md). |
 | One `schema rotate` with a wrong clock or `--time` retired the keyspaces in use. | A future `--time` retires nothing early, and a gap needs `--allow-gap`. |
 | By reading: an overload would shed bans and heartbeats with the statistics. | Those keyspaces are sealable. |

@@ -39,6 +39,8 @@ def test_documented_file_is_valid(tmp_path, text):
         ('"prizes"', "'a\"b'", "expected table or schema.table"),
         ('"prizes"', '"prizes", password_file = "hunter2"', "cannot read postgres.password_file"),
         ('"prizes"', '"prizes", password = "hunter2"', "unknown field `password`"),
+        ("postgresql://postgres@", "jdbc:postgresql://postgres:hunter2@x?a=b", "postgres.url is invalid"),
+        ('["127.0.0.1:7400"]', '"redis://default:hunter2@x"', "invalid type: string, expected a sequence"),
         (SINK, SINK + 'webhook = { url = "http://127.0.0.1/" }', "expected exactly one of"),
         (SINK, SINK + SINK.replace("payout", "audit").replace('"prize"', '"pri*"'), "give each its own group"),
     ],

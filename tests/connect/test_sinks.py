@@ -6,6 +6,7 @@ import psycopg
 import pytest
 from local_servers import reserve_port, start_postgres, wait_until
 from queue_to_ledger import query_rows
+from servers import ReceivedMessage
 from standardwebhooks import Webhook
 
 import latchdb
@@ -185,6 +186,19 @@ def test_ban_withholds_later_prizes_of_a_paid_player(client, webhook, start_conn
     assert connector.get_metric("events_total", "withheld") == 3
 
 
+def test_sink_for_each_key_layout_bans_exactly_the_players_with_a_slash(client, webhook, start_connector):
+    client.submit_updates(latchdb.Max(f"bans:{player}", 1) for player in ["AC/DC", "eve"])
+    keys = [f"wins:{day}{player}" for day in ["", "09/"] for player in ["AC/DC", "team/eve"]]
+    client.submit_updates(latchdb.Tally(key, event_id) for key in keys for event_id in "123")
+    name_sink = build_webhook_sink(webhook.url, "veteran").replace("payout", "names")
+    start_connector(build_webhook_sink(webhook.url) + VERDICT + name_sink + VERDICT.replace("suffix", "name"))
+    for trigger in ["prize", "veteran"]:
+        wait_until_handled(client, trigger)
+    paid_events = {(event["trigger"], event["key"]) for event in map(ReceivedMessage.decode_json, webhook.requests)}
+    assert {("prize", "wins:09/team/eve"), ("veteran", "wins:team/eve")} <= paid_events
+    assert not {("prize", "wins:09/AC/DC"), ("prize", "wins:AC/DC"), ("veteran", "wins:AC/DC")} & paid_events
+
+
 def test_prize_with_a_final_verdict_is_paid_despite_a_later_ban(client, webhook, start_connector):
     webhook.select_status = lambda event: 503
     start_connector(build_webhook_sink(webhook.url) + VERDICT)
@@ -205,9 +219,9 @@ def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook
         verdict_keys = [f"verdicts:{event.event_id}" for event in list_pending_events(us_client)]
         cluster.run_action("partition", "eu", "us")
         us_client.raise_max("bans:eve", 1)
-        for region, regional_client in [("eu", client), ("us", us_client)]:
-            start_connector(config, region)
-            wait_until(lambda: all(map(regional_client.get_filled_slots, verdict_keys)), "the verdicts are proposed")
+        for connector in [start_connector(config, region) for region in ["eu", "us"]]:
+            wait_until(lambda: "sinks.payout.verdicts" in connector.list_failing_components(), "the verdicts wait")
+        assert any(map(us_client.get_filled_slots, verdict_keys))
     assert webhook.requests == []
     cluster.run_action("heal")
     wait_until_handled(client)

@@ -62,15 +62,18 @@ def test_invalid_messages_become_dead_letters_without_effect(broker, client, sta
     assert_progress(client, "wins:ada", 0)
 
 
-def test_largest_invalid_message_becomes_a_truncated_dead_letter(broker, start_connector):
-    broker.publish_payloads([b"x" * (2**20 - 50)])
+def test_largest_invalid_message_is_stored_completely(broker, start_connector):
+    payload = bytes(range(256)) * 4095 + b"x" * 206
+    broker.publish_payloads([payload])
     start_connector(build_source(broker, WIN))
     wait_until_acknowledged(broker)
-    [dead_letter] = broker.read_messages("invalid")
-    assert "is truncated" in dead_letter.headers["Latchdb-Reason"] and len(dead_letter.payload) == 2**20 - 2**14
+    parts = broker.read_messages("invalid")
+    assert b"".join(part.payload for part in parts) == payload
+    if isinstance(broker, NatsBroker):
+        assert [part.headers["Latchdb-Range"] for part in parts] == ["0-524262/1048526", "524263-1048525/1048526"]
 
 
-def test_late_result_is_a_dead_letter_and_its_win_counts(broker, client, start_connector):
+def test_late_result_is_a_dead_letter_and_no_win(broker, client, start_connector):
     start_connector(build_source(broker, WIN, RESULT))
     results = [encode_message(id=index, winner="ada", round=1, index=index) for index in range(2)]
     broker.publish_payloads(results)
@@ -81,7 +84,8 @@ def test_late_result_is_a_dead_letter_and_its_win_counts(broker, client, start_c
     wait_until_acknowledged(broker)
     [dead_letter] = broker.read_messages("invalid")
     assert (dead_letter.payload, dead_letter.headers["Latchdb-Reason"].split()[0]) == (late_result, "SEALED")
-    assert_progress(client, "wins:bob", 1)
+    assert_progress(client, "wins:ada", 2)
+    assert_progress(client, "wins:bob", 0)
 
 
 def test_missing_keyspace_is_retried_and_retired_one_is_late(
@@ -92,7 +96,7 @@ def test_missing_keyspace_is_retried_and_retired_one_is_late(
     broker.publish_payloads([encode_message(id=1, winner="ada", day=9)])
     wait_until(lambda: connector.get_metric("messages_total", "retried"), "the message is retried")
     broker.publish_payloads([encode_message(id=2, winner="ada")])
-    assert_progress(client, "wins:ada", 2)
+    assert_progress(client, "wins:ada", 1)
     wait_until(lambda: connector.list_failing_components() == ["sources.matches.updates"], "the source is unhealthy")
     connector.process.terminate()
     assert connector.process.wait() == 0
@@ -104,6 +108,7 @@ def test_missing_keyspace_is_retried_and_retired_one_is_late(
     run_schema_command("apply", str(tmp_path / "quests.toml"))
     wait_until_acknowledged(broker)
     assert_progress(client, "quests_9:ada", 1)
+    assert_progress(client, "wins:ada", 2)
 
     run_schema_command("retire", "quests_9", "--yes")
     broker.publish_payloads([encode_message(id=3, winner="ada", day=9)])
@@ -119,6 +124,16 @@ def test_keyspace_that_was_retired_before_the_start_is_late(broker, start_connec
     start_connector(build_source(broker, '{ key = "bans:{player}", value = 1 }'))
     wait_until_acknowledged(broker)
     assert [message.headers["Latchdb-Reason"].split()[0] for message in broker.read_messages("invalid")] == ["RETIRED"]
+
+
+def test_source_follows_two_moves(broker, client, start_connector, run_schema_command, tmp_path):
+    for source, destination in [("bans", "bans_v2"), ("bans_v2", "bans_v3")]:
+        (tmp_path / "moved.toml").write_text(f'keyspaces.{destination} = {{ type = "max", progress_cap = 9 }}')
+        run_schema_command("move", source, destination, "--schema", str(tmp_path / "moved.toml"), "--yes")
+    broker.publish_payloads([encode_message(player="eve")])
+    start_connector(build_source(broker, '{ key = "bans:{player}", value = 1 }'))
+    wait_until_acknowledged(broker)
+    assert_progress(client, "bans_v3:eve", 1)
 
 
 def test_nothing_is_acknowledged_while_the_cluster_refuses(broker, cluster, client, start_connector):

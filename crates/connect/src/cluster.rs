@@ -1,4 +1,4 @@
-//! The connection to the cluster, and a copy of its schema.
+//! The connection to the cluster, and a copy of the schema of each shard.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -37,7 +37,8 @@ impl ClusterConfig {
 #[derive(Clone)]
 pub struct Cluster {
     client: Client,
-    schema: watch::Receiver<Arc<Schema>>,
+    /// `None` for a shard that has not replied yet.
+    schemas: watch::Receiver<Vec<Option<Arc<Schema>>>>,
 }
 
 impl Cluster {
@@ -53,11 +54,13 @@ impl Cluster {
             }
             backoff.wait_for_retry().await;
         };
-        let (sender, mut schema) = watch::channel(Arc::default());
-        tokio::spawn(poll_schema(client.clone(), sender, health));
-        schema.changed().await?;
+        let (sender, mut schemas) = watch::channel(vec![None; client.get_shard_count()]);
+        for shard_index in 0..client.get_shard_count() {
+            tokio::spawn(poll_schema(client.clone(), shard_index, sender.clone(), health.clone()));
+        }
+        schemas.changed().await?;
         tracing::info!("connected to the cluster");
-        Ok(Cluster { client, schema })
+        Ok(Cluster { client, schemas })
     }
 
     /// Sessions are short, because one that has used both sides of a partition cannot read until the heal.
@@ -69,8 +72,15 @@ impl Cluster {
         self.client.get_shard_count()
     }
 
-    pub fn get_schema(&self) -> Arc<Schema> {
-        self.schema.borrow().clone()
+    pub fn find_shard(&self, key: &[u8]) -> usize {
+        self.client.find_shard(key)
+    }
+
+    /// Returns the schema of each shard. They differ during a change. Until a shard has replied, it has that of another.
+    pub fn list_schemas(&self) -> Vec<Arc<Schema>> {
+        let schemas = self.schemas.borrow();
+        let default_schema = schemas.iter().flatten().next().expect("connect has waited for a schema");
+        schemas.iter().map(|schema| schema.as_ref().unwrap_or(default_schema).clone()).collect()
     }
 }
 
@@ -81,21 +91,25 @@ pub async fn fetch_schema_text(client: &Client, shard_index: usize) -> anyhow::R
     }
 }
 
-/// It follows one shard, and the next one after a failure.
-async fn poll_schema(client: Client, sender: watch::Sender<Arc<Schema>>, health: Arc<Health>) {
-    let (mut previous_text, mut shard_index) = (None, 0);
+/// `health` is shared, so it fails only if no shard replies.
+async fn poll_schema(
+    client: Client,
+    shard_index: usize,
+    sender: watch::Sender<Vec<Option<Arc<Schema>>>>,
+    health: Arc<Health>,
+) {
+    let mut previous_text = None;
     loop {
         let refresh = async {
             let text = fetch_schema_text(&client, shard_index).await?;
             if previous_text.as_ref() != Some(&text) {
-                sender.send_replace(Arc::new(Schema::parse_formatted(&text)?));
+                let schema = Arc::new(Schema::parse_formatted(&text)?);
+                sender.send_modify(|schemas| schemas[shard_index] = Some(schema));
                 previous_text = Some(text);
             }
             anyhow::Ok(())
         };
-        let result = refresh.await.context("cannot read the schema");
-        health.record_result(&result);
-        shard_index = (shard_index + usize::from(result.is_err())) % client.get_shard_count();
+        health.record_result(&refresh.await.with_context(|| format!("cannot read the schema of shard {shard_index}")));
         tokio::time::sleep(SCHEMA_POLL_INTERVAL).await;
     }
 }

@@ -37,22 +37,48 @@ impl Config {
         // The line is not quoted, because it may contain a password.
         let config: Config = toml::from_str(text).map_err(|error| {
             let position = TextPosition::from_offset(text.as_bytes(), error.span().unwrap_or_default().start);
-            anyhow!("line {}, column {}: {}", position.line, position.column, error.message())
+            anyhow!("line {}, column {}: {}", position.line, position.column, remove_quoted_string(error.message()))
         })?;
         ensure!(config.sources.len() + config.sinks.len() > 0, "it has no table [sources.NAME] or [sinks.NAME]");
         for name in config.sources.keys().chain(config.sinks.keys()) {
             latchdb_schema::check_name("source or sink", name)?;
         }
         latchdb_schema::check_name("failover keyspace", &config.failover.keyspace)?;
-        for (index, (name, sink)) in config.sinks.iter().enumerate() {
-            if let Some((other_name, _)) = config.sinks.iter().take(index).find(|other| other.1.shares_events(sink)) {
-                bail!(
-                    "sinks {other_name:?} and {name:?} have the same group for a trigger, so each would miss the \
-                     events that the other acknowledges: give each its own group"
-                );
-            }
+        if let Some(names) = find_pair(&config.sources, SourceConfig::shares_messages) {
+            bail!(
+                "sources {names} have the same consumer or group for a queue, so each would miss the messages that \
+                 the other acknowledges: give each its own"
+            );
+        }
+        if let Some(names) = find_pair(&config.sinks, SinkConfig::shares_events) {
+            bail!(
+                "sinks {names} have the same group for a trigger, so each would miss the events that the other \
+                 acknowledges: give each its own group"
+            );
+        }
+        if let Some(names) = find_pair(&config.sinks, SinkConfig::has_conflicting_bans) {
+            bail!(
+                "sinks {names} share the verdicts of a trigger, so one could decide to pay a player whom the other \
+                 knows as banned: give both the same verdict.ban_key"
+            );
         }
         Ok(config)
+    }
+}
+
+/// Returns the formatted names of the first two tables for which `is_conflict` is true.
+fn find_pair<T>(tables: &BTreeMap<String, T>, is_conflict: impl Fn(&T, &T) -> bool) -> Option<String> {
+    tables.iter().enumerate().find_map(|(index, (name, table))| {
+        let (other_name, _) = tables.iter().take(index).find(|other| is_conflict(other.1, table))?;
+        Some(format!("{other_name:?} and {name:?}"))
+    })
+}
+
+/// Removes the value from serde's `invalid type: string "..", expected ..`, because it may be a URL with a password.
+fn remove_quoted_string(message: &str) -> String {
+    match message.split_once("string \"").zip(message.rsplit_once("\", expected")) {
+        Some(((prefix, _), (_, suffix))) => format!("{prefix}string, expected{suffix}"),
+        None => message.to_owned(),
     }
 }
 

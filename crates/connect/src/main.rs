@@ -118,7 +118,7 @@ async fn main() -> ExitCode {
         result = run_connector(Arguments::parse(), shutdown) => result,
     };
     if let Err(error) = result {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", latchdb_command::redact_access_tokens(&format!("{error:#}")));
         return ExitCode::FAILURE;
     }
     ExitCode::SUCCESS

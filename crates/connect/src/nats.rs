@@ -49,6 +49,15 @@ impl NatsConnector {
         Ok(options)
     }
 
+    /// Whether both lists have some server.
+    pub fn shares_server(url: &str, other_url: &str) -> bool {
+        let list_servers = |url: &str| {
+            let servers = url.split(',').filter_map(|url| url.trim().parse::<ServerAddr>().ok());
+            Vec::from_iter(servers.map(|server| (server.host().to_owned(), server.port())))
+        };
+        list_servers(url).iter().any(|server| list_servers(other_url).contains(server))
+    }
+
     /// The returned client reconnects by itself.
     pub async fn open_connection(&self) -> anyhow::Result<Client> {
         self.build_options()?.connect(&self.servers).await.context("cannot connect to NATS")

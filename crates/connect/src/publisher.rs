@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use async_nats::jetstream::context::{PublishError, PublishErrorKind};
 use async_nats::{HeaderMap, jetstream};
 use bytes::Bytes;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 
 const KAFKA_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
-const DEFAULT_KAFKA_MESSAGE_BYTES: usize = 1 << 20;
-const MAX_HEADER_BYTES: usize = 16 << 10;
 
 pub enum Publisher {
     Kafka { producer: FutureProducer, topic: String },
@@ -27,15 +27,6 @@ pub struct OutgoingMessage<'a> {
 }
 
 impl Publisher {
-    /// Returns the size up to which a payload leaves room for the headers.
-    pub fn get_max_payload_bytes(&self) -> usize {
-        let message_bytes = match self {
-            Publisher::Kafka { .. } => DEFAULT_KAFKA_MESSAGE_BYTES,
-            Publisher::Nats { context, .. } => context.client().server_info().max_payload,
-        };
-        message_bytes.saturating_sub(MAX_HEADER_BYTES)
-    }
-
     pub async fn publish_message(&self, message: OutgoingMessage<'_>) -> anyhow::Result<()> {
         let header_list = [message.headers, &[("Idempotency-Key", message.idempotency_key)]].concat();
         match self {
@@ -63,4 +54,15 @@ impl Publisher {
         }
         Ok(())
     }
+}
+
+/// Whether `publish_message` has failed because of the size of its message.
+pub fn is_size_error(error: &anyhow::Error) -> bool {
+    use RDKafkaErrorCode::{MessageBatchTooLarge, MessageSizeTooLarge};
+    error.chain().any(|cause| {
+        matches!(cause.downcast_ref(), Some(KafkaError::MessageProduction(MessageSizeTooLarge | MessageBatchTooLarge)))
+            || cause.downcast_ref().map(PublishError::kind) == Some(PublishErrorKind::MaxPayloadExceeded)
+            || cause.downcast_ref().map(jetstream::Error::error_code)
+                == Some(jetstream::ErrorCode::STREAM_MESSAGE_EXCEEDS_MAXIMUM)
+    })
 }

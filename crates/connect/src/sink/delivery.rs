@@ -12,11 +12,13 @@ use tokio_util::sync::CancellationToken;
 use super::destination::{DeliveryError, Destination};
 use super::event::EventSource;
 use super::verdict::VerdictDecider;
+use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
 
 pub struct Deliverer {
     destination: Destination,
-    verdicts: Option<VerdictDecider>,
+    /// Its health fails while no verdict can be reached.
+    verdicts: Option<(VerdictDecider, Arc<Health>)>,
     call_permits: Semaphore,
     /// Fails while the destination is unreachable. One that rejects single events is healthy.
     health: Arc<Health>,
@@ -35,9 +37,11 @@ impl Deliverer {
         let [delivered, withheld, failed] =
             ["delivered", "withheld", "failed"].map(|result| monitor.add_event_counter(name, result));
         let health = monitor.add_component(format!("sinks.{name}.destination"));
-        health.record_success();
+        let verdicts = verdicts.map(|decider| (decider, monitor.add_component(format!("sinks.{name}.verdicts"))));
         let call_permits = Semaphore::new(destination.get_concurrency());
-        Deliverer { destination, verdicts, call_permits, health, delivered, withheld, failed }
+        let deliverer = Deliverer { destination, verdicts, call_permits, health, delivered, withheld, failed };
+        deliverer.reset_health();
+        deliverer
     }
 
     pub fn is_destination_reachable(&self) -> bool {
@@ -45,6 +49,7 @@ impl Deliverer {
     }
 
     pub fn reset_health(&self) {
+        self.verdicts.iter().for_each(|(_, health)| health.record_success());
         self.health.record_success();
     }
 
@@ -52,16 +57,19 @@ impl Deliverer {
     /// the call to the destination.
     pub async fn attempt_delivery(
         &self,
+        cluster: &Cluster,
         client: &Client,
         source: &EventSource,
         event: &FeedEvent,
         stop: &CancellationToken,
     ) -> bool {
         let preparation = async {
-            if let Some(verdicts) = &self.verdicts
-                && !Box::pin(verdicts.is_payable(client, event)).await?
-            {
-                return Ok(None);
+            if let Some((verdicts, health)) = &self.verdicts {
+                let result = Box::pin(verdicts.is_payable(cluster, client, event)).await;
+                health.record_result(&result);
+                if !result? {
+                    return Ok(None);
+                }
             }
             let permit = self.call_permits.acquire().await?;
             anyhow::Ok(Some((Box::pin(source.build_body(client, event)).await?, permit)))

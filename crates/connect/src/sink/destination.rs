@@ -41,9 +41,9 @@ pub struct NatsSinkConfig {
 
 /// Both kinds are retried.
 pub enum DeliveryError {
-    /// It affects every event, and another instance may not have it.
+    /// It may affect every event, and another instance may not have it.
     Unreachable(anyhow::Error),
-    /// It may affect only this event.
+    /// The destination works, and has rejected this event.
     Rejected(anyhow::Error),
 }
 
@@ -69,15 +69,15 @@ impl Broker {
 /// Each connects when it delivers its first event.
 pub enum Destination {
     Webhook(Box<Webhook>),
-    Postgres(Ledger),
+    Postgres(Box<Ledger>),
     Broker(Broker, Box<OnceCell<Publisher>>),
 }
 
 impl Destination {
-    pub fn new(config: &SinkConfig) -> anyhow::Result<Destination> {
+    pub fn new(name: &str, config: &SinkConfig) -> anyhow::Result<Destination> {
         let broker = match (&config.webhook, &config.postgres, &config.kafka, &config.nats) {
             (Some(config), None, None, None) => return Ok(Destination::Webhook(Box::new(Webhook::new(config)?))),
-            (None, Some(config), None, None) => return Ok(Destination::Postgres(Ledger::new(config)?)),
+            (None, Some(config), None, None) => return Ok(Destination::Postgres(Box::new(Ledger::new(config, name)?))),
             (None, None, Some(KafkaSinkConfig { brokers, topic, properties, password_file }), None) => {
                 let config = build_client_config(brokers, PRODUCER_DEFAULTS, properties, password_file.as_deref())?;
                 Broker::Kafka { config, topic: topic.clone() }

@@ -99,7 +99,8 @@ impl FeedReader {
         let (mut backoff, mut is_handled) = (Backoff::default(), false);
         let operation = Operation::FeedAck { trigger: &self.source.trigger, group: &self.group };
         for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
-            is_handled = is_handled || self.deliverer.attempt_delivery(client, &self.source, event, &self.stop).await;
+            is_handled = is_handled
+                || self.deliverer.attempt_delivery(&self.cluster, client, &self.source, event, &self.stop).await;
             if is_handled {
                 match client.submit_update(&Update { key: &event.key, path: Path::ROOT, operation }).await.into_result()
                 {

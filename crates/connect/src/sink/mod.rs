@@ -1,5 +1,7 @@
 //! Sinks: each event of the matching triggers is delivered at least once, and acknowledged afterwards.
 
+mod ban_barrier;
+mod ban_keys;
 mod delivery;
 mod destination;
 mod election;
@@ -10,7 +12,7 @@ mod tls;
 mod verdict;
 mod webhook;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use latchdb_schema::{NamePattern, Schema, Trigger, check_name};
@@ -43,12 +45,21 @@ pub struct SinkConfig {
 }
 
 impl SinkConfig {
-    /// Whether some trigger's events would be divided between the two sinks.
-    pub fn shares_events(&self, other: &SinkConfig) -> bool {
+    fn shares_triggers(&self, other: &SinkConfig) -> bool {
         let includes_pattern =
             |outer: &NamePattern, inner: &NamePattern| outer.matches_name(inner.to_string().as_bytes());
-        self.group == other.group
-            && (includes_pattern(&self.trigger, &other.trigger) || includes_pattern(&other.trigger, &self.trigger))
+        includes_pattern(&self.trigger, &other.trigger) || includes_pattern(&other.trigger, &self.trigger)
+    }
+
+    /// Whether some trigger's events would be divided between the two sinks.
+    pub fn shares_events(&self, other: &SinkConfig) -> bool {
+        self.group == other.group && self.shares_triggers(other)
+    }
+
+    /// Whether one sink could make a verdict final that ignores the bans of the other.
+    pub fn has_conflicting_bans(&self, other: &SinkConfig) -> bool {
+        let verdicts = self.verdict.as_ref().zip(other.verdict.as_ref());
+        self.shares_triggers(other) && verdicts.is_some_and(|(own, other)| own.has_conflicting_bans(other))
     }
 }
 
@@ -69,7 +80,7 @@ impl Sink {
         let verdicts = config.verdict.as_ref().map(VerdictConfig::build_decider).transpose()?;
         Ok(Sink {
             name: name.to_owned(),
-            deliverer: Arc::new(Deliverer::new(name, Destination::new(&config)?, verdicts, monitor)),
+            deliverer: Arc::new(Deliverer::new(name, Destination::new(name, &config)?, verdicts, monitor)),
             trigger_pattern: config.trigger,
             group: config.group,
             feed_health: monitor.add_component(format!("sinks.{name}.feed")),
@@ -86,7 +97,7 @@ impl Sink {
         );
         let mut election =
             Election::new(cluster.clone(), failover, &format!("{}/{}", self.group, self.trigger_pattern));
-        let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());
+        let (tasks, mut readers) = (TaskTracker::new(), HashMap::<(String, usize), DropGuard>::new());
         let mut was_active = None;
         while !shutdown.is_cancelled() {
             let can_deliver = !self.feed_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
@@ -94,8 +105,8 @@ impl Sink {
             if was_active.replace(is_active) != Some(is_active) {
                 tracing::info!("sink {:?} is {}", self.name, if is_active { "active" } else { "on standby" });
             }
-            let schema = cluster.get_schema();
-            let triggers = self.find_triggers(&schema);
+            let schemas = cluster.list_schemas();
+            let triggers = self.find_triggers(&schemas);
             if triggers.is_empty() {
                 let Sink { trigger_pattern, group, .. } = &self;
                 self.feed_health
@@ -105,20 +116,17 @@ impl Sink {
                 self.feed_health.record_success();
                 self.deliverer.reset_health();
             }
-            readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
-            for trigger in triggers.into_values().filter(|_| is_active) {
-                readers.entry(trigger.name.clone()).or_insert_with(|| {
+            readers.retain(|(name, index), _| is_active && triggers.contains_key(&(name.as_str(), *index)));
+            for ((name, index), trigger) in triggers.into_iter().filter(|_| is_active) {
+                readers.entry((name.to_owned(), index)).or_insert_with(|| {
                     let stop = shutdown.child_token();
-                    for index in 0..cluster.get_shard_count() {
-                        tasks.spawn(
-                            FeedReader::new(&self, cluster.clone(), &schema, trigger, index, stop.clone())
-                                .read_events(),
-                        );
-                    }
+                    let reader = FeedReader::new(&self, cluster.clone(), &schemas[index], trigger, index, stop.clone());
+                    tasks.spawn(reader.read_events());
                     stop.drop_guard()
                 });
             }
-            self.active_trigger_count.set(readers.len() as i64);
+            let active_names: HashSet<_> = readers.keys().map(|(name, _)| name).collect();
+            self.active_trigger_count.set(active_names.len() as i64);
             shutdown.run_until_cancelled(tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
         }
         // Heartbeats continue until the last delivery has ended, so that the next leader repeats none.
@@ -129,11 +137,14 @@ impl Sink {
         election.resign_leadership().await;
     }
 
-    fn find_triggers<'a>(&self, schema: &'a Schema) -> HashMap<&'a str, &'a Trigger> {
-        (schema.iter_named_triggers())
-            .filter(|trigger| self.trigger_pattern.matches_name(trigger.name.as_bytes()))
-            .filter(|trigger| schema.find_group(&trigger.name, &self.group).is_some())
-            .map(|trigger| (trigger.name.as_str(), trigger))
-            .collect()
+    /// Returns the matching triggers of each shard, by name and shard index.
+    fn find_triggers<'a>(&self, schemas: &'a [Arc<Schema>]) -> HashMap<(&'a str, usize), &'a Trigger> {
+        let iter_shard_triggers = |(index, schema): (usize, &'a Arc<Schema>)| {
+            (schema.iter_named_triggers())
+                .filter(|trigger| self.trigger_pattern.matches_name(trigger.name.as_bytes()))
+                .filter(|trigger| schema.find_group(&trigger.name, &self.group).is_some())
+                .map(move |trigger| ((trigger.name.as_str(), index), trigger))
+        };
+        schemas.iter().enumerate().flat_map(iter_shard_triggers).collect()
     }
 }

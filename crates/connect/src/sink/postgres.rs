@@ -1,15 +1,20 @@
 //! A PostgreSQL table with one row for each event.
+//!
+//! No state outlives a transaction, because a pooler may give each one another server connection.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use deadpool_postgres::{Hook, HookError, Manager, Object, Pool};
+use deadpool_postgres::{Manager, Object, Pool};
+use futures::future::join3;
 use serde::Deserialize;
+use tokio::sync::Mutex;
 use tokio::time::timeout;
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::error::SqlState;
-use tokio_postgres::types::Json;
+use tokio_postgres::types::{Json, ToSql, Type};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::destination::DeliveryError;
@@ -20,9 +25,15 @@ use crate::config::read_secret;
 /// Each row is a transaction of its own, so a row that is rejected or locked affects no other.
 pub const CONNECTION_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// With `off`, a crash could lose a row after its event was acknowledged. Every other value is at least locally durable.
-const DURABILITY_STATEMENT: &str =
-    "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+/// The timeout for each address of the URL, unless that has `connect_timeout`.
+const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A backend that waits for a lock does not notice a closed connection, so `lock_timeout` is below `REQUEST_TIMEOUT`.
+/// With `synchronous_commit = off`, a crash could lose a row after its event was acknowledged. Every other value is at
+/// least locally durable, and is set too, so that a reload cannot change it before the commit.
+const BEGIN_STATEMENTS: &str = "BEGIN; SET LOCAL lock_timeout = '4s'; SELECT set_config('synchronous_commit', \
+    coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), true)";
+/// The classes of SQLSTATE that one row can cause: its data, a constraint, a deadlock, a limit and a trigger's exception.
+const ROW_ERROR_CLASSES: [&str; 5] = ["22", "23", "40", "54", "P0"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,74 +44,135 @@ pub struct PostgresConfig {
     ca_file: Option<PathBuf>,
 }
 
-pub struct Ledger {
-    pool: Pool,
-    create_statement: String,
-    insert_statement: String,
-}
-
-impl Ledger {
-    pub fn new(config: &PostgresConfig) -> anyhow::Result<Ledger> {
-        let mut options: tokio_postgres::Config = config.url.parse().context("postgres.url is invalid")?;
-        if let Some(path) = &config.password_file {
+impl PostgresConfig {
+    fn build_options(&self) -> anyhow::Result<tokio_postgres::Config> {
+        // The cause is omitted, because it can quote the password.
+        let mut options: tokio_postgres::Config = self.url.parse().map_err(|_| {
+            anyhow!("postgres.url is invalid: expected postgresql://USER@HOST:PORT/DATABASE, and only known parameters")
+        })?;
+        if let Some(path) = &self.password_file {
             options.password(read_secret("postgres.password_file", path)?);
         }
-        if config.ca_file.is_some() {
+        if self.ca_file.is_some() || !self.url.contains("sslmode") && needs_encryption(&options) {
             options.ssl_mode(SslMode::Require);
         }
         if options.get_application_name().is_none() {
             options.application_name("latchdb-connect");
         }
+        if options.get_connect_timeout().is_none() {
+            options.connect_timeout(DEFAULT_CONNECT_TIMEOUT);
+        }
+        Ok(options)
+    }
+}
+
+/// Whether a connection leaves this machine, or sends a password over TCP.
+fn needs_encryption(options: &tokio_postgres::Config) -> bool {
+    let is_exempt = |is_loopback: bool| is_loopback && options.get_password().is_none();
+    let is_exempt_host = |host: &Host| match host {
+        Host::Tcp(name) => is_exempt(name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())),
+        Host::Unix(_) => true,
+    };
+    !options.get_hosts().iter().all(is_exempt_host)
+        || !options.get_hostaddrs().iter().all(|address| is_exempt(address.is_loopback()))
+}
+
+pub struct Ledger {
+    pool: Pool,
+    connection_timeout: Duration,
+    /// One for each concurrent transaction. Each takes its own advisory lock, which a commit keeps while it waits for a
+    /// synchronous standby. That bounds the number of backends that wait there after their `REQUEST_TIMEOUT`.
+    begin_statements: [Mutex<String>; CONNECTION_COUNT],
+    create_statement: String,
+    insert_statement: String,
+}
+
+impl Ledger {
+    /// `sink_name` is a validated name.
+    pub fn new(config: &PostgresConfig, sink_name: &str) -> anyhow::Result<Ledger> {
+        let options = config.build_options()?;
+        let host_timeout = options.get_connect_timeout().copied().unwrap_or_default();
+        let connection_timeout = REQUEST_TIMEOUT + host_timeout * options.get_hosts().len().saturating_sub(1) as u32;
         let manager = Manager::new(options, MakeRustlsConnect::new(build_tls_config(config.ca_file.as_deref())?));
-        let require_durable_commits = Hook::async_fn(|connection, _| {
-            Box::pin(async { connection.batch_execute(DURABILITY_STATEMENT).await.map_err(HookError::Backend) })
-        });
         let table = quote_table_name(&config.table)?;
         Ok(Ledger {
-            pool: Pool::builder(manager).max_size(CONNECTION_COUNT).post_create(require_durable_commits).build()?,
+            pool: Pool::builder(manager).max_size(CONNECTION_COUNT).build()?,
+            connection_timeout,
+            begin_statements: std::array::from_fn(|index| {
+                let lock = format!("pg_advisory_xact_lock(hashtext('latchdb-connect/{sink_name}'), {index})");
+                Mutex::new(format!("{BEGIN_STATEMENTS}, {lock}"))
+            }),
             // Without the lock, all but one of several simultaneous statements would fail.
             create_statement: format!(
-                "SELECT pg_advisory_xact_lock(hashtext('latchdb-connect')); CREATE TABLE IF NOT EXISTS {table} \
-                 (event_id text PRIMARY KEY, trigger text NOT NULL, key text, body jsonb NOT NULL, \
-                 created_at timestamptz NOT NULL DEFAULT now())"
+                "{BEGIN_STATEMENTS}, pg_advisory_xact_lock(hashtext('latchdb-connect')); \
+                 CREATE TABLE IF NOT EXISTS {table} (event_id text PRIMARY KEY, trigger text NOT NULL, key text, \
+                 body jsonb NOT NULL, created_at timestamptz NOT NULL DEFAULT now())"
             ),
+            // A row can be visible before a synchronous standby has it, and only a commit that has written WAL waits for
+            // the standby. So a repetition writes a WAL message, which needs no right to update the table.
             insert_statement: format!(
-                "INSERT INTO {table} (event_id, trigger, key, body) VALUES ($1, $2, $3, $4) ON CONFLICT (event_id) DO NOTHING"
+                "WITH inserted AS (INSERT INTO {table} (event_id, trigger, key, body) VALUES ($1, $2, $3, $4) \
+                 ON CONFLICT (event_id) DO NOTHING RETURNING 1) \
+                 SELECT pg_logical_emit_message(true, 'latchdb-connect', ''::text)::text \
+                 WHERE NOT EXISTS (SELECT FROM inserted)"
             ),
         })
     }
 
+    /// The caller makes at most `CONNECTION_COUNT` concurrent calls.
     pub async fn insert_event(&self, body: &EventBody<'_>) -> Result<(), DeliveryError> {
-        let connection = async { anyhow::Ok(timeout(REQUEST_TIMEOUT, self.pool.get()).await??) };
+        let connection = async { anyhow::Ok(timeout(self.connection_timeout, self.pool.get()).await??) };
         let connection = (connection.await)
             .context(
-                "cannot connect to PostgreSQL (for an unknown certificate, set ca_file, or sslmode=disable in url)",
+                "cannot connect to PostgreSQL (an unknown certificate needs ca_file, and a server without TLS needs \
+                 sslmode=disable in url)",
             )
             .map_err(DeliveryError::Unreachable)?;
         let insertion = async {
             match self.execute_insert(&connection, body).await {
                 Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
-                    connection.batch_execute(&self.create_statement).await?;
+                    let creation = connection.batch_execute(&self.create_statement).await;
+                    creation.and(connection.batch_execute("COMMIT").await)?;
                     self.execute_insert(&connection, body).await
                 }
                 result => result,
             }
         };
-        match timeout(REQUEST_TIMEOUT, insertion).await {
-            Ok(result) => result.context("cannot insert its row").map_err(DeliveryError::Rejected),
-            Err(_) => {
-                // The connection may be silent, or still wait for a lock, so it must not return to the pool.
-                drop(Object::take(connection));
-                Err(DeliveryError::Rejected(anyhow!("PostgreSQL did not reply within {REQUEST_TIMEOUT:?}")))
+        let error = match timeout(REQUEST_TIMEOUT, insertion).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) if is_row_error(&error) => {
+                return Err(DeliveryError::Rejected(anyhow!(error).context("cannot insert its row")));
             }
-        }
+            Ok(Err(error)) => anyhow!(error).context("cannot insert its row"),
+            Err(_) => anyhow!("PostgreSQL did not reply within {REQUEST_TIMEOUT:?}"),
+        };
+        // The server may be silent or demoted, and a new connection may reach another one.
+        drop(Object::take(connection));
+        Err(DeliveryError::Unreachable(error))
     }
 
+    /// Sends one transaction in one round trip, with no named statement. After an error, its `COMMIT` rolls it back.
     async fn execute_insert(&self, connection: &Object, body: &EventBody<'_>) -> Result<(), tokio_postgres::Error> {
+        let begin_statement = match self.begin_statements.iter().find_map(|statement| statement.try_lock().ok()) {
+            Some(statement) => statement,
+            None => self.begin_statements[0].lock().await,
+        };
         let key = if let ByteString::Text(text) = &body.key { Some(text) } else { None };
-        let statement = connection.prepare_cached(&self.insert_statement).await?;
-        connection.execute(&statement, &[&body.event_id, &body.trigger, &key, &Json(body)]).await.map(drop)
+        let parameters: [(&(dyn ToSql + Sync), Type); 4] =
+            [(&body.event_id, Type::TEXT), (&body.trigger, Type::TEXT), (&key, Type::TEXT), (&Json(body), Type::JSONB)];
+        // Requests are sent in the order in which their futures are first polled.
+        let (begin, insert, commit) = join3(
+            connection.batch_execute(&begin_statement),
+            connection.execute_typed(&self.insert_statement, &parameters),
+            connection.batch_execute("COMMIT"),
+        )
+        .await;
+        begin.and(insert).and(commit)
     }
+}
+
+fn is_row_error(error: &tokio_postgres::Error) -> bool {
+    error.code().is_some_and(|state| ROW_ERROR_CLASSES.iter().any(|class| state.code().starts_with(class)))
 }
 
 /// `name` is `table` or `schema.table`.
@@ -111,4 +183,26 @@ fn quote_table_name(name: &str) -> anyhow::Result<String> {
         "postgres.table is {name:?}: expected table or schema.table, without quotes"
     );
     Ok(format!("\"{}\"", parts.join("\".\"")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requires_tls_unless_the_url_chooses_or_the_connection_is_local() {
+        for (url, expected) in [
+            ("postgresql://payer@ledger.invalid/prizes", SslMode::Require),
+            ("postgresql://payer@localhost,ledger.invalid/prizes", SslMode::Require),
+            ("host=localhost hostaddr=192.0.2.1", SslMode::Require),
+            ("postgresql://payer:secret@127.0.0.1/prizes", SslMode::Require),
+            ("postgresql://payer@ledger.invalid/prizes?sslmode=disable", SslMode::Disable),
+            ("postgresql://payer@ledger.invalid/prizes?sslmode=prefer", SslMode::Prefer),
+            ("postgresql://payer@[::1]/prizes", SslMode::Prefer),
+            ("host=/run/postgresql password=secret", SslMode::Prefer),
+        ] {
+            let config = PostgresConfig { url: url.into(), table: String::new(), password_file: None, ca_file: None };
+            assert_eq!(config.build_options().unwrap().get_ssl_mode(), expected, "{url}");
+        }
+    }
 }

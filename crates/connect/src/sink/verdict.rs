@@ -1,19 +1,26 @@
 //! Decides whether a prize is paid. The sink and any moderator compete for a `slots(1)` key that is named by the event's
 //! ID, and only its final value counts, so all of them see one outcome.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
+use futures::future::join_all;
 use latchdb_client::{Client, ErrorCode, FeedEvent, FinalValue, Finality, Outcome, UpdateOutcome, Verdict};
+use latchdb_command::get_keyspace;
 use latchdb_schema::check_name;
-use latchdb_template::{Part, Template, iter_columns};
 use serde::Deserialize;
+use tokio::time::{Instant, timeout};
 
-use crate::config::{check_key_template, parse_setting_template};
+use super::ban_barrier::ShardBarrier;
+use super::ban_keys::BanKeyTemplate;
+use crate::cluster::Cluster;
 
 const PAY: &[u8] = b"pay";
 const WITHHOLD: &[u8] = b"withhold";
-const FINALITY_WAIT: Duration = Duration::from_secs(5);
+pub const FINALITY_WAIT: Duration = Duration::from_secs(5);
+/// The feed's session can include updates of a region that has failed since, so a read with its token may never succeed.
+const FEED_SESSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,82 +30,80 @@ pub struct VerdictConfig {
     ban_key: Option<String>,
 }
 
-/// A part of the event's key, such as `quests:09/ada`.
-#[derive(Clone, Copy)]
-enum KeyPart {
-    /// After the first colon: `09/ada`.
-    Name,
-    /// After the first slash of the name, or the whole name if it has none: `ada`.
-    Suffix,
-}
-
-impl KeyPart {
-    fn select_bytes(self, key: &[u8]) -> &[u8] {
-        match self {
-            KeyPart::Name => skip_prefix(key, b':'),
-            KeyPart::Suffix => skip_prefix(skip_prefix(key, b':'), b'/'),
-        }
-    }
-}
-
-fn skip_prefix(text: &[u8], delimiter: u8) -> &[u8] {
-    text.iter().position(|byte| *byte == delimiter).map_or(text, |index| &text[index + 1..])
-}
-
 impl VerdictConfig {
     pub fn build_decider(&self) -> anyhow::Result<VerdictDecider> {
         check_name("verdict keyspace", &self.keyspace)?;
-        let resolve_part = |part: Part<String>| match part {
-            Part::Text(text) => Ok(Part::Text(text)),
-            Part::Column(name) if name == "name" => Ok(Part::Column(KeyPart::Name)),
-            Part::Column(name) if name == "suffix" => Ok(Part::Column(KeyPart::Suffix)),
-            Part::Column(name) => bail!("it has the placeholder {name:?}: expected {{name}} or {{suffix}}"),
-        };
-        let parse_ban_key = |text| {
-            check_key_template(text)?;
-            let template = parse_setting_template(text)?;
-            ensure!(
-                iter_columns(&template).next().is_some(),
-                "it has neither {{name}} nor {{suffix}}, so it names no player"
-            );
-            template.into_iter().map(resolve_part).collect()
-        };
-        let ban_key = self.ban_key.as_deref().map(parse_ban_key).transpose().context("verdict.ban_key")?;
-        Ok(VerdictDecider { keyspace: self.keyspace.clone(), ban_key })
+        let ban_key = self.ban_key.as_deref().map(BanKeyTemplate::parse_text).transpose().context("verdict.ban_key")?;
+        Ok(VerdictDecider { keyspace: self.keyspace.clone(), ban_key, barriers: OnceLock::new() })
+    }
+
+    pub fn has_conflicting_bans(&self, other: &VerdictConfig) -> bool {
+        self.keyspace == other.keyspace && self.ban_key != other.ban_key
     }
 }
 
 pub struct VerdictDecider {
     keyspace: String,
-    ban_key: Option<Template<KeyPart>>,
+    ban_key: Option<BanKeyTemplate>,
+    /// One for each shard.
+    barriers: OnceLock<Vec<ShardBarrier>>,
 }
 
 impl VerdictDecider {
-    /// Proposes a verdict, and returns whether the final one is `pay`. A conflict withholds the prize.
-    pub async fn is_payable(&self, client: &Client, event: &FeedEvent) -> anyhow::Result<bool> {
-        let key = format!("{}:{}", self.keyspace, event.event_id);
-        let is_banned = self.is_banned(client, event).await.context("cannot read verdict.ban_key")?;
+    /// Proposes a verdict unless it is final, and returns whether the final one is `pay`. A conflict withholds the prize.
+    /// It adds nothing to `feed_session`, which must not depend on the regions of the verdicts and the bans.
+    pub async fn is_payable(
+        &self,
+        cluster: &Cluster,
+        feed_session: &Client,
+        event: &FeedEvent,
+    ) -> anyhow::Result<bool> {
+        let (key, client) = (format!("{}:{}", self.keyspace, event.event_id), cluster.create_session());
+        let read_verdict = async |wait| match client.get_final(key.as_str(), wait).await {
+            Ok(Finality::Final(outcome)) => Ok(Some(outcome == Outcome::Sealed(FinalValue::List(vec![PAY.to_vec()])))),
+            Ok(Finality::Pending) => Ok(None),
+            Err(error) => Err(error).context("cannot read its verdict"),
+        };
+        if let Some(is_payable) = read_verdict(Duration::ZERO).await? {
+            return Ok(is_payable);
+        }
+        let is_banned = self.is_banned(cluster, feed_session, event).await.context("cannot read verdict.ban_key")?;
         if let UpdateOutcome::Refused(error) | UpdateOutcome::Unknown { error, .. } =
             client.fill_slot(&key, 0, if is_banned { WITHHOLD } else { PAY }).await
             && error.code != ErrorCode::Sealed
         {
             return Err(error).context("cannot propose its verdict");
         }
-        match client.get_final(key.as_str(), FINALITY_WAIT).await.context("cannot read its verdict")? {
-            Finality::Final(outcome) => Ok(outcome == Outcome::Sealed(FinalValue::List(vec![PAY.to_vec()]))),
-            Finality::Pending => bail!("its verdict is not final: see `latchdb explain {key}`"),
-        }
+        let Some(is_payable) = read_verdict(FINALITY_WAIT).await? else {
+            bail!("its verdict is not final: see `latchdb explain {key}`");
+        };
+        Ok(is_payable)
     }
 
-    async fn is_banned(&self, client: &Client, event: &FeedEvent) -> anyhow::Result<bool> {
+    /// Returns false only after a read of each of the event's ban keys that follows a barrier in its shard.
+    async fn is_banned(&self, cluster: &Cluster, feed_session: &Client, event: &FeedEvent) -> anyhow::Result<bool> {
         let Some(template) = &self.ban_key else { return Ok(false) };
-        let mut ban_key = Vec::new();
-        for part in template {
-            ban_key.extend_from_slice(match part {
-                Part::Text(text) => text.as_bytes(),
-                Part::Column(key_part) => key_part.select_bytes(&event.key),
-            });
+        let (arrival_time, schemas) = (Instant::now(), cluster.list_schemas());
+        let mut keys = template.list_keys(&event.key);
+        keys.retain(|key| {
+            schemas[cluster.find_shard(key)].find_keyspace(get_keyspace(key)).is_none_or(|bans| bans.accepts_key(key))
+        });
+        let read_ban = async |session: &Client, key: &[u8]| {
+            anyhow::Ok(session.check_at_least(key, 1, Duration::ZERO).await? == Verdict::Yes)
+        };
+
+        // A barrier covers only the regions that the verdicts wait for. This token covers what preceded the event.
+        let session = feed_session.import_session(&feed_session.export_session())?;
+        let reads = keys.iter().map(|key| timeout(FEED_SESSION_TIMEOUT, read_ban(&session, key)));
+        if join_all(reads).await.iter().any(|result| matches!(result, Ok(Ok(true)))) {
+            return Ok(true);
         }
-        Ok(client.check_at_least(&ban_key[..], 1, Duration::ZERO).await? == Verdict::Yes)
+
+        let barriers = self.barriers.get_or_init(|| (0..cluster.get_shard_count()).map(ShardBarrier::new).collect());
+        let reads = keys.iter().map(|key| async {
+            let barrier = &barriers[cluster.find_shard(key)];
+            read_ban(&barrier.create_session(feed_session, &self.keyspace, arrival_time).await?, key).await
+        });
+        Ok(join_all(reads).await.into_iter().collect::<anyhow::Result<Vec<_>>>()?.contains(&true))
     }
 }

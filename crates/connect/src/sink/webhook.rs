@@ -93,10 +93,8 @@ impl Webhook {
                 .header("webhook-signature", format!("v1,{}", STANDARD.encode(signature)));
         }
         // The URL may contain a secret, so errors omit it.
-        let mut response = request.body(payload).send().await.map_err(|error| match error.is_connect() {
-            true => DeliveryError::Unreachable(error.without_url().into()),
-            false => DeliveryError::Rejected(error.without_url().into()),
-        })?;
+        let response = request.body(payload).send().await;
+        let mut response = response.map_err(|error| DeliveryError::Unreachable(error.without_url().into()))?;
         // A connection is reused only once its response has been read.
         while let Ok(Some(_)) = response.chunk().await {}
         match response.status() {

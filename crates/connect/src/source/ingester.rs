@@ -1,5 +1,6 @@
 //! Applies batches of messages to the cluster, and publishes the rejected ones as dead letters.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,13 @@ use latchdb_command::quote_bytes;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::dead_letters::publish_dead_letter;
+use super::keyspaces::KnownMoves;
 use super::mapping::{MappedUpdate, Mapping};
+use super::stages::{Pipeline, PipelineBuilder, StagedItem};
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor, format_single_line};
-use crate::publisher::{OutgoingMessage, Publisher};
+use crate::publisher::Publisher;
 
 /// A source stops reading while its unfinished messages have this size.
 const MAX_PENDING_BYTES: usize = 16 << 20;
@@ -71,20 +75,21 @@ impl SourceMetrics {
 #[derive(Default)]
 struct Request {
     batch: UpdateBatch,
-    /// The message of each update, and `MappedUpdate::is_probe`.
-    items: Vec<(usize, bool)>,
+    items: Vec<StagedItem>,
 }
 
 pub struct Ingester {
     cluster: Cluster,
     mapping: Mapping,
+    moves: KnownMoves,
     metrics: SourceMetrics,
     pending_bytes: Arc<Semaphore>,
 }
 
 impl Ingester {
     pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
-        Ingester { cluster, mapping, metrics, pending_bytes: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
+        let moves = KnownMoves::new(cluster.clone());
+        Ingester { cluster, mapping, moves, metrics, pending_bytes: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
     }
 
     /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
@@ -113,8 +118,8 @@ impl Ingester {
         messages: Vec<M>,
         dead_letters: &Publisher,
     ) -> AttemptResult<M> {
-        let (requests, mut dispositions) = self.build_requests(&messages);
-        let submissions = requests.into_iter().map(|request| self.submit_request(request));
+        let (pipelines, mut dispositions) = self.build_pipelines(&messages);
+        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline));
         for (index, disposition) in join_all(submissions).await.into_iter().flatten() {
             if disposition > dispositions[index] {
                 dispositions[index] = disposition;
@@ -126,10 +131,14 @@ impl Ingester {
             if let Disposition::Rejected { reason } = disposition {
                 let reason = format_single_line(reason);
                 publications.push(async move {
-                    if let Err(error) = self.publish_dead_letter(dead_letters, message, &reason).await {
+                    if let Err(error) = publish_dead_letter(dead_letters, message, &reason).await {
                         self.metrics.health.record_failure(&error);
                         *disposition = Disposition::Retried;
+                        return;
                     }
+                    self.metrics.dead_lettered.inc();
+                    let position = message.format_position();
+                    self.metrics.health.log_warning(&format_args!("message {position} is a dead letter: {reason}"));
                 });
             }
         }
@@ -146,45 +155,68 @@ impl Ingester {
         AttemptResult { finished, unfinished }
     }
 
-    fn build_requests(&self, messages: &[impl QueueMessage]) -> (Vec<Request>, Vec<Disposition>) {
-        let (schema, mut requests) = (self.cluster.get_schema(), Vec::<Request>::new());
+    fn build_pipelines(&self, messages: &[impl QueueMessage]) -> (PipelineBuilder, Vec<Disposition>) {
+        let (keyspaces, mut pipelines) = (self.moves.create_resolver(), PipelineBuilder::default());
         let mut dispositions = Vec::with_capacity(messages.len());
         for (index, message) in messages.iter().enumerate() {
-            let add_update = |MappedUpdate { update, is_probe }: MappedUpdate<'_>| {
+            let add_message = |updates: &[MappedUpdate<'_>]| pipelines.add_message(&self.cluster, index, updates);
+            dispositions.push(match self.mapping.visit_updates(message.get_payload(), &keyspaces, add_message) {
+                Ok(()) => Disposition::Applied,
+                Err(error) => Disposition::Rejected { reason: format!("INVALID {error:#}") },
+            });
+        }
+        (pipelines, dispositions)
+    }
+
+    /// Returns the message index and the disposition of each update that was sent and not applied.
+    async fn submit_pipeline(&self, pipeline: Pipeline) -> Vec<(usize, Disposition)> {
+        let (mut dispositions, mut stopped_indexes) = (Vec::new(), HashSet::new());
+        for stage in pipeline {
+            let ((packed_updates, items), mut requests) = (stage.finish_packing(), Vec::<Request>::new());
+            for (update, item) in packed_updates.iter().flat_map(|updates| updates.iter()).zip(items) {
+                if stopped_indexes.contains(&item.message_index) {
+                    continue;
+                }
                 if requests.last().is_none_or(|request| request.batch.is_full()) {
                     requests.push(Request::default());
                 }
                 let request = requests.last_mut().expect("a request was added");
                 request.batch.push(&update).expect("the update is validated, and the batch is not full");
-                request.items.push((index, is_probe));
-            };
-            dispositions.push(match self.mapping.visit_updates(message.get_payload(), &schema, add_update) {
-                Ok(()) => Disposition::Applied,
-                Err(error) => Disposition::Rejected { reason: format!("INVALID {error:#}") },
-            });
+                request.items.push(item);
+            }
+            let submissions = requests.into_iter().map(|request| self.submit_request(request));
+            for (item, disposition) in join_all(submissions).await.into_iter().flatten() {
+                // A late update of another type, such as that of an expired quest, does not contradict its message.
+                if item.is_fill || disposition == Disposition::Retried {
+                    stopped_indexes.insert(item.message_index);
+                }
+                dispositions.push((item.message_index, disposition));
+            }
         }
-        (requests, dispositions)
+        dispositions
     }
 
-    /// Returns the message index and the disposition of each update that was not applied.
-    async fn submit_request(&self, Request { batch, items }: Request) -> Vec<(usize, Disposition)> {
+    /// Returns the disposition of each update that was not applied.
+    async fn submit_request(&self, Request { batch, items }: Request) -> Vec<(StagedItem, Disposition)> {
         let outcome = self.cluster.create_session().submit_updates(batch).await;
-        if outcome.get_failures().is_empty() && !items.iter().any(|&(_, is_probe)| is_probe) {
+        if outcome.get_failures().is_empty() && !items.iter().any(|item| item.is_probe) {
             return Vec::new();
         }
         let (mut failures, mut dispositions) = (outcome.get_failures().iter().peekable(), Vec::new());
         let mut retry_reason = None;
-        for (index, (update, (message_index, is_probe))) in outcome.get_updates().iter().zip(items).enumerate() {
+        for (index, (update, item)) in outcome.get_updates().iter().zip(items).enumerate() {
             let error = failures.next_if(|failure| failure.index as usize == index).map(|failure| &failure.error);
-            if let Some(error) = error.filter(|error| is_rejection(error, is_probe)) {
+            if error.is_some_and(|error| self.moves.record_move(update.key, error)) {
+                dispositions.push((item, Disposition::Retried));
+            } else if let Some(error) = error.filter(|error| is_rejection(error, item.is_probe)) {
                 let reason = format!("{error} (key {})", quote_bytes(update.key));
-                dispositions.push((message_index, Disposition::Rejected { reason }));
-            } else if is_probe || error.is_some() {
-                retry_reason.get_or_insert_with(|| match error.filter(|_| !is_probe) {
+                dispositions.push((item, Disposition::Rejected { reason }));
+            } else if item.is_probe || error.is_some() {
+                retry_reason.get_or_insert_with(|| match error.filter(|_| !item.is_probe) {
                     Some(error) => format!("retrying key {}: {error}", quote_bytes(update.key)),
                     None => format!("retrying key {}: its keyspace does not exist yet", quote_bytes(update.key)),
                 });
-                dispositions.push((message_index, Disposition::Retried));
+                dispositions.push((item, Disposition::Retried));
             }
         }
         if let Some(reason) = retry_reason {
@@ -192,40 +224,6 @@ impl Ingester {
         }
         dispositions
     }
-
-    async fn publish_dead_letter(
-        &self,
-        publisher: &Publisher,
-        message: &impl QueueMessage,
-        reason: &str,
-    ) -> anyhow::Result<()> {
-        let position = message.format_position();
-        let (mut payload, mut reason) = (message.get_payload(), escape_non_ascii(reason));
-        if payload.len() > publisher.get_max_payload_bytes() {
-            reason += &format!(" (the payload of {} bytes is truncated)", payload.len());
-            payload = &payload[..publisher.get_max_payload_bytes().min(payload.len())];
-        }
-        let dead_letter = OutgoingMessage {
-            idempotency_key: &position,
-            key: message.get_key(),
-            headers: &[("Latchdb-Reason", &reason)],
-            payload,
-        };
-        let result = publisher.publish_message(dead_letter).await;
-        result.map_err(|error| error.context(format!("the dead letter of message {position} is not stored")))?;
-        self.metrics.dead_lettered.inc();
-        self.metrics.health.log_warning(&format_args!("message {position} is a dead letter: {reason}"));
-        Ok(())
-    }
-}
-
-/// Some clients decode a header as ASCII.
-fn escape_non_ascii(text: &str) -> String {
-    let escape_character = |character: char| match character.is_ascii() {
-        true => character.to_string(),
-        false => character.escape_unicode().to_string(),
-    };
-    text.chars().map(escape_character).collect()
 }
 
 /// Whether no later attempt can succeed. The update fits the schema, so no other error is the message's fault: a missing

@@ -4,29 +4,37 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use futures::StreamExt;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
-use rdkafka::error::KafkaError;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
-use rdkafka::{ClientConfig, ClientContext, Message, Offset, Statistics, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Message, Statistics};
 use serde::Deserialize;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::ingester::{AttemptResult, Ingester, QueueMessage};
+use super::offset_committer::OffsetCommitter;
 use super::offsets::OffsetTracker;
 use crate::backoff::Backoff;
 use crate::kafka::{PRODUCER_DEFAULTS, build_client_config, create_producer};
 use crate::monitoring::Health;
 use crate::publisher::Publisher;
 
+const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// A consumer is healthy only after this time without an error, so that one that fails after each start is not.
+const MIN_ASSIGNMENT_AGE_MS: i64 = 2000;
+
 const CONSUMER_DEFAULTS: &[(&str, &str)] = &[
-    // librdkafka commits the stored offsets periodically, before a rebalance, and when the consumer is dropped.
+    // librdkafka would commit old offsets to a new cluster, so `OffsetCommitter` commits them.
+    ("enable.auto.commit", "false"),
     ("enable.auto.offset.store", "false"),
-    ("auto.commit.interval.ms", "500"),
+    // A broker does not verify the batches that it serves.
+    ("check.crcs", "true"),
     ("auto.offset.reset", "earliest"),
     // The partitions of a killed instance wait this long. The library's default is 45 s.
     ("session.timeout.ms", "10000"),
@@ -46,6 +54,13 @@ pub struct KafkaSourceConfig {
     #[serde(default)]
     properties: BTreeMap<String, String>,
     password_file: Option<PathBuf>,
+}
+
+impl KafkaSourceConfig {
+    pub fn shares_messages(&self, other: &KafkaSourceConfig) -> bool {
+        (&self.topic, &self.group) == (&other.topic, &other.group)
+            && self.brokers.iter().any(|broker| other.brokers.contains(broker))
+    }
 }
 
 struct KafkaMessage {
@@ -82,10 +97,10 @@ struct HealthReporter(Arc<Health>);
 
 impl ClientContext for HealthReporter {
     fn stats(&self, statistics: Statistics) {
-        if statistics.cgrp.is_none_or(|group| group.state != "up") {
-            self.0.record_failure(&"the coordinator of the consumer group is not connected");
-        } else {
-            self.0.record_success();
+        match statistics.cgrp.filter(|group| group.state == "up") {
+            None => self.0.record_failure(&"the coordinator of the consumer group is not connected"),
+            Some(group) if group.rebalance_age >= MIN_ASSIGNMENT_AGE_MS => self.0.record_success(),
+            Some(_) => {}
         }
     }
 
@@ -105,12 +120,11 @@ pub struct KafkaSource {
 
 /// What the tasks of all batches share.
 struct Subscription {
-    consumer: StreamConsumer<HealthReporter>,
-    topic: Arc<str>,
     offsets: Mutex<OffsetTracker>,
     dead_letters: Publisher,
     ingester: Arc<Ingester>,
-    shutdown: CancellationToken,
+    /// Ends the retries.
+    stop: CancellationToken,
 }
 
 impl KafkaSource {
@@ -122,6 +136,14 @@ impl KafkaSource {
         let (mut consumer_config, producer_config) =
             (build_config(CONSUMER_DEFAULTS)?, build_config(PRODUCER_DEFAULTS)?);
         consumer_config.set("group.id", group);
+        // With this protocol, the broker sets the timeout, and librdkafka rejects the property.
+        if consumer_config.get("group.protocol") == Some("consumer") {
+            ensure!(
+                !properties.contains_key("session.timeout.ms"),
+                "kafka.properties sets session.timeout.ms, which group.protocol = \"consumer\" does not support"
+            );
+            consumer_config.remove("session.timeout.ms");
+        }
         Ok(KafkaSource { consumer_config, producer_config, topic: topic.into(), dead_letter_topic })
     }
 
@@ -132,39 +154,78 @@ impl KafkaSource {
         shutdown: &CancellationToken,
     ) -> anyhow::Result<()> {
         let consumer = self.consumer_config.create_with_context(HealthReporter(health.clone()));
+        let consumer: Arc<StreamConsumer<_>> = Arc::new(consumer.context("cannot create the Kafka consumer")?);
         let producer = create_producer(&self.producer_config)?;
         let subscription = Arc::new(Subscription {
-            consumer: consumer.context("cannot create the Kafka consumer")?,
-            topic: self.topic.clone(),
             offsets: Mutex::default(),
             dead_letters: Publisher::Kafka { producer, topic: self.dead_letter_topic.clone() },
             ingester: ingester.clone(),
-            shutdown: shutdown.clone(),
+            stop: shutdown.child_token(),
         });
-        subscription.consumer.subscribe(&[&self.topic]).context("cannot subscribe to kafka.topic")?;
-        let mut stream = subscription.consumer.stream().filter_map(|result| {
-            let message =
-                result.inspect_err(|error| health.record_failure(&format_args!("topic {:?}: {error}", self.topic)));
-            ready(message.ok().map(|message| KafkaMessage::new(self.topic.clone(), &message)))
+        consumer.subscribe(&[&self.topic]).context("cannot subscribe to kafka.topic")?;
+        let (tasks, mut committer) = (TaskTracker::new(), OffsetCommitter::new(consumer.clone(), self.topic.clone()));
+        let consumption = async {
+            let reception = self.receive_batches(&consumer, &subscription, &tasks, health);
+            let error = shutdown.run_until_cancelled(reception).await;
+            subscription.stop.cancel();
+            tasks.close();
+            tasks.wait().await;
+            error.map_or(Ok(()), Err)
+        };
+        let commits = async {
+            while !(tasks.is_closed() && tasks.is_empty()) {
+                _ = tokio::time::timeout(COMMIT_INTERVAL, tasks.wait()).await;
+                let offsets = subscription.lock_offsets().take_finished_offsets();
+                committer.commit_offsets(offsets).await?;
+            }
+            let offsets = subscription.lock_offsets().take_finished_offsets();
+            committer.commit_offsets(offsets).await
+        };
+        // If the topic was replaced, the tasks keep retrying its messages, which nothing would deliver again.
+        let result = futures::future::try_join(async { anyhow::Ok(consumption.await) }, commits).await;
+        // Dropping the consumer finishes its commits and leaves the group. It blocks while the brokers are unreachable, so it runs
+        // on a thread for which the process does not wait.
+        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        std::thread::spawn(move || drop((committer, consumer, subscription, sender)));
+        receiver.await.unwrap_or_default();
+        result?.0
+    }
+
+    /// Starts a task for each batch. Returns the first error after which a new consumer must resume from the committed offsets.
+    async fn receive_batches(
+        &self,
+        consumer: &StreamConsumer<HealthReporter>,
+        subscription: &Arc<Subscription>,
+        tasks: &TaskTracker,
+        health: &Health,
+    ) -> anyhow::Error {
+        let mut last_error = anyhow!("the consumer has ended");
+        let stream =
+            consumer.stream().map(|result| result.map(|message| KafkaMessage::new(self.topic.clone(), &message)));
+        let stream = stream.take_while(|result| {
+            let error = result.as_ref().err().filter(|error| needs_new_consumer(error));
+            ready(error.map(|error| last_error = anyhow!("{error}")).is_none())
         });
-        let tasks = TaskTracker::new();
-        while let Some(Some((messages, permit))) =
-            shutdown.run_until_cancelled(ingester.receive_batch(&mut stream)).await
-        {
+        let record_failure =
+            |error: &KafkaError| health.record_failure(&format_args!("topic {:?}: {error}", self.topic));
+        let mut stream = stream.filter_map(|result| ready(result.inspect_err(record_failure).ok())).fuse().boxed();
+        while let Some((messages, permit)) = subscription.ingester.receive_batch(&mut stream).await {
             let offsets = messages.iter().map(|message| (message.partition, message.offset + 1)).collect();
             let batch_id = subscription.lock_offsets().add_batch(offsets);
             tasks.spawn(subscription.clone().process_batch(batch_id, messages, permit));
         }
-        tasks.close();
-        tasks.wait().await;
         drop(stream);
-        // Dropping the consumer commits and leaves the group. It blocks while the brokers are unreachable, so it runs
-        // on a thread for which the process does not wait.
-        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        std::thread::spawn(move || drop((subscription, sender)));
-        receiver.await.unwrap_or_default();
-        Ok(())
+        last_error.context(format!("cannot read topic {:?}", self.topic))
     }
+}
+
+/// librdkafka skips a batch that it cannot decode, and reports an unreadable topic only once.
+fn needs_new_consumer(error: &KafkaError) -> bool {
+    use RDKafkaErrorCode::*;
+    let is_undecodable = |code| matches!(code, BadMessage | BadCompression | InvalidMessage | NotImplemented);
+    let is_unreadable = |code| matches!(code, UnknownTopicOrPartition | UnknownTopic | TopicAuthorizationFailed);
+    matches!(error, KafkaError::MessageConsumptionFatal(_))
+        || error.rdkafka_error_code().is_some_and(|code| is_undecodable(code) || is_unreadable(code))
 }
 
 impl Subscription {
@@ -183,25 +244,12 @@ impl Subscription {
             let AttemptResult { finished, unfinished } =
                 self.ingester.ingest_messages(messages, &self.dead_letters).await;
             if unfinished.is_empty() {
-                return self.store_offsets(batch_id);
+                return self.lock_offsets().finish_batch(batch_id);
             }
             drop(permit.split(finished.into_iter().map(|message| message.get_byte_count()).sum()));
             messages = unfinished;
-            if self.shutdown.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
+            if self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
                 return;
-            }
-        }
-    }
-
-    fn store_offsets(&self, batch_id: u64) {
-        // The lock is held until the offsets are stored, so that they are stored in order.
-        let mut tracker = self.lock_offsets();
-        for (partition, offset) in tracker.finish_batch(batch_id).unwrap_or_default() {
-            let mut list = TopicPartitionList::new();
-            let result = list.add_partition_offset(&self.topic, partition, Offset::Offset(offset));
-            // It fails if the partition has been reassigned. Its new owner then repeats these messages.
-            if let Err(error) = result.and_then(|()| self.consumer.store_offsets(&list)) {
-                tracing::debug!("cannot store offset {offset} of partition {partition}: {error}");
             }
         }
     }

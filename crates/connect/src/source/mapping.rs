@@ -5,11 +5,12 @@ use std::borrow::Cow;
 use anyhow::{Context, anyhow, bail, ensure};
 use latchdb_command::limits::validate_update;
 use latchdb_command::{Operation, Path, Update, get_keyspace, quote_bytes};
-use latchdb_schema::{Keyspace, Schema, check_name};
+use latchdb_schema::{Keyspace, check_name};
 use latchdb_template::{OperationFields, Part, Template, is_missing_value, iter_columns};
 use serde::Deserialize;
 
 use super::fields::extract_fields;
+use super::keyspaces::KeyspaceResolver;
 use crate::config::{check_key_template, parse_setting_template};
 
 #[derive(Deserialize)]
@@ -77,6 +78,8 @@ pub struct MappedUpdate<'a> {
     pub update: Update<'a>,
     /// Whether the schema lacks the keyspace. `update` then has no effect, and only finds out whether that is retired.
     pub is_probe: bool,
+    /// Whether the template fills a slot, also if `update` is its probe.
+    pub is_fill: bool,
 }
 
 pub struct Mapping {
@@ -134,12 +137,12 @@ impl Mapping {
         Ok(())
     }
 
-    /// Calls `visit` with each update of the message, or with none if one of them is invalid.
+    /// Calls `visit` with the updates of the message, unless one of them is invalid.
     pub fn visit_updates(
         &self,
         payload: &[u8],
-        schema: &Schema,
-        visit: impl FnMut(MappedUpdate<'_>),
+        keyspaces: &KeyspaceResolver<'_>,
+        visit: impl FnOnce(&[MappedUpdate<'_>]),
     ) -> anyhow::Result<()> {
         let values = extract_fields(payload, &self.field_names)?;
         for (value, name) in values.iter().zip(&self.field_names) {
@@ -152,15 +155,16 @@ impl Mapping {
         let mut rendered_updates = Vec::with_capacity(self.templates.len());
         for UpdateTemplate { fields, optional_columns } in &self.templates {
             if optional_columns.iter().all(|&index| values[index].is_some()) {
-                rendered_updates
-                    .push((fields.map_fields(|template| self.render_template(template, &values))?, Vec::new()));
+                let mut fields = fields.map_fields(|template| self.render_template(template, &values))?;
+                keyspaces.follow_moves(&mut fields.key);
+                rendered_updates.push((fields, Vec::new()));
             }
         }
         let updates = rendered_updates.iter_mut().map(|(fields, path_buffer)| {
-            build_update(fields, path_buffer, schema)
+            build_update(fields, path_buffer, keyspaces)
                 .with_context(|| format!("key {}", quote_bytes(fields.key.as_bytes())))
         });
-        updates.collect::<Result<Vec<_>, _>>()?.into_iter().for_each(visit);
+        visit(&updates.collect::<Result<Vec<_>, _>>()?);
         Ok(())
     }
 
@@ -185,12 +189,12 @@ impl Mapping {
 fn build_update<'a>(
     fields: &'a UpdateFields<Cow<'_, str>>,
     path_buffer: &'a mut Vec<u8>,
-    schema: &Schema,
+    keyspaces: &KeyspaceResolver<'_>,
 ) -> anyhow::Result<MappedUpdate<'a>> {
     let (key, path) = (fields.key.as_bytes(), Path::pack(fields.path.iter().map(|text| text.as_bytes()), path_buffer));
     let keyspace_name = get_keyspace(key);
     ensure!(key.len() > keyspace_name.len() + 1, "expected keyspace:name");
-    let keyspace = schema.find_keyspace(keyspace_name);
+    let keyspace = keyspaces.find_keyspace(key);
     let operation = match keyspace {
         Some(keyspace) => build_operation(fields, keyspace, path)?,
         None => {
@@ -200,7 +204,7 @@ fn build_update<'a>(
     };
     let update = Update { key, path, operation };
     validate_update(&update).map_err(|error| anyhow!("{}", error.message))?;
-    Ok(MappedUpdate { update, is_probe: keyspace.is_none() })
+    Ok(MappedUpdate { update, is_probe: keyspace.is_none(), is_fill: fields.index.is_some() })
 }
 
 fn build_operation<'a>(

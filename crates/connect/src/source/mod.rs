@@ -1,11 +1,15 @@
 //! Sources: each message of a queue becomes idempotent updates, and is acknowledged after them.
 
+mod dead_letters;
 mod fields;
 mod ingester;
 mod kafka;
+mod keyspaces;
 mod mapping;
 mod nats;
+mod offset_committer;
 mod offsets;
+mod stages;
 
 use std::sync::Arc;
 
@@ -30,6 +34,14 @@ pub struct SourceConfig {
     /// Texts that are data, although they usually mark a missing value.
     #[serde(default)]
     literals: Vec<String>,
+}
+
+impl SourceConfig {
+    /// Whether a broker would divide some queue's messages between the two sources.
+    pub fn shares_messages(&self, other: &SourceConfig) -> bool {
+        self.kafka.as_ref().zip(other.kafka.as_ref()).is_some_and(|(own, other)| own.shares_messages(other))
+            || self.nats.as_ref().zip(other.nats.as_ref()).is_some_and(|(own, other)| own.shares_messages(other))
+    }
 }
 
 enum Queue {

@@ -5,14 +5,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use async_nats::jetstream::consumer::{AckPolicy, PullConsumer, pull};
 use async_nats::jetstream::context::GetStreamByNameErrorKind;
 use async_nats::jetstream::{self, AckKind, Message, stream};
 use futures::StreamExt;
 use serde::Deserialize;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
 use super::ingester::{AttemptResult, Ingester, QueueMessage};
 use crate::monitoring::Health;
@@ -25,6 +26,8 @@ const MAX_UNACKNOWLEDGED_COUNT: i64 = 65_536;
 const PREFETCH_COUNT: usize = 8192;
 const REDELIVERY_DELAY: Duration = Duration::from_secs(1);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Each round of acknowledgements costs one request for the state of the consumer.
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +39,13 @@ pub struct NatsSourceConfig {
     ca_file: Option<PathBuf>,
     token_file: Option<PathBuf>,
     credentials_file: Option<PathBuf>,
+}
+
+impl NatsSourceConfig {
+    pub fn shares_messages(&self, other: &NatsSourceConfig) -> bool {
+        (&self.stream, &self.consumer) == (&other.stream, &other.consumer)
+            && NatsConnector::shares_server(&self.url, &other.url)
+    }
 }
 
 impl QueueMessage for Message {
@@ -86,37 +96,38 @@ impl NatsSource {
     ) -> anyhow::Result<()> {
         let client = self.connector.open_connection().await?;
         let context = jetstream::new(client.clone());
-        let consumer = self.open_consumer(&context).await?;
-        self.provide_dead_letter_stream(&context).await?;
+        let source = context.get_stream(&self.stream).await;
+        let source = source.with_context(|| format!("cannot open stream {:?}", self.stream))?;
+        let consumer = self.open_consumer(&source).await?;
+        self.provide_dead_letter_stream(&context, &source.cached_info().config).await?;
         let dead_letters =
             Arc::new(Publisher::Nats { context: context.into(), subject: self.dead_letter_subject.clone() });
-        let stream = consumer.stream().max_messages_per_batch(PREFETCH_COUNT).messages().await?;
-        let mut stream =
-            stream.filter_map(|result| ready(result.inspect_err(|error| health.log_warning(error)).ok())).fuse();
-        let tasks = TaskTracker::new();
+        let max_batch = usize::try_from(consumer.cached_info().config.max_batch).ok().filter(|count| *count > 0);
+        let prefetch_count = PREFETCH_COUNT.min(max_batch.unwrap_or(usize::MAX));
+        let stream = consumer.stream().max_messages_per_batch(prefetch_count).messages().await?;
+        let (stop, (sender, receiver)) = (shutdown.child_token(), mpsc::unbounded_channel());
         let reception = async {
+            let stream = stream.filter_map(|result| ready(result.inspect_err(|error| health.log_warning(error)).ok()));
+            let (sender, mut stream) = (sender, stream.take_until(stop.cancelled()).fuse().boxed());
             while let Some((messages, permit)) = ingester.receive_batch(&mut stream).await {
-                let (ingester, dead_letters) = (ingester.clone(), dead_letters.clone());
-                tasks.spawn(async move {
-                    acknowledge_messages(ingester.ingest_messages(messages, &dead_letters).await).await;
-                    drop(permit);
+                let (ingester, dead_letters, sender) = (ingester.clone(), dead_letters.clone(), sender.clone());
+                tokio::spawn(async move {
+                    // If the receiver has failed, the server delivers the messages again.
+                    _ = sender.send((ingester.ingest_messages(messages, &dead_letters).await, permit));
                 });
             }
         };
-        let result = tokio::select! {
-            () = reception => Err(anyhow!("the server ended the subscription of consumer {:?}", self.consumer)),
-            error = wait_for_consumer_failure(&consumer, health) => Err(error),
-            () = shutdown.cancelled() => Ok(()),
+        let acknowledgement = async {
+            let _stop_guard = stop.drop_guard_ref();
+            acknowledge_batches(&consumer, receiver, health).await
         };
-        tasks.close();
-        tasks.wait().await;
-        result?;
+        futures::future::join(reception, acknowledgement).await.1?;
+        ensure!(shutdown.is_cancelled(), "the server ended the subscription of consumer {:?}", self.consumer);
         Ok(client.flush().await?)
     }
 
-    async fn open_consumer(&self, context: &jetstream::Context) -> anyhow::Result<PullConsumer> {
-        let NatsSource { stream, consumer: name, .. } = self;
-        let stream = context.get_stream(stream).await.with_context(|| format!("cannot open stream {stream:?}"))?;
+    async fn open_consumer(&self, stream: &stream::Stream) -> anyhow::Result<PullConsumer> {
+        let name = &self.consumer;
         let config = pull::Config {
             durable_name: Some(name.clone()),
             ack_wait: ACKNOWLEDGEMENT_TIMEOUT,
@@ -134,33 +145,65 @@ impl NatsSource {
         Ok(consumer)
     }
 
-    /// Creates a stream for the dead letters, unless one has their subject.
-    async fn provide_dead_letter_stream(&self, context: &jetstream::Context) -> anyhow::Result<()> {
-        let subject = &self.dead_letter_subject;
+    /// Creates or extends the connector's own stream for the dead letters, unless another has their subject. It has as
+    /// many replicas as `source`, which may delete a message once that is acknowledged.
+    async fn provide_dead_letter_stream(
+        &self,
+        context: &jetstream::Context,
+        source: &stream::Config,
+    ) -> anyhow::Result<()> {
+        let (subject, name) = (&self.dead_letter_subject, format!("{}_{}_DEAD_LETTERS", self.stream, self.consumer));
         match context.stream_by_subject(subject).await {
-            Ok(name) => {
-                ensure!(name != self.stream, "dead_letter_subject {subject:?} is in the source stream {name:?}")
+            Ok(other_name) if other_name != name => {
+                ensure!(
+                    other_name != self.stream,
+                    "dead_letter_subject {subject:?} is in the source stream {other_name:?}"
+                );
+                return Ok(());
             }
-            Err(error) if error.kind() == GetStreamByNameErrorKind::NotFound => {
-                let name = format!("{}_{}_DEAD_LETTERS", self.stream, self.consumer);
-                let config =
-                    stream::Config { name: name.clone(), subjects: vec![subject.clone()], ..Default::default() };
-                context.create_stream(config).await.with_context(|| format!("cannot create stream {name:?}"))?;
-                tracing::info!("created stream {name:?} for dead_letter_subject {subject:?}");
+            Err(error) if error.kind() != GetStreamByNameErrorKind::NotFound => {
+                return Err(error).context("cannot find the stream of dead_letter_subject");
             }
-            Err(error) => return Err(error).context("cannot find the stream of dead_letter_subject"),
+            _ => {}
+        }
+        let (subjects, num_replicas, placement) =
+            (vec![subject.clone()], source.num_replicas, source.placement.clone());
+        let config = stream::Config { name: name.clone(), subjects, num_replicas, placement, ..Default::default() };
+        let stream = context.get_or_create_stream(config).await;
+        let stream = stream.with_context(|| format!("cannot create stream {name:?}"))?;
+        let mut config = stream.cached_info().config.clone();
+        config.num_replicas = config.num_replicas.max(num_replicas);
+        if context.stream_by_subject(subject).await.is_err() && !config.subjects.contains(subject) {
+            config.subjects.push(subject.clone());
+        }
+        if config != stream.cached_info().config {
+            context.update_stream(config).await.with_context(|| {
+                format!("cannot give stream {name:?} the subject {subject:?} and {num_replicas} replicas")
+            })?;
         }
         Ok(())
     }
 }
 
-async fn wait_for_consumer_failure(consumer: &PullConsumer, health: &Health) -> anyhow::Error {
+/// Returns once every sender is dropped. An acknowledgement names only a sequence number, which belongs to another message
+/// after the stream was created again. So each round of them follows a check that the consumer is still the same.
+async fn acknowledge_batches(
+    consumer: &PullConsumer,
+    mut receiver: mpsc::UnboundedReceiver<(AttemptResult<Message>, OwnedSemaphorePermit)>,
+    health: &Health,
+) -> anyhow::Result<()> {
     loop {
-        health.record_success();
-        tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
-        if let Err(error) = consumer.get_info().await {
-            return anyhow!(error).context("cannot read the state of the consumer");
+        let mut batches = Vec::new();
+        if timeout(HEALTH_CHECK_INTERVAL, receiver.recv_many(&mut batches, usize::MAX)).await == Ok(0) {
+            return Ok(());
         }
+        let state = consumer.get_info().await.context("cannot read the state of the consumer")?;
+        ensure!(state.created == consumer.cached_info().created, "consumer {:?} was created again", state.name);
+        health.record_success();
+        for (result, _permit) in batches {
+            acknowledge_messages(result).await;
+        }
+        tokio::time::sleep(ACKNOWLEDGEMENT_INTERVAL).await;
     }
 }
 

@@ -11,6 +11,7 @@ pub struct OffsetTracker {
     next_batch_id: u64,
     /// The offsets of each unfinished batch, and of the finished ones that directly follow it.
     unfinished_batches: BTreeMap<u64, Offsets>,
+    finished_offsets: Offsets,
 }
 
 impl OffsetTracker {
@@ -21,14 +22,17 @@ impl OffsetTracker {
         self.next_batch_id
     }
 
-    /// Returns the offsets to commit, unless an earlier batch is unfinished.
-    pub fn finish_batch(&mut self, batch_id: u64) -> Option<Offsets> {
-        let offsets = self.unfinished_batches.remove(&batch_id)?;
-        let Some((_, earlier_offsets)) = self.unfinished_batches.range_mut(..batch_id).next_back() else {
-            return Some(offsets);
-        };
-        earlier_offsets.extend(offsets);
-        None
+    pub fn finish_batch(&mut self, batch_id: u64) {
+        let offsets = self.unfinished_batches.remove(&batch_id).unwrap_or_default();
+        match self.unfinished_batches.range_mut(..batch_id).next_back() {
+            Some((_, earlier_offsets)) => earlier_offsets.extend(offsets),
+            None => self.finished_offsets.extend(offsets),
+        }
+    }
+
+    /// Returns the offsets that may be committed, and that no earlier call has returned.
+    pub fn take_finished_offsets(&mut self) -> Offsets {
+        std::mem::take(&mut self.finished_offsets)
     }
 }
 
@@ -41,9 +45,10 @@ mod tests {
         let mut tracker = OffsetTracker::default();
         let [first, second, third, fourth] =
             [(0, 10), (0, 20), (1, 5), (0, 30)].map(|offset| tracker.add_batch(Offsets::from([offset])));
-        assert_eq!(tracker.finish_batch(fourth), None);
-        assert_eq!(tracker.finish_batch(second), None);
-        assert_eq!(tracker.finish_batch(first), Some(Offsets::from([(0, 20)])));
-        assert_eq!(tracker.finish_batch(third), Some(Offsets::from([(0, 30), (1, 5)])));
+        let expected_offsets = [vec![], vec![], vec![(0, 20)], vec![(0, 30), (1, 5)]];
+        for (batch_id, expected) in [fourth, second, first, third].into_iter().zip(expected_offsets) {
+            tracker.finish_batch(batch_id);
+            assert_eq!(tracker.take_finished_offsets(), Offsets::from_iter(expected));
+        }
     }
 }

@@ -1,0 +1,94 @@
+//! Derives the keys that can ban the owner of a prize from the key of its event.
+
+use anyhow::{bail, ensure};
+use latchdb_command::limits::MAX_KEY_BYTES;
+use latchdb_command::shards::find_hash_tag;
+use latchdb_template::{Part, Template, iter_columns};
+
+use crate::config::{check_key_template, parse_setting_template};
+
+/// A part of the event's key, such as `quests:09/ada`.
+#[derive(Clone, Copy)]
+enum KeyPart {
+    /// After the first colon: `09/ada`.
+    Name,
+    /// After the first slash of the name, or the whole name if it has none: `ada`.
+    Suffix,
+}
+
+fn skip_prefix(text: &[u8], delimiter: u8) -> &[u8] {
+    text.iter().position(|byte| *byte == delimiter).map_or(text, |index| &text[index + 1..])
+}
+
+/// Returns `ada` for both `{cup}ada` and `{ada}`.
+fn remove_hash_tag(name: &[u8]) -> Vec<u8> {
+    match find_hash_tag(name).zip(name.iter().position(|byte| *byte == b'{')) {
+        Some((tag, _)) if tag.len() + 2 == name.len() => tag.to_vec(),
+        Some((tag, start)) => [&name[..start], &name[start + tag.len() + 2..]].concat(),
+        None => name.to_vec(),
+    }
+}
+
+pub struct BanKeyTemplate(Template<KeyPart>);
+
+impl BanKeyTemplate {
+    pub fn parse_text(text: &str) -> anyhow::Result<BanKeyTemplate> {
+        check_key_template(text)?;
+        let template = parse_setting_template(text)?;
+        ensure!(
+            iter_columns(&template).next().is_some(),
+            "it has neither {{name}} nor {{suffix}}, so it names no player"
+        );
+        let resolve_part = |part: Part<String>| match part {
+            Part::Text(text) => Ok(Part::Text(text)),
+            Part::Column(name) if name == "name" => Ok(Part::Column(KeyPart::Name)),
+            Part::Column(name) if name == "suffix" => Ok(Part::Column(KeyPart::Suffix)),
+            Part::Column(name) => bail!("it has the placeholder {name:?}: expected {{name}} or {{suffix}}"),
+        };
+        template.into_iter().map(resolve_part).collect::<Result<_, _>>().map(BanKeyTemplate)
+    }
+
+    /// Returns the key with and without the hash tag. A slash can be part of a player's name, so `{suffix}` also
+    /// stands for the whole name. Keys that are too long or have no name are omitted, since no ban can have them.
+    pub fn list_keys(&self, event_key: &[u8]) -> Vec<Vec<u8>> {
+        let (name, mut keys) = (skip_prefix(event_key, b':'), Vec::new());
+        for suffix in [skip_prefix(name, b'/'), name] {
+            keys.push(self.render_key(name, suffix));
+            keys.push(self.render_key(&remove_hash_tag(name), &remove_hash_tag(suffix)));
+        }
+        keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
+        keys.sort();
+        keys.dedup();
+        keys
+    }
+
+    fn render_key(&self, name: &[u8], suffix: &[u8]) -> Vec<u8> {
+        let parts = self.0.iter().map(|part| match part {
+            Part::Text(text) => text.as_bytes(),
+            Part::Column(KeyPart::Name) => name,
+            Part::Column(KeyPart::Suffix) => suffix,
+        });
+        parts.flatten().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_each_reading_of_the_players_name() {
+        for (template, event_key, expected) in [
+            ("b:{name}", "wins:team/eve", "b:team/eve"),
+            ("b:{name}", "wins:{ada}", "b:ada b:{ada}"),
+            ("b:{name}", "race:ada{cup}", "b:ada b:ada{cup}"),
+            ("b:{name}", "wins:{}ada", "b:{}ada"),
+            ("b:{suffix}", "quests:AC/DC", "b:AC/DC b:DC"),
+            ("b:{suffix}", "quests:09/{ada}", "b:09/ b:09/{ada} b:ada b:{ada}"),
+            ("b:{suffix}", "quests:09/", "b:09/"),
+        ] {
+            let keys = BanKeyTemplate::parse_text(template).unwrap().list_keys(event_key.as_bytes());
+            assert_eq!(String::from_utf8(keys.join(&b' ')).unwrap(), expected);
+        }
+    }
+}

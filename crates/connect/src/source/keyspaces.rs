@@ -1,0 +1,69 @@
+//! Finds the keyspace of a key in the schema of its shard, and follows `schema move`.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use latchdb_client::{CommandError, ErrorCode};
+use latchdb_command::get_keyspace;
+use latchdb_schema::{Keyspace, Schema};
+
+use crate::cluster::Cluster;
+
+/// The destination of each moved keyspace.
+type Moves = HashMap<Vec<u8>, String>;
+
+/// The moves that each shard has reported. The text of a schema does not distinguish a move from a retirement.
+pub struct KnownMoves {
+    cluster: Cluster,
+    shard_moves: Mutex<Vec<Arc<Moves>>>,
+}
+
+impl KnownMoves {
+    pub fn new(cluster: Cluster) -> KnownMoves {
+        KnownMoves { shard_moves: Mutex::new(vec![Arc::default(); cluster.get_shard_count()]), cluster }
+    }
+
+    fn lock_moves(&self) -> MutexGuard<'_, Vec<Arc<Moves>>> {
+        self.shard_moves.lock().expect("a panic aborts the process")
+    }
+
+    /// Returns whether `error` says that the keyspace of `key` has moved.
+    pub fn record_move(&self, key: &[u8], error: &CommandError) -> bool {
+        let successor = error.message.split_once("its keys have moved to \"").and_then(|parts| parts.1.split_once('"'));
+        let Some((destination, _)) = successor.filter(|_| error.code == ErrorCode::Retired) else { return false };
+        let (source, mut shard_moves) = (get_keyspace(key), self.lock_moves());
+        let moves = Arc::make_mut(&mut shard_moves[self.cluster.find_shard(key)]);
+        if moves.insert(source.to_vec(), destination.to_owned()).is_none() {
+            tracing::info!("keyspace \"{}\" has moved, so its updates go to {destination:?}", source.escape_ascii());
+        }
+        true
+    }
+
+    pub fn create_resolver(&self) -> KeyspaceResolver<'_> {
+        let (schemas, shard_moves) = (self.cluster.list_schemas(), self.lock_moves().clone());
+        KeyspaceResolver { cluster: &self.cluster, schemas, shard_moves }
+    }
+}
+
+/// A snapshot of the schemas and the moves, for one batch of messages.
+pub struct KeyspaceResolver<'a> {
+    cluster: &'a Cluster,
+    schemas: Vec<Arc<Schema>>,
+    shard_moves: Vec<Arc<Moves>>,
+}
+
+impl KeyspaceResolver<'_> {
+    /// Replaces a moved keyspace in `key` by its last destination. No name is used twice, so moves have no cycle.
+    pub fn follow_moves(&self, key: &mut Cow<'_, str>) {
+        let moves = &self.shard_moves[self.cluster.find_shard(key.as_bytes())];
+        while let Some(destination) = moves.get(get_keyspace(key.as_bytes())) {
+            let source_length = get_keyspace(key.as_bytes()).len();
+            key.to_mut().replace_range(..source_length, destination);
+        }
+    }
+
+    pub fn find_keyspace(&self, key: &[u8]) -> Option<&Keyspace> {
+        self.schemas[self.cluster.find_shard(key)].find_keyspace(get_keyspace(key))
+    }
+}
