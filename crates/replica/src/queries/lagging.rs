@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, PackedQueries, SessionToken, StreamId};
+use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, Query, SessionToken, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
 
-use super::spanning::SkippedPositions;
+use super::spanning::{SkippedPositions, is_cut_off_from_keyspace};
 use super::{QueueEntry, REQUESTS_PER_TURN};
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
@@ -29,6 +29,18 @@ pub(super) fn has_outdated_result(
     replicator.get_lag() > REQUEST_TIMEOUT
         && results.iter().flatten().any(is_provisional)
         && (replicator.get_bulk_backlog_bytes() == 0 || state.find_changeable_result(queries, results).is_some())
+}
+
+/// Returns the error that replaces an empty page of the feed of `query`, if other replicas may have its events.
+pub(super) fn find_empty_page_error(state: &ReplicatedState, query: &Query<'_>) -> Option<CommandError> {
+    let message = if state.get_replicator().is_in_minority() {
+        "this replica reaches only a minority of its region, and may lack events: try another replica"
+    } else if is_cut_off_from_keyspace(state, query) {
+        "this replica reaches no spanning member in another region, and may lack events: try another region"
+    } else {
+        return None;
+    };
+    Some(CommandError::new(ErrorCode::Lagging, message))
 }
 
 /// A request whose token is not covered yet.

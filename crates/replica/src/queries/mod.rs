@@ -18,7 +18,7 @@ use latchdb_command::{
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{FeedWait, QueryBudget, WatchId, find_unknown_name_error};
 
-use self::lagging::{LaggingQueries, LaggingQuery, has_outdated_result};
+use self::lagging::{LaggingQueries, LaggingQuery, find_empty_page_error, has_outdated_result};
 use self::pass::Pass;
 use self::spanning::SkippedPositions;
 use self::withheld::WithheldQueries;
@@ -393,19 +393,25 @@ impl QueryPipeline {
         };
         let lagging_index = results.iter().position(|result| result.as_ref().is_err_and(may_wait));
         let lagging_index = lagging_index.into_iter().chain(withheld_index).min();
-        let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
+        let is_empty_page =
+            |result: &Result<_, _>| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
         let has_empty_page = results.iter().any(is_empty_page);
-        if has_empty_page && state.get_replicator().is_in_minority() {
-            let message =
-                "this replica reaches only a minority of its region, and may lack events: try another replica";
-            let error = CommandError::new(ErrorCode::Lagging, message);
+        if has_empty_page {
+            let mut failed_count = 0;
+            for (query, result) in queries.iter().zip(&mut results).filter(|entry| is_empty_page(entry.1)) {
+                if let Some(error) = find_empty_page_error(state, &query) {
+                    *result = Err(error);
+                    failed_count += 1;
+                }
+            }
             // Client libraries repeat a request that fails as a whole at another replica.
-            if results.iter().all(is_empty_page) {
+            if failed_count == results.len()
+                && let Some(Err(error)) = results.pop()
+            {
                 self.open.remove(&id);
                 outbox.send_response(state, id, ResponseBody::Failed(error));
                 return ControlFlow::Break(());
             }
-            results.iter_mut().filter(|result| is_empty_page(result)).for_each(|result| *result = Err(error.clone()));
         }
         let find_undecided = || results.iter().position(|result| result.as_ref().is_ok_and(Answer::is_undecided));
         let Some(index) = lagging_index.into_iter().chain(is_waiting.then(find_undecided).flatten()).min() else {

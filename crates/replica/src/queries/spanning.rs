@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{Frontier, PackedQueries, SessionToken, StreamId, Timestamp};
+use latchdb_command::{Frontier, PackedQueries, Query, SessionToken, StreamId, Timestamp};
 
 use crate::state::ReplicatedState;
 
@@ -45,6 +45,18 @@ impl SkippedPositions {
         }
         token
     }
+}
+
+/// Whether `query` reads a keyspace that the other regions can change without this replica learning of it.
+pub(super) fn is_cut_off_from_keyspace(state: &ReplicatedState, query: &Query<'_>) -> bool {
+    let (store, membership) = (state.get_store(), state.get_membership());
+    let is_connected = |member| {
+        !membership.is_same_site(member, state.get_id()) || state.get_replicator().is_accepting_updates(member)
+    };
+    membership.get_spanning_region().is_some_and(|region| {
+        store.has_operand_in(query, &|keyspace_index| !store.depends_on_ordinary_regions(keyspace_index))
+            && !state.list_reachable_members(region).into_iter().any(is_connected)
+    })
 }
 
 /// The end of a suspension of finality, or of a hold after a loss, depends on every region. The client libraries send a

@@ -27,6 +27,11 @@ impl Replicator {
         self.view.is_live(replica) && !self.view.detector.is_silent(replica, self.view.now)
     }
 
+    /// Whether the last status of `replica` says that it accepts updates.
+    pub fn is_accepting_updates(&self, replica: ReplicaId) -> bool {
+        self.view.get_live_status(replica).is_some_and(|status| status.role.accepts_updates)
+    }
+
     /// Returns the live peers that this replica probes regularly. A message to one of them opens no connection.
     pub fn list_connected_peers(&self) -> Vec<ReplicaId> {
         self.prober.get_regular_peers().iter().copied().filter(|&peer| self.view.is_live(peer)).collect()
