@@ -45,6 +45,7 @@ OTHER_BLOCKS = [
     ("docs/performance.md", "--round-trip-ms peak", "not run: it records how a cluster of many machines was measured"),
     ("docs/python-client.md", "", "clients/python/tests/test_documentation.py and scripts/test-install"),
     ("docs/rust-client.md", "", "crates/latchdb/tests/rust_manual"),
+    ("docs/shards.md", "sendKeyedCommand", "tests/faults/shards/ioredis_seal_passes_earlier_updates.py"),
     ("docs/testing.md", "format_version", "tools/checker/tests/planted/files.rs"),
     ("docs/testing.md", "latchdb-simulator", "500 schedules in scripts/test, and the mutations in .ci/run"),
     ("docs/tutorial.md", "", "test_tutorial.py"),
