@@ -9,7 +9,7 @@ use latchdb_command::{
     Answer, CommandError, ErrorCode, PackedQueries, Query, QueryPacker, Response, ResponseBody, SessionToken,
 };
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::batcher::Batch;
 use crate::shards::ShardClient;
@@ -64,10 +64,14 @@ impl ShardClient {
             }
         };
         let ticket = self.session.query_batcher.add_item(&[], permit, |packer| packer.push(query), build_executor)?;
+        let deadline = RetrySchedule::new(&self.shared.pool, wait).deadline;
         let results = ticket.wait_for_result().await.as_ref().map_err(Clone::clone)?;
         match &results[ticket.item_index as usize] {
             // Repeating a shared request would delay its other calls, and its reply may have been too large.
-            Err(error) if error.code.is_transient() && results.len() > 1 => self.submit_single_query(query, wait).await,
+            Err(error) if error.code.is_transient() && results.len() > 1 => {
+                let repetition = timeout_at(deadline, self.submit_single_query(query, wait));
+                repetition.await.unwrap_or_else(|_| Err(error.clone()))
+            }
             result => result.clone(),
         }
     }
@@ -100,7 +104,7 @@ impl ShardClient {
                     match self.exchange_queries(route, &queries, Duration::ZERO, schedule.deadline, is_final).await {
                         Ok(results) if has_undecided_answer(&results) => {
                             probes_left = 0;
-                            schedule.forget_attempts();
+                            schedule.forget_last_attempt();
                             continue;
                         }
                         results => results,

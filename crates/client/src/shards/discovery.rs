@@ -3,6 +3,7 @@
 //! The slots of a shard never change, and a pool uses only replicas with its shard's cluster ID. An outdated address
 //! therefore costs only time.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Weak;
 use std::time::Duration;
@@ -29,12 +30,20 @@ pub(super) struct Discovery {
     replica_names: Vec<Option<String>>,
     /// Gives each client its own order of replicas, which spreads the queries.
     hasher: RandomState,
+    /// By name, how often a replica has failed together with all others that were selected from its shard and region.
+    failure_counts: HashMap<String, u32>,
 }
 
 impl Discovery {
     pub(super) async fn start(pool: Pool) -> Result<Discovery, ConnectError> {
         let (options, listing) = (pool.get_options().clone(), fetch_listing(&pool).await?);
-        Ok(Discovery { options, listing, replica_names: pool.list_replica_names(), hasher: RandomState::new() })
+        Ok(Discovery {
+            options,
+            listing,
+            replica_names: pool.list_replica_names(),
+            hasher: RandomState::new(),
+            failure_counts: HashMap::new(),
+        })
     }
 
     pub(super) fn get_assignment(&self) -> &ShardAssignment {
@@ -70,13 +79,28 @@ impl Discovery {
             let replicas = self.listing.replicas.iter();
             let mut replicas =
                 Vec::from_iter(replicas.filter(|replica| replica.shard == shard_index && replica.region == *region));
-            replicas.sort_by_cached_key(|replica| (replica.is_ready == Some(false), rank_replica(replica)));
+            replicas.sort_by_cached_key(|replica| {
+                (replica.is_ready == Some(false), self.failure_counts.get(&replica.name), rank_replica(replica))
+            });
             replicas.truncate(MAX_ADDRESS_COUNT);
             // Readiness does not affect the order, so that a failure in a small region replaces no pool.
             replicas.sort_by_cached_key(rank_replica);
             replicas
         };
         regions.into_iter().flat_map(select_replicas).map(|replica| replica.resp_address.clone()).collect()
+    }
+
+    /// Makes `select_addresses` prefer other replicas in each region in which all of `addresses` have failed. A listing has
+    /// the readiness of only a few.
+    fn record_failures(&mut self, addresses: &[String], failed_addresses: &[&String]) {
+        let selected =
+            Vec::from_iter(self.listing.replicas.iter().filter(|replica| addresses.contains(&replica.resp_address)));
+        for replica in &selected {
+            let mut neighbors = selected.iter().filter(|other| other.region == replica.region);
+            if neighbors.all(|other| failed_addresses.contains(&&other.resp_address)) {
+                *self.failure_counts.entry(replica.name.clone()).or_default() += 1;
+            }
+        }
     }
 
     /// Runs until the client is dropped.
@@ -92,7 +116,9 @@ impl Discovery {
                 tracing::debug!(%error, "cannot list the replicas of the shards");
             }
             for index in shard_indexes {
-                if self.select_addresses(index) != table.get_shared(index).pool.get_options().addresses {
+                let shared = table.get_shared(index);
+                self.record_failures(&shared.pool.get_options().addresses, &shared.pool.list_failed_addresses());
+                if self.select_addresses(index) != shared.pool.get_options().addresses {
                     let pool = self.start_pool(&table, index);
                     pool.wait_for_preferred_connection().await;
                     *lock_mutex(&table.entries[index]) = Shared::new(pool);
@@ -163,6 +189,7 @@ mod tests {
             listing: ShardListing { assignment, region: "eu".to_owned(), replicas, removed_names: Vec::new() },
             replica_names: vec![None; addresses.len()],
             hasher: RandomState::new(),
+            failure_counts: HashMap::new(),
         }
     }
 
@@ -172,6 +199,21 @@ mod tests {
         assert_eq!(discovery.select_addresses(1), ["eu-1-0"]);
         discovery.replica_names[0] = Some("us-0-0".to_owned());
         assert_eq!(discovery.select_addresses(1), ["us-1-0", "eu-1-0"]);
+    }
+
+    #[test]
+    fn tries_every_replica_of_a_region_whose_selected_ones_have_all_failed() {
+        let mut discovery = build_discovery(&["eu-0-0"], 3 * MAX_ADDRESS_COUNT);
+        let mut tried_addresses = std::collections::HashSet::new();
+        for _ in 0..3 {
+            let addresses = discovery.select_addresses(1);
+            let failed_addresses = Vec::from_iter(&addresses);
+            discovery.record_failures(&addresses, &failed_addresses[1..]);
+            assert_eq!(discovery.select_addresses(1), addresses);
+            discovery.record_failures(&addresses, &failed_addresses);
+            tried_addresses.extend(addresses);
+        }
+        assert_eq!(tried_addresses.len(), 3 * MAX_ADDRESS_COUNT);
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub(crate) enum IndependentPart {
     /// The updates that are not increments.
     Partial(BatchRequest),
     Empty,
+    /// Like `Empty`, also after `WRITER_FAILOVER_DELAY`. Another replica could accept what the first rejects.
+    Forbidden,
 }
 
 struct Attempt {
@@ -88,6 +90,7 @@ impl Pool {
             } else if let Some(class) = hedge_class.filter(|_| wakeup_at < deadline) {
                 let is_stalled = detect_stalls(&attempts, class);
                 let hedge = match &*part {
+                    IndependentPart::Forbidden => None,
                     _ if is_stalled && started_at.elapsed() >= WRITER_FAILOVER_DELAY => Some((request, false)),
                     IndependentPart::Whole => Some((request, false)),
                     IndependentPart::Partial(partial) => Some((partial, true)),

@@ -34,12 +34,20 @@ pub(super) struct Health {
     estimates: [LatencyEstimate; 2],
     /// Set by `detect_stall`, and cleared by the next reply.
     stall_end: Option<Instant>,
+    /// When `detect_stall` first found a stall since the last reply of any kind.
+    silent_since: Option<Instant>,
     penalty_end: Option<Instant>,
 }
 
 impl Health {
     pub(super) fn new(min_hedge_delay: Duration) -> Health {
-        Health { min_hedge_delay, estimates: Default::default(), stall_end: None, penalty_end: None }
+        Health {
+            min_hedge_delay,
+            estimates: Default::default(),
+            stall_end: None,
+            silent_since: None,
+            penalty_end: None,
+        }
     }
 
     pub(super) fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
@@ -64,6 +72,7 @@ impl Health {
     /// probably wait elsewhere too.
     pub(super) fn record_reply(&mut self, now: Instant) {
         self.estimates[LatencyClass::Read as usize].last_reply_at = Some(now);
+        self.silent_since = None;
     }
 
     pub(super) fn record_refusal(&mut self, now: Instant) {
@@ -81,12 +90,18 @@ impl Health {
         let last_reply_at = self.estimates[class as usize].last_reply_at;
         if last_reply_at.is_none_or(|last_reply_at| now - last_reply_at >= self.get_hedge_delay(class) / 2) {
             self.stall_end = Some(now + STALL_PENALTY);
+            self.silent_since.get_or_insert(now);
         }
         self.is_stalled(now)
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
         self.stall_end.is_some_and(|stall_end| now < stall_end)
+    }
+
+    /// Whether it has been stalled for longer than any request may wait, so that the cause is not the request.
+    pub(super) fn is_unresponsive(&self, now: Instant) -> bool {
+        self.is_stalled(now) && self.silent_since.is_some_and(|since| now >= since + STALL_PENALTY)
     }
 
     pub(super) fn is_penalized(&self, now: Instant) -> bool {

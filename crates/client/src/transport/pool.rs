@@ -22,6 +22,11 @@ const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A region of at most this size has no learners, and its addresses are tried in their order.
 const MAX_SMALL_REGION_SIZE: usize = 6;
+/// How often a request fails in a region before the penalties of other requests can move it to a later one.
+const MIN_REGION_ATTEMPT_COUNT: usize = 2;
+
+/// Whether a replica is stalled, how often the request has tried it, and whether it is penalized. Lower is better.
+type Rank = (bool, usize, bool);
 
 /// A connection, and the index of its address.
 #[derive(Clone)]
@@ -130,6 +135,13 @@ impl Pool {
         lock_mutex(&self.endpoints.replica_names).clone()
     }
 
+    /// Returns the addresses whose last attempt to connect has failed.
+    pub(crate) fn list_failed_addresses(&self) -> Vec<&String> {
+        let states = lock_mutex(&self.endpoints.states);
+        let entries = self.get_options().addresses.iter().zip(states.iter());
+        entries.filter(|entry| matches!(entry.1, EndpointState::Failed(_))).map(|entry| entry.0).collect()
+    }
+
     pub(crate) fn count_connections(&self) -> usize {
         list_routes(&lock_mutex(&self.endpoints.states)).count()
     }
@@ -141,7 +153,7 @@ impl Pool {
     /// Selects the replica for the next attempt of `schedule`, among those that `is_eligible` accepts.
     ///
     /// It prefers, in this order: not stalled, fewer attempts of this request, no recent refusal, an earlier address.
-    /// In a large region, a random learner is the substitute for the first address.
+    /// `find_skipped_region` overrides that. In a large region, a random learner is the substitute for the first address.
     pub(crate) async fn select_route(
         &self,
         schedule: &mut RetrySchedule<'_>,
@@ -194,6 +206,9 @@ impl Pool {
                 }
                 ranked_routes.push((route, rank));
             }
+            if let Some(region) = find_skipped_region(&ranked_routes, now) {
+                ranked_routes.retain(|(route, _)| route.get_identity().region == region);
+            }
             let (best, best_rank) = ranked_routes.iter().min_by_key(|ranked| ranked.1)?.clone();
             ranked_routes.retain(|(route, _)| route.get_identity().region == best.get_identity().region);
             let is_large_region = ranked_routes.len() > MAX_SMALL_REGION_SIZE;
@@ -244,6 +259,20 @@ impl Pool {
             }
         }
     }
+}
+
+/// Returns a region that precedes the best of `ranked_routes`, and that the request has to try itself. The stalls and the
+/// refusals there may concern only other keys or sessions, and a reply from across a partition would split this session.
+fn find_skipped_region(ranked_routes: &[(Route, Rank)], now: Instant) -> Option<String> {
+    let (best, _) = ranked_routes.iter().min_by_key(|ranked| ranked.1)?;
+    let count_attempts = |region: &String| -> usize {
+        ranked_routes.iter().filter(|ranked| ranked.0.get_identity().region == *region).map(|ranked| ranked.1.1).sum()
+    };
+    let untried_routes = ranked_routes.iter().filter(|(route, rank)| route.index < best.index && rank.1 == 0);
+    let routes =
+        untried_routes.filter(|(route, _)| !route.connection.access_health(|health| health.is_unresponsive(now)));
+    let mut regions = routes.map(|(route, _)| &route.get_identity().region);
+    regions.find(|region| count_attempts(region) < MIN_REGION_ATTEMPT_COUNT).cloned()
 }
 
 fn list_routes(states: &[EndpointState]) -> impl Iterator<Item = Route> {

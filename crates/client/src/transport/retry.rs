@@ -32,9 +32,9 @@ impl<'a> RetrySchedule<'a> {
         self.attempted_indexes.push(address_index);
     }
 
-    /// Lets the next attempt use the preferred replica again.
-    pub(crate) fn forget_attempts(&mut self) {
-        self.attempted_indexes.clear();
+    /// Lets the next attempt use the replica of the last one again.
+    pub(crate) fn forget_last_attempt(&mut self) {
+        self.attempted_indexes.pop();
     }
 
     pub(super) fn count_attempts(&self, address_index: usize) -> usize {

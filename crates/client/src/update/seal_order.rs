@@ -92,6 +92,19 @@ pub(super) fn add_fills(
     ascending_indexes.sort_unstable();
 }
 
+/// Whether a `FILL` follows a `FILL` or a `SEAL` of its key, which may close the round at one replica and not at another.
+pub(super) fn may_have_late_fill(updates: &PackedUpdates) -> bool {
+    let mut filled_keys = HashSet::new();
+    updates.iter().any(|update| match update.operation {
+        Operation::Fill { .. } => !filled_keys.insert(update.key),
+        Operation::Seal => {
+            filled_keys.insert(update.key);
+            false
+        }
+        _ => false,
+    })
+}
+
 /// Returns the ascending indexes of the retryable `FILL`s after an acknowledged `FILL` or `SEAL` of their key, which may have closed the
 /// round. Another replica may lack the fills of other batches. It would then accept such a `FILL`, and dispute the round.
 pub(super) fn list_late_fills(

@@ -11,8 +11,15 @@ use crate::{BatchOutcome, UpdateBatch, UpdateFailure};
 
 /// Returns one batch for each shard, and the shard of each update. The updates of a key keep their order.
 pub(super) fn divide_batch(mut batch: UpdateBatch, table: &ShardTable) -> (Vec<UpdateBatch>, Vec<usize>) {
-    let empty_part = UpdateBatch { writers: batch.writers, required_token: batch.required_token, ..Default::default() };
+    let empty_part = UpdateBatch { writers: batch.writers, ..Default::default() };
     let mut parts = vec![empty_part; table.get_shard_count()];
+    for (shard_index, part) in parts.iter_mut().enumerate() {
+        // `run_submission` takes a token of any other shard for one of another cluster.
+        let is_of_other_shard =
+            |cluster_id| matches!(table.find_token_shard(cluster_id), Ok(Some(index)) if index != shard_index);
+        let tokens = batch.required_token.get_parts().iter();
+        part.required_token = tokens.filter(|token| !is_of_other_shard(token.cluster_id)).cloned().collect();
+    }
     let mut shard_indexes = Vec::with_capacity(batch.histories.len());
     for (update, history) in batch.packer.finish().iter().zip(batch.histories) {
         let shard_index = table.find_shard(update.key);

@@ -15,7 +15,7 @@ use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
-use super::seal_order::{SealOrder, add_fills, list_late_fills};
+use super::seal_order::{SealOrder, add_fills, list_late_fills, may_have_late_fill};
 use super::writers::Writer;
 use crate::session::join_optional_token;
 use crate::shards::Shared;
@@ -98,7 +98,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
     let mut schedule = RetrySchedule::new(&shared.pool, Duration::ZERO);
     while !submission.statuses.is_empty() {
         if let Err(error) = submission.run_round(shared, &mut schedule).await {
-            submission.record_unsent_round(error);
+            submission.record_unsent_items(0..submission.statuses.len(), error);
         }
         submission.can_await_finality = Instant::now() + REPLY_TIMEOUT <= schedule.deadline;
         let is_within_budget = shared.pool.overload_budget.record_attempt(submission.is_refused_as_overloaded());
@@ -151,9 +151,14 @@ impl Submission {
             .select_update_route(schedule, |region| all_indexes.clone().any(|index| self.is_sendable(index, region)))
             .await?;
         let region = &route.get_identity().region;
-        let mut indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
-        self.assign_dots(shared, &route, schedule.deadline).await?;
         let mut released = self.held_indexes.clone();
+        let mut indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
+        let unassigned_indexes = self.assign_dots(shared, &route, schedule.deadline).await;
+        if !unassigned_indexes.is_empty() {
+            indexes.retain(|index| unassigned_indexes.binary_search(index).is_err());
+            released.retain(|index| unassigned_indexes.binary_search(index).is_err());
+            self.update_held_indexes();
+        }
         self.omit_uncovered_fills(shared, &route, &mut indexes, schedule.deadline).await;
         if !indexes.is_empty() {
             self.exchange_items(shared, route.clone(), indexes, schedule.deadline).await;
@@ -228,13 +233,18 @@ impl Submission {
         self.late_fills.retain(
             |&index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
         );
+        self.update_held_indexes();
+    }
+
+    fn update_held_indexes(&mut self) {
         self.held_indexes = self
             .order
             .list_held_indexes(|index| self.statuses[index].blocks_seal(self.histories[index].may_have_effect));
     }
 
-    /// Gives a dot of a current writer of `route` to every retryable increment that has had no effect.
-    async fn assign_dots(&mut self, shared: &Shared, route: &Route, deadline: Instant) -> Result<(), CommandError> {
+    /// Gives a dot of a current writer of `route` to every retryable increment that has had no effect. Returns the ascending
+    /// indexes of those whose keyspace has got no writer, which must not be sent.
+    async fn assign_dots(&mut self, shared: &Shared, route: &Route, deadline: Instant) -> Vec<usize> {
         let needs_dot = |index: usize| match self.histories[index] {
             ItemHistory { dot_source: DotSource::Caller, .. } | ItemHistory { may_have_effect: true, .. } => false,
             _ if !self.statuses[index].is_retryable() => false,
@@ -244,7 +254,7 @@ impl Submission {
             }
         };
         if !(0..self.histories.len()).any(needs_dot) {
-            return Ok(());
+            return Vec::new();
         }
 
         // Everything that can fail comes first, so that a failure reserves no sequence.
@@ -258,11 +268,22 @@ impl Submission {
         }
         let mut writer_indexes = Vec::new();
         let mut sequence_counts = Vec::new();
+        let mut failures = Vec::new();
         for (keyspace, increment_count) in keyspaces {
-            let writer = shared.writers.get_writer(&shared.pool, route, keyspace, deadline).await?;
+            let writer = match shared.writers.get_writer(&shared.pool, route, keyspace, deadline).await {
+                Ok(writer) => writer,
+                Err(error) => {
+                    let keyspace_index = Some(writer_indexes.len() as u16);
+                    let indexes =
+                        (0..keyspace_indexes.len()).filter(|&index| keyspace_indexes[index] == keyspace_index);
+                    failures.push((Vec::from_iter(indexes), error));
+                    writer_indexes.push(None);
+                    continue;
+                }
+            };
             let writer_index =
                 find_or_append(&mut self.writers, |known| Arc::ptr_eq(known, &writer), || writer.clone());
-            writer_indexes.push(writer_index);
+            writer_indexes.push(Some(writer_index));
             sequence_counts.resize(self.writers.len(), 0);
             sequence_counts[writer_index] += increment_count;
         }
@@ -273,8 +294,9 @@ impl Submission {
         for ((mut update, history), keyspace_index) in
             self.updates.iter().zip(&mut self.histories).zip(keyspace_indexes)
         {
-            if let (Operation::Increment { dot, .. }, Some(keyspace_index)) = (&mut update.operation, keyspace_index) {
-                let writer_index = writer_indexes[usize::from(keyspace_index)];
+            if let (Operation::Increment { dot, .. }, Some(keyspace_index)) = (&mut update.operation, keyspace_index)
+                && let Some(writer_index) = writer_indexes[usize::from(keyspace_index)]
+            {
                 let sequence = sequences[writer_index].next().expect("one sequence was reserved for each increment");
                 *dot = Dot { writer_id: self.writers[writer_index].id, sequence };
                 history.dot_source = DotSource::Writer(writer_index as u16);
@@ -282,7 +304,13 @@ impl Submission {
             repack_update(&mut packer, &update);
         }
         self.updates = packer.finish();
-        Ok(())
+        let mut unassigned_indexes = Vec::new();
+        for (indexes, error) in failures {
+            self.record_unsent_items(indexes.iter().copied(), error);
+            unassigned_indexes.extend(indexes);
+        }
+        unassigned_indexes.sort_unstable();
+        unassigned_indexes
     }
 
     fn select_updates(&self, ascending_indexes: &[usize]) -> PackedUpdates {
@@ -350,14 +378,14 @@ impl Submission {
         }
     }
 
-    /// Records why no attempt could be made. The error of an earlier attempt is kept unless this one is permanent.
-    fn record_unsent_round(&mut self, error: CommandError) {
+    /// Records why the items at `indexes` could not be sent. The error of an earlier attempt is kept unless this one is permanent.
+    fn record_unsent_items(&mut self, indexes: impl Iterator<Item = usize>, error: CommandError) {
         let error = Arc::new(match error.code {
             // Only a request for a writer ID was lost, not an update.
             ErrorCode::Unknown => CommandError::new(ErrorCode::Refused, error.message),
             _ => error,
         });
-        for index in 0..self.statuses.len() {
+        for index in indexes {
             if matches!(self.statuses[index], ItemStatus::Unsent) || !error.code.is_transient() {
                 self.record_failure(index, &error);
             }
@@ -405,7 +433,9 @@ fn list_independent_offsets(updates: &PackedUpdates) -> Vec<usize> {
 
 fn select_independent_part(updates: &PackedUpdates, tokens: &UpdateTokens) -> IndependentPart {
     let offsets = list_independent_offsets(updates);
-    if offsets.len() == updates.get_count() as usize {
+    if may_have_late_fill(updates) {
+        IndependentPart::Forbidden
+    } else if offsets.len() == updates.get_count() as usize {
         IndependentPart::Whole
     } else if offsets.is_empty() {
         IndependentPart::Empty

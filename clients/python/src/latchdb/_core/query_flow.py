@@ -19,6 +19,8 @@ _Answer = TypeVar("_Answer")
 
 # A replica that is behind the session holds a query for its whole wait. Shorter waits let the client fail over.
 _MAX_REQUEST_WAIT_SECONDS = 5.0
+# As long as the longest demotion.
+_FAILOVER_SECONDS = 30.0
 _UNSENT_ERROR = RefusedError("the request was not sent")
 
 
@@ -74,11 +76,13 @@ class _QueryOperation(_ReadOperation):
         self._session = session
         self._items = items
         self._wait_end = wait_end
+        self._first_region: str | None = None
 
     async def run_until_decided(self) -> None:
         """Repeats the undecided queries until the wait ends or an error occurs."""
         while True:
-            await self._router.run_operation(self, self._get_remaining_seconds())
+            may_skip_region = self._router.transport.get_time() < self._session.failover_end
+            await self._router.run_operation(self, self._get_remaining_seconds(), may_skip_region=may_skip_region)
             if not self.is_finished() or self._get_remaining_seconds() == 0:
                 return
             self._open_indexes = [index for index, result in enumerate(self.results) if _is_undecided(result)]
@@ -97,6 +101,9 @@ class _QueryOperation(_ReadOperation):
         if reply.token is not None:
             self._session.advance_token(sent_token, reply.token)
         self._record_results(reply.results)
+        self._first_region = self._first_region or route.identity.region
+        if self.is_finished() and route.identity.region != self._first_region:
+            self._session.failover_end = self._router.transport.get_time() + _FAILOVER_SECONDS
         # Only an isolated or lagging replica ends a wait early. The margin allows for its clock rate.
         elapsed_ms = (self._router.transport.get_time() - start_time) * 1000
         if elapsed_ms < 0.99 * wait_ms and any(map(_is_undecided, reply.results)):

@@ -21,7 +21,7 @@ from ..errors import (
 from ..options import ClientOptions
 from .batch import AdminRequest, QueryRequest, Reply, Request
 from .connection import ReplicaIdentity
-from .transport import CONNECTION_ERRORS, Address, Connection, Transport, parse_address
+from .transport import CONNECTION_ERRORS, Address, Transport, parse_address
 
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 0.64
@@ -35,6 +35,8 @@ _ORIGIN_REFRESH_SECONDS = 1.0
 _STALL_SECONDS = 0.05
 # A region of at most this size has no learners, and its addresses are tried in their order.
 _MAX_SMALL_REGION_SIZE = 6
+# How often a request fails in a region before the refusals of other requests can move it to a later one.
+_MIN_REGION_ATTEMPT_COUNT = 2
 _LIST_ORIGINS_REQUEST = AdminRequest({"request": "list_origins"})
 
 
@@ -50,16 +52,18 @@ class _Endpoint:
     demoted_until: float = -math.inf
     has_failed: bool = False
     """Whether the last attempt failed. Once the demotion ends, the first attempt of a request probes the address."""
+    has_refused: bool = False
+    """Whether the last failure was an error in a reply, which may concern only the keys or the session of its request."""
     unanswered_since: float = math.inf
     """When the first update or admin request was sent since the last exchange ended."""
 
     def is_stalled(self, now: float) -> bool:
         return now > self.unanswered_since + _STALL_SECONDS
 
-    def demote_endpoint(self, now: float, lost_seconds: float) -> None:
+    def demote_endpoint(self, now: float, lost_seconds: float, has_refused: bool) -> None:
         duration = max(lost_seconds * _DEMOTION_PER_LOST_SECOND, _MIN_DEMOTION_SECONDS)
         self.demoted_until = now + min(duration, _MAX_DEMOTION_SECONDS)
-        self.has_failed = True
+        self.has_failed, self.has_refused = True, has_refused
 
     def get_rank(self, now: float, is_retry: bool) -> tuple[bool, bool]:
         """A retry probes no further address, because a few lost machines would take the whole request timeout."""
@@ -107,6 +111,11 @@ class Router:
         self._origin_names: list[str] = []
         self._origins_requested_at = -math.inf
         self.transport = transport
+
+    def adopt_endpoints(self, previous: Router) -> None:
+        """Keeps what `previous` knows about the addresses that both have."""
+        known = {endpoint.address: endpoint for endpoint in previous._endpoints}
+        self._endpoints = [known.get(endpoint.address, endpoint) for endpoint in self._endpoints]
 
     def compute_deadline(self) -> float:
         """Returns when an operation that starts now, and does not wait, times out."""
@@ -159,19 +168,36 @@ class Router:
         )
 
     def _select_endpoint(
-        self, usable: Sequence[_Endpoint], attempt_counts: Counter[_Endpoint], now: float, is_update: bool
+        self,
+        usable: Sequence[_Endpoint],
+        attempt_counts: Counter[_Endpoint],
+        now: float,
+        is_update: bool,
+        may_skip_region: bool,
     ) -> tuple[_Endpoint, str | None]:
         """Also returns the region that the endpoint must turn out to be in, if any."""
         retry_count = attempt_counts.total()
         ranks = {entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)) for entry in usable}
         best = min(ranks, key=ranks.__getitem__)
+        region = None if may_skip_region else _find_skipped_region(usable[: usable.index(best)], attempt_counts)
+        if region is not None and region != best.region:
+            # An address that is not known yet may be in another region, so it needs a retry to spare.
+            if best.region is None and retry_count < self._options.max_retry_count:
+                return best, region
+            usable = [entry for entry in usable if entry.region == region and entry.has_refused]
+            best = min(usable, key=ranks.__getitem__)
         # A substitute may be in another region, so it needs a retry to spare.
         if best is self._endpoints[0] or retry_count >= self._options.max_retry_count:
             return best, best.region if is_update else None
         return self._choose_substitute([entry for entry in usable if ranks[entry] == ranks[best]]), best.region
 
-    async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
-        """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
+    async def run_operation(
+        self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False, may_skip_region: bool = False
+    ) -> None:
+        """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out.
+
+        `may_skip_region` lets it avoid a region because of the refusals that other operations have got there.
+        """
         deadline = self.compute_deadline() + wait_seconds
         attempt_counts: Counter[_Endpoint] = Counter()
         endpoints = list(self._endpoints)
@@ -183,7 +209,7 @@ class Router:
             if not usable:
                 return
             now = self.transport.get_time()
-            endpoint, region = self._select_endpoint(usable, attempt_counts, now, is_update)
+            endpoint, region = self._select_endpoint(usable, attempt_counts, now, is_update, may_skip_region)
             if is_update and retry_count == 0 and self._options.max_retry_count > 0:
                 endpoint = self._prefer_origin(endpoint, usable, now)
             backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
@@ -211,9 +237,9 @@ class Router:
         """Sends nothing outside `region`, if that is given. Returns the reason if no connection could be made."""
         start_time = self.transport.get_time()
 
-        def demote_endpoint() -> None:
+        def demote_endpoint(has_refused: bool = False) -> None:
             now = self.transport.get_time()
-            endpoint.demote_endpoint(now, now - start_time)
+            endpoint.demote_endpoint(now, now - start_time, has_refused)
 
         try:
             connection = await self.transport.acquire_connection(endpoint.address, deadline)
@@ -225,11 +251,14 @@ class Router:
             if not isinstance(request, QueryRequest):
                 endpoint.unanswered_since = min(endpoint.unanswered_since, self.transport.get_time())
             try:
-                reply = await _exchange_request(connection, endpoint.address, request, deadline)
+                reply = await connection.exchange_request(request, deadline)
+            except CONNECTION_ERRORS as error:
+                demote_endpoint()
+                return Reply([UnknownOutcomeError(f"no reply from {endpoint.address}: {error}")] * request.item_count)
             finally:
                 endpoint.unanswered_since = math.inf
             if reply.results and all(map(_is_replica_failure, reply.results)):
-                demote_endpoint()
+                demote_endpoint(has_refused=True)
             else:
                 endpoint.has_failed = False
             return reply
@@ -249,6 +278,19 @@ class Router:
             return None
         finally:
             connection.release_connection()
+
+
+def _find_skipped_region(skipped: Sequence[_Endpoint], attempt_counts: Counter[_Endpoint]) -> str | None:
+    """Returns a region of the `skipped` endpoints that the request has to try itself.
+
+    A reply from across a partition would split its session.
+    """
+    for endpoint in skipped:
+        if endpoint.has_refused and attempt_counts[endpoint] == 0:
+            attempt_count = sum(count for entry, count in attempt_counts.items() if entry.region == endpoint.region)
+            if attempt_count < _MIN_REGION_ATTEMPT_COUNT:
+                return endpoint.region
+    return None
 
 
 def _compute_backoff(endpoint_attempt_count: int, retry_count: int) -> float:
@@ -273,10 +315,3 @@ def _convert_connect_error(address: Address, error: Exception) -> CommandError:
         return type(error)(f"{address} rejected the connection: {error.message}")
     error_type = NoAuthError if isinstance(error, ssl.SSLCertVerificationError) else RefusedError
     return error_type(f"cannot connect to {address}: {error}")
-
-
-async def _exchange_request(connection: Connection, address: Address, request: Request, deadline: float) -> Reply:
-    try:
-        return await connection.exchange_request(request, deadline)
-    except CONNECTION_ERRORS as error:
-        return Reply([UnknownOutcomeError(f"no reply from {address}: {error}")] * request.item_count)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import math
 import threading
 import zlib
 from collections.abc import Iterable, Mapping, Sequence
@@ -107,6 +108,8 @@ class Session:
         self.token = token
         self._lock = ProcessLocal(threading.Lock)
         self._stream_count_before_compaction = 0
+        self.failover_end = -math.inf
+        """Until this time, its requests skip a region whose replicas are demoted, because its own query has left one."""
 
     def begin_compaction(self, reply: SessionToken) -> bool:
         """Whether the token has several more streams than `reply`, and than at the last compaction if that failed."""
@@ -149,6 +152,10 @@ class ShardedSession:
 
     def join_token(self, token: SessionToken) -> None:
         self.get_part(token.cluster_id).join_token(token)
+
+    def get_failover_end(self) -> float:
+        """Returns the latest `Session.failover_end`. A partition between regions concerns every shard."""
+        return max((part.failover_end for part in self._parts.copy().values()), default=-math.inf)
 
     def export_text(self) -> str:
         tokens = [part.token for _, part in sorted(self._parts.copy().items()) if part.token is not None]

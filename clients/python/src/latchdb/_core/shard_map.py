@@ -27,7 +27,8 @@ class ShardReplica:
     region: str
     address: str
     is_spanning: bool
-    has_failed: bool
+    is_ready: bool | None
+    """`None` if the answering replica does not monitor it."""
 
 
 @dataclass(frozen=True)
@@ -49,19 +50,22 @@ class ShardListing:
             return given_index, replica.is_spanning, hash((seed, replica.name))
 
         replicas = [replica for replica in self.replicas if replica.shard_index == shard_index]
-        replicas.sort(key=lambda replica: (replica.has_failed, rank_replica(replica)))
+        replicas.sort(key=lambda replica: (replica.is_ready is False, rank_replica(replica)))
         addresses = []
         for region in dict.fromkeys([*(replica.region for replica in given), self.region]):
-            selected = [replica for replica in replicas if replica.region == region][:_MAX_ADDRESS_COUNT]
+            candidates = [replica for replica in replicas if replica.region == region]
+            selected = candidates[:_MAX_ADDRESS_COUNT]
+            # The selected replicas may all be in one failure group that is down.
+            if not any(replica.is_ready for replica in selected):
+                selected[-1:] = [replica for replica in candidates if replica.is_ready][:1] or selected[-1:]
             # Readiness does not affect the order, so that a failure in a small region changes no list.
             addresses += [replica.address for replica in sorted(selected, key=rank_replica)]
         return addresses
 
 
 def _parse_replica(entry: dict[str, Any]) -> ShardReplica:
-    has_failed = entry["is_ready"] is False
     return ShardReplica(
-        entry["name"], entry["shard"], entry["region"], entry["resp_address"], entry["spanning"], has_failed
+        entry["name"], entry["shard"], entry["region"], entry["resp_address"], entry["spanning"], entry["is_ready"]
     )
 
 

@@ -103,6 +103,7 @@ class ShardTable:
         await gather_results(self.transport, map(self._identify_address, unknown))
         for shard_index, shard in enumerate(self.shards):
             if (router := self._build_router(shard_index)).addresses != shard.router.addresses:
+                router.adopt_endpoints(shard.router)
                 shard.router = router
 
     async def _identify_address(self, address: str) -> None:

@@ -1,7 +1,7 @@
 """Drives updates through their attempts until each has an outcome.
 
-Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused. And it
-is sent only to the region of its writer.
+Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused. And only
+the region of its writer decides about it, unless its keyspace has a home region or survives one.
 
 Each update is retried by itself, yet a key's updates keep their order. A `Seal` is held until the earlier ones are
 finished. A later one is sent only behind the `Seal`, in one request, since a replica may not have applied that yet.
@@ -60,6 +60,7 @@ class UpdateItem:
         "seal",
         "session",
         "update",
+        "wrong_regions",
     )
 
     def __init__(self, update: Update, session: ShardedSession) -> None:
@@ -85,6 +86,8 @@ class UpdateItem:
         self.keyspace: bytes | None = None
         """Set for an increment whose dot the client assigns."""
         self.allocator: DotAllocator | None = None
+        self.wrong_regions: tuple[str, ...] = ()
+        """The regions that have replied that the writer of the dot belongs to another."""
         self.predecessors: Sequence[UpdateItem] = ()
         """The items that must be finished before this one is sent."""
         self.seal: UpdateItem | None = None
@@ -111,11 +114,23 @@ class UpdateItem:
         return self.is_finished and not is_unknown and not isinstance(self.error, ExpiredError)
 
     def is_sendable(self, region: str) -> bool:
-        return not self.is_finished and (self.dot is None or self.dot.writer.region in (region, ANY_REGION))
+        """The writer of a caller's dot does not show whether other regions accept it, so a replica there has to tell."""
+        if self.is_finished or self.dot is None or self.dot.writer.region in (region, ANY_REGION):
+            return not self.is_finished
+        has_been_tried = self.may_have_effect or self.error is not _UNSENT_ERROR
+        return has_been_tried and not self.is_dot_unique and region not in self.wrong_regions
 
     def record_connect_error(self, error: CommandError) -> None:
         if not self.is_finished and (self.error is _UNSENT_ERROR or not error.is_transient):
             self.error = error
+
+    def record_reply(self, result: object, region: str) -> None:
+        """The `WRONGREGION` of a foreign region says less than the earlier error."""
+        is_foreign = self.dot is not None and self.dot.writer.region not in (region, ANY_REGION)
+        if is_foreign and isinstance(result, WrongRegionError):
+            self.wrong_regions += (region,)
+        else:
+            self.record_result(result if isinstance(result, CommandError) else None)
 
     def record_result(self, error: CommandError | None) -> None:
         if self.allocator is not None and error is not None:
@@ -242,8 +257,12 @@ class _UpdateOperation:
         fill_tokens: dict[bytes, SessionToken | None],
         writers: WriterRegistry,
         on_progress: Callable[[], None],
+        lost_seconds: float,
     ) -> None:
-        """`fill_tokens` has, by key, a token that covers the call's acknowledged fills and seals, also those of `items`."""
+        """`fill_tokens` has, by key, a token that covers the call's acknowledged fills and seals, also those of `items`.
+
+        `lost_seconds` is the time that earlier chunks have spent on failures, which is not available for retries.
+        """
         self._router = router
         self._items = items
         self._fill_tokens = fill_tokens
@@ -256,7 +275,10 @@ class _UpdateOperation:
         self._finality_region: str | None = None
         """The region that has replied that seals wait. Another one could accept such an update, and the session would
         then cover both sides of a partition."""
-        self._finality_retry_end = router.compute_deadline() - _REPLY_TIMEOUT_SECONDS
+        self.has_failed = False
+        """Whether an attempt has left an item unfinished."""
+        self._retry_end = router.compute_deadline() - lost_seconds
+        self._finality_retry_end = self._retry_end - _REPLY_TIMEOUT_SECONDS
         """A later wait for seals would be cut short, and its replica would look failed."""
 
     def _require_fills(self, items: Iterable[UpdateItem]) -> None:
@@ -268,6 +290,8 @@ class _UpdateOperation:
         return all(item.is_finished for item in self._items)
 
     def accepts_region(self, region: str) -> bool:
+        if self.has_failed and self._router.transport.get_time() >= self._retry_end:
+            return False
         return any(self._is_sendable(item, region) for item in self._items)
 
     def _is_sendable(self, item: UpdateItem, region: str) -> bool:
@@ -288,6 +312,7 @@ class _UpdateOperation:
         await self._send_items(route, self._items)
         if len(self.held_items) < len(held_items):
             await self._send_items(route, [item for item in self._items if item in held_items])
+        self.has_failed |= not self.is_finished()
 
     async def _send_items(self, route: Route, candidates: Sequence[UpdateItem]) -> None:
         items = await self._prepare_items(route, candidates)
@@ -301,7 +326,7 @@ class _UpdateOperation:
             reply = await route.exchange_request(request)
             for item, result in zip(sent_items, reply.results, strict=True):
                 if not item.is_finished:
-                    item.record_result(result if isinstance(result, CommandError) else None)
+                    item.record_reply(result, route.identity.region)
             if any(map(is_awaiting_finality, reply.results)):
                 self._finality_region = route.identity.region
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
@@ -368,12 +393,18 @@ async def run_updates(
     chunks = list(split_into_chunks([len(item.packed) for item in items]))
     _assign_order(items, chunks)
     fill_tokens: dict[bytes, SessionToken | None] = {}
+    lost_seconds = 0.0
     for chunk in chunks:
-        operation = _UpdateOperation(router, items[chunk], fill_tokens, writers, on_progress)
+        operation = _UpdateOperation(router, items[chunk], fill_tokens, writers, on_progress, lost_seconds)
+        start_time = router.transport.get_time()
+        sessions = {item.session for item in items[chunk]}
+        may_skip_region = all(start_time < session.get_failover_end() for session in sessions)
         try:
-            await router.run_operation(operation, is_update=True)
+            await router.run_operation(operation, is_update=True, may_skip_region=may_skip_region)
         finally:
             _require_seals(items[chunk], fill_tokens)
+        if operation.has_failed:
+            lost_seconds += router.transport.get_time() - start_time
         for item in operation.held_items:
             item.record_result(_HELD_ERROR)
         if not any(item.is_finished for item in items[chunk]):

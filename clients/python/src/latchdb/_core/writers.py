@@ -6,10 +6,19 @@ sequences consecutive in each home region, so does each keyspace. No sequence is
 
 from __future__ import annotations
 
+import math
 import threading
 import time
 
-from ..errors import CommandError, ExpiredError, ProtocolError, RefusedError, UnknownOutcomeError
+from ..errors import (
+    CommandError,
+    ExpiredError,
+    InvalidRequestError,
+    LaggingError,
+    ProtocolError,
+    RefusedError,
+    UnknownOutcomeError,
+)
 from ..updates import Dot, Writer
 from .batch import AdminRequest
 from .process_local import ProcessLocal
@@ -22,6 +31,8 @@ CREATE_WRITER_REQUEST = AdminRequest({"request": "create_writer"})
 _KEY_SPECIFIC_REASONS = ("keyspace_unavailable", "not_admitted", "lagging", "earlier_update", "awaiting_finality")
 # Such a refusal retires only a writer of this age, whose owner may have changed. Each new writer evicts an old one.
 _MIN_RETIREMENT_AGE_SECONDS = 30.0
+# A writer whose keyspace may not have existed is replaced at this age, since that keyspace may need a spanning one.
+_PROVISIONAL_WRITER_SECONDS = 1.0
 
 
 def parse_writer(result: object) -> Writer:
@@ -41,9 +52,13 @@ class DotAllocator:
         self._writer = writer
         self._created_at = time.monotonic()
         self._last_sequence = 0
-        self.is_retired = False
-        """Whether later increments need another writer."""
+        self._retirement_time = math.inf
         self._lock = threading.Lock()
+
+    @property
+    def is_retired(self) -> bool:
+        """Whether later increments need another writer."""
+        return time.monotonic() >= self._retirement_time
 
     def allocate_dot(self) -> Dot:
         with self._lock:
@@ -56,7 +71,9 @@ class DotAllocator:
         if isinstance(error, RefusedError | UnknownOutcomeError | ExpiredError) and (
             not is_key_failure or time.monotonic() - self._created_at >= _MIN_RETIREMENT_AGE_SECONDS
         ):
-            self.is_retired = True
+            self._retirement_time = -math.inf
+        elif isinstance(error, InvalidRequestError | LaggingError):
+            self._retirement_time = min(self._retirement_time, self._created_at + _PROVISIONAL_WRITER_SECONDS)
 
 
 class WriterRegistry:
