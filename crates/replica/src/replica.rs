@@ -10,7 +10,7 @@ use latchdb_disk::FileSystem;
 use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
 use latchdb_state_transfer::DeltaExchange;
-use latchdb_store::{ColdJob, MemoryPressure};
+use latchdb_store::{ColdJob, MemoryPressure, find_unknown_name_error};
 use latchdb_stream::LogId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +27,7 @@ use crate::monitoring::memory::check_memory;
 use crate::monitoring::overload_alarm::OverloadAlarm;
 use crate::monitoring::replication_alarms::check_replication;
 use crate::monitoring::status::{ArrivalTimes, build_status, explain_key};
+use crate::monitoring::unknown_explanations::UnknownExplanations;
 use crate::outbox::Outbox;
 use crate::persistence::checkpoint::Checkpointer;
 use crate::persistence::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
@@ -72,6 +73,7 @@ pub struct Replica {
     updates: UpdatePipeline,
     queries: QueryPipeline,
     operations: Operations,
+    unknown_explanations: UnknownExplanations,
     removals: Removals,
     loss_reporter: LossReporter,
     backups: BackupSource,
@@ -117,6 +119,7 @@ impl Replica {
         let replica = Replica {
             updates: UpdatePipeline::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             queries: QueryPipeline::new(options.settings.max_waiting_requests),
+            unknown_explanations: UnknownExplanations::default(),
             operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
             removals: Removals::new(
                 DiskLossTracker::load(directory.clone(), &mut state)?,
@@ -378,9 +381,12 @@ impl Replica {
                     None => self.digest_checker.request_digest(state, id),
                 };
             }
-            AdminRequest::Explain { key } => {
-                explain_key(state, &self.arrivals, key).map(Box::new).map(AdminResponse::Explanation)
-            }
+            AdminRequest::Explain { key } => match explain_key(state, &self.arrivals, key) {
+                Err(error) if find_unknown_name_error(&error).is_some() => {
+                    return self.unknown_explanations.insert_request(state, id, error);
+                }
+                result => result.map(Box::new).map(AdminResponse::Explanation),
+            },
             AdminRequest::CreateWriter => {
                 return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), state.get_time());
             }
@@ -702,6 +708,7 @@ impl Replica {
         self.updates.expire_sub_requests(state, outbox);
         self.queries.check_lagging_requests(state, outbox);
         self.operations.run_timers(state, outbox, &mut self.updates);
+        self.unknown_explanations.run_timers(state, outbox);
         self.removals.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);

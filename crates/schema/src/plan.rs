@@ -15,6 +15,11 @@ impl Schema {
         Schema::default().build_plan(text, HomeRegions::new(regions), None).map(|planner| planner.planned)
     }
 
+    /// Whether `text` has the syntax and the keys of a schema file.
+    pub fn has_valid_syntax(text: &str) -> bool {
+        SchemaFile::parse(text).is_ok()
+    }
+
     /// Parses the output of `format_toml`, whose home regions are known to be valid. Indexes are not preserved.
     pub fn parse_formatted(text: &str) -> Result<Schema, SchemaError> {
         Schema::build_accepted_plan(text, false).map(|planner| planner.planned)

@@ -6,3 +6,4 @@ mod outage;
 pub(crate) mod overload_alarm;
 pub(crate) mod replication_alarms;
 pub(crate) mod status;
+pub mod unknown_explanations;

@@ -94,7 +94,10 @@ impl LaggingQuery {
                 || table.is_stale_position(id, sequence)
                 || table.is_rolled_back_position(id, sequence)
         };
-        if self.find_missing_position(state).is_some_and(is_lost) {
+        // With the catalog of the token, the request may skip that position.
+        let may_skip_later = state.get_membership().get_spanning_region().is_some()
+            && self.token.as_ref().is_some_and(|token| token.catalog_version > state.get_catalog().get_version());
+        if !may_skip_later && self.find_missing_position(state).is_some_and(is_lost) {
             Some("the session token covers updates that were lost with destroyed disks: start a new session")
         } else if state.get_time() < lag_until {
             None

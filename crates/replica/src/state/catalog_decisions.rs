@@ -1,6 +1,7 @@
 //! Learns the catalog changes that have become final, and whether the schema is current.
 
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
+use latchdb_replication::Micros;
 use latchdb_store::find_unknown_name_error;
 use latchdb_stream::Scope;
 
@@ -71,6 +72,15 @@ impl ReplicatedState {
             self.replicator.request_schema_confirmation();
         }
         is_needed
+    }
+
+    /// Whether this replica has every catalog change that was final anywhere at `time`. If that is not known, it asks.
+    pub fn poll_schema_confirmation(&mut self, time: Micros) -> bool {
+        let is_confirmed = self.store.is_schema_current() || self.replicator.is_schema_confirmed_since(time);
+        if !is_confirmed && self.find_catalog_home().is_some() {
+            self.replicator.request_schema_confirmation();
+        }
+        is_confirmed
     }
 
     /// A catalog change becomes final only after the origin of every counted stream of its scope has applied its proposal.

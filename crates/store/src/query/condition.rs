@@ -44,6 +44,7 @@ impl Evaluation<'_> {
         };
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if !path.is_root()
+            || keyspace.lacks_keys
             || keyspace.definition.seal_state != SealState::Open
             || !matches!(keyspace.layout, Layout::Counter | Layout::Max)
         {

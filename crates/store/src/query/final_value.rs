@@ -139,7 +139,8 @@ impl<'a> Evaluation<'a> {
     /// Returns the cell of a final key, or adds the key's watch.
     fn find_final_cell(&mut self, key: &[u8], target: Target<'_>) -> Result<Option<Cow<'a, Cell>>, CommandError> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
-        if !keyspace.definition.is_sealable && keyspace.definition.seal_state == SealState::Open {
+        let is_seal_begun = keyspace.is_seal_requested || keyspace.definition.seal_state != SealState::Open;
+        if !keyspace.definition.is_sealable && !is_seal_begun {
             let problem = format!(
                 "is not in a sealable keyspace, so only `schema seal` makes it final: {}",
                 suggest_query(keyspace)

@@ -115,15 +115,33 @@ impl CatalogOperation {
         let [source, destination] = [source_name, destination_name]
             .map(|name| planned.find_keyspace(name.as_bytes()).expect("the move is planned"));
         let required_bytes = store.get_statistics().memory_bytes + store.get_keyspace_memory_bytes(source);
+        let awaited_names = self.task.poll_barrier(state, outbox, None);
+        // The keys can have changed since an earlier attempt, whose proposal only the barrier is certain to bring here.
+        let reject = |reason: String| match &awaited_names {
+            None => reject(reason),
+            Some(names) => Ok(Step::Wait(CommandError::new(
+                ErrorCode::Unknown,
+                format!(
+                    "keyspace {source_name:?} cannot be moved: {reason}. An earlier attempt may still take effect, since \
+                     these replicas have not replied: {names}"
+                ),
+            ))),
+        };
         if let Some(limit) = self.memory_limit_bytes.filter(|&limit| required_bytes > limit) {
             return reject(format!(
                 "with the copy, it needs {required_bytes} bytes, and memory_limit_bytes is {limit}"
             ));
         }
-        let awaited_names = self.task.poll_barrier(state, outbox, None);
         let wait = |reason: String| Ok(Step::Wait(CommandError::new(ErrorCode::Refused, reason)));
         let is_sharded = state.get_catalog().is_sharded();
-        match (store.find_inconvertible_key(source, destination, is_sharded, &mut self.move_cursor), awaited_names) {
+        let search_result = match self.inconvertible_key.take() {
+            Some(key) => ControlFlow::Break(Some(key)),
+            None => store.find_inconvertible_key(source, destination, is_sharded, &mut self.move_cursor),
+        };
+        if let ControlFlow::Break(key) = &search_result {
+            self.inconvertible_key.clone_from(key);
+        }
+        match (search_result, &awaited_names) {
             (ControlFlow::Break(Some(key)), _) if !destination.accepts_key(&key) => {
                 reject(format!("key {} lacks the hash_tag of keyspace {destination_name:?}", quote_bytes(&key)))
             }

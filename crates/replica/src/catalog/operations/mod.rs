@@ -34,7 +34,7 @@ use self::schema_checks::check_schema_changes;
 use self::seal_requests::SealRequestReader;
 use self::task::Task;
 use self::timeout_causes::add_timeout_causes;
-use self::undecided_requests::adjust_error;
+use self::undecided_requests::{adjust_error, build_outdated_schema_error, depends_on_catalog};
 use self::upgrade::{VersionActivation, find_automatic_activation};
 use crate::catalog::CatalogChange;
 use crate::catalog::join_catalog::JoinCatalog;
@@ -78,10 +78,14 @@ struct CatalogOperation {
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
     collector: Option<ReportCollector>,
     move_cursor: MoveCursor,
+    /// What the search of `move_cursor` has found and passed.
+    inconvertible_key: Option<Vec<u8>>,
     version_activation: Option<VersionActivation>,
     /// The key that must become final before `AcceptLoss` succeeds.
     finality_check_key: Option<Vec<u8>>,
     memory_limit_bytes: Option<u64>,
+    /// A rejection that waits for a confirmation of the catalog, with the version against which it was planned.
+    unconfirmed_rejection: Option<(u32, CommandError)>,
 }
 
 pub(crate) struct Operations {
@@ -144,9 +148,11 @@ impl Operations {
             awaited_race_keyspaces: Vec::new(),
             collector: None,
             move_cursor: MoveCursor::default(),
+            inconvertible_key: None,
             version_activation,
             finality_check_key: None,
             memory_limit_bytes: self.memory_limit_bytes,
+            unconfirmed_rejection: None,
         });
     }
 
@@ -212,7 +218,7 @@ impl Operations {
             self.start_operation(state, None, request);
         }
         self.running.retain_mut(|operation| {
-            let response = match operation.advance_operation(state, outbox, updates, &mut self.random) {
+            let response = match operation.poll_confirmed_result(state, outbox, updates, &mut self.random) {
                 Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
                 Ok(false) if state.get_time() < operation.deadline => return true,
                 Ok(false) => Err(add_timeout_causes(state, &operation.request, &operation.timeout_error)),
@@ -245,6 +251,33 @@ fn list_unconfirmed_race_keyspaces(state: &ReplicatedState, requested: &Schema) 
 }
 
 impl CatalogOperation {
+    /// Like `advance_operation`, but holds a rejection until the catalog is confirmed, and plans again if that changes.
+    fn poll_confirmed_result(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        random: &mut ChaCha8Rng,
+    ) -> Result<bool, CommandError> {
+        let version = state.get_catalog().get_version();
+        let error = match self.unconfirmed_rejection.take() {
+            Some((planned_version, error)) if planned_version == version => error,
+            _ => match self.advance_operation(state, outbox, updates, random) {
+                Err(error) if depends_on_catalog(&self.request, &error) => error,
+                result => return result,
+            },
+        };
+        if state.poll_schema_confirmation(self.deadline - OPERATION_TIMEOUT) || state.get_replicator().is_in_minority()
+        {
+            return Err(error);
+        }
+        if state.get_time() >= self.deadline {
+            return Err(build_outdated_schema_error(&error));
+        }
+        self.unconfirmed_rejection = Some((version, error));
+        Ok(false)
+    }
+
     /// Returns whether the operation is complete.
     fn advance_operation(
         &mut self,

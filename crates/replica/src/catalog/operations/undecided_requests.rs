@@ -1,10 +1,11 @@
 //! Keeps the repetition of a request from being rejected while the proposal of an earlier attempt can still take effect.
 //! Another replica or process may have made that attempt, so only the proposal itself identifies it.
 //! A replica in a minority may not know that attempt, or any other recent change, so it rejects no schema permanently.
+//! Any other replica does so only once it knows that its catalog is the newest.
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
-use latchdb_schema::SchemaChange;
+use latchdb_schema::{Schema, SchemaChange};
 
 use super::seal_requests::is_seal_requested;
 use crate::catalog::CatalogChange;
@@ -26,17 +27,32 @@ pub(super) fn adjust_error(state: &ReplicatedState, request: &AdminRequest, erro
     CommandError::new(ErrorCode::Unknown, format!("an earlier attempt is not final yet, and {}", error.message))
 }
 
+/// Whether `error` is a permanent rejection of `request` that a newer catalog could avoid.
+pub(super) fn depends_on_catalog(request: &AdminRequest, error: &CommandError) -> bool {
+    error.code == ErrorCode::Malformed
+        && match request {
+            AdminRequest::ApplySchema { schema, .. }
+            | AdminRequest::PlanSchema { schema, .. }
+            | AdminRequest::MoveKeyspace { schema, .. }
+            | AdminRequest::PrepareMove { schema, .. }
+            | AdminRequest::PlanMove { schema, .. } => Schema::has_valid_syntax(schema),
+            AdminRequest::SealKeyspace { .. }
+            | AdminRequest::RetireKeyspace { .. }
+            | AdminRequest::CancelMove { .. }
+            | AdminRequest::PlanMoveCancellation { .. }
+            | AdminRequest::CancelNamedMove { .. } => true,
+            _ => false,
+        }
+}
+
+/// Returns the transient form of an error for which `depends_on_catalog` holds.
+pub(super) fn build_outdated_schema_error(error: &CommandError) -> CommandError {
+    CommandError::new(ErrorCode::Lagging, format!("this replica may lack a schema change, and {}", error.message))
+}
+
 /// A schema can name a region or keyspace that was added after this replica was cut off, so its rejection is not final.
 fn adjust_rejection_in_minority(state: &ReplicatedState, request: &AdminRequest, error: CommandError) -> CommandError {
-    let has_schema = matches!(
-        request,
-        AdminRequest::ApplySchema { .. }
-            | AdminRequest::PlanSchema { .. }
-            | AdminRequest::MoveKeyspace { .. }
-            | AdminRequest::PrepareMove { .. }
-            | AdminRequest::PlanMove { .. }
-    );
-    if error.code != ErrorCode::Malformed || !has_schema || !state.get_replicator().is_in_minority() {
+    if !state.get_replicator().is_in_minority() || !depends_on_catalog(request, &error) {
         return error;
     }
     let cause = "this replica reaches no majority of its region, so its schema may be outdated";
