@@ -5,5 +5,5 @@
   A client that follows that text gives up its monotonic reads.
 - **Cause, by reading:** the token also covers a lost update of an ordinary region. A replica skips that position only once it has the token's
   catalog version, and until then reports it as the missing one.
-- **Fix:** none yet.
+- **Fix:** in a cluster with spanning members, a replica that lacks the catalog version of the token reports that it is behind.
 - **Test:** `regions/lagging_replica_ends_usable_session`.

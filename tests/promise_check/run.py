@@ -375,7 +375,7 @@ class Run:
                 await self.repeat_command("replica", "declare-destroyed", "--yes", *arguments)
                 self.distribute_join_catalog()
                 await self.outages.probe_survivors(dark, "declared", visit)
-                await self.repeat_command("replica", "accept-loss", "--yes")
+                await self.repeat_command("replica", "accept-loss", "--all-shards", "--yes")
         except TimeoutError:
             await self.report_stall("`declare-destroyed` or `accept-loss` is unfinished")
         await self.heal_faults()

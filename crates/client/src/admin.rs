@@ -15,9 +15,9 @@ impl Client {
     /// Sends `request` to the preferred replica, and to others if that fails. To ask one replica, use a pinned client.
     ///
     /// A request that changes the cluster is not repeated after the error `UNKNOWN`. With several shards, it acts only on
-    /// that of the address that answered first.
+    /// that of the address that answered first, and a seal, move, retirement or acceptance of a loss is rejected.
     pub async fn send_admin_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
-        self.send_shard_request(self.shards.get_default_shard(), request).await
+        run_admin_request(&self.shards.get_shared(self.shards.get_default_shard()).pool, request).await
     }
 
     /// Like `send_admin_request`, but for the shard at `shard_index`, such as that which `find_shard` has returned.
@@ -30,6 +30,10 @@ impl Client {
         if shard_index >= shard_count {
             return Err(CommandError::new_malformed(format!("shard_index {shard_index} is not below {shard_count}")));
         }
+        let request = match shard_count > 1 && request.needs_shard_index() {
+            true => AdminRequest::InShard { shard: shard_index, inner: Box::new(request) },
+            false => request,
+        };
         run_admin_request(&self.shards.get_shared(shard_index).pool, request).await
     }
 }

@@ -12,7 +12,7 @@ use crate::explanation::Explanation;
 use crate::shards::{ShardAssignment, ShardListing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "request", rename_all = "snake_case")]
+#[serde(tag = "request", rename_all = "snake_case", deny_unknown_fields)]
 pub enum AdminRequest {
     /// Returns `Status`. The digest costs a scan of every key, unless the state is unchanged since the last scan.
     GetStatus { include_digest: bool },
@@ -100,6 +100,25 @@ pub enum AdminRequest {
     ImportBaseline { updates: Binary },
     /// Commits packed updates. Like `ImportBaseline`, it ignores `max_amount`. Returns `Imported`.
     ImportUpdates { updates: Binary },
+    /// Fails if `keyspace` is part of an unfinished move, which prevents its seal and its retirement. Returns `Done`.
+    CheckKeyspace { keyspace: String },
+    /// Runs `inner`, if this replica belongs to the shard at index `shard`. See `needs_shard_index`.
+    InShard { shard: usize, inner: Box<AdminRequest> },
+}
+
+/// The first wire version whose replicas know `CheckKeyspace`, `PlanMoveCancellation`, `CancelNamedMove` and `InShard`.
+pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
+
+impl AdminRequest {
+    /// Whether a shard accepts this request only within `InShard`, once `SHARD_REQUESTS_WIRE_VERSION` is active. It is
+    /// irreversible, and a sender that does not know of the other shards would take its success for that of the cluster.
+    pub fn needs_shard_index(&self) -> bool {
+        use AdminRequest::{AcceptLoss, CancelMove, MoveKeyspace, RetireKeyspace, SealKeyspace};
+        matches!(
+            self,
+            SealKeyspace { .. } | RetireKeyspace { .. } | MoveKeyspace { .. } | CancelMove { .. } | AcceptLoss
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,6 +211,9 @@ pub struct Status {
     /// Whether the cluster was restored from a backup, and `replica accept-loss` has not succeeded since.
     #[serde(default)]
     pub is_restore_unaccepted: bool,
+    /// Whether the alarm `logs_lost` is on.
+    #[serde(default)]
+    pub has_unaccepted_loss: bool,
     /// The open keyspaces that refuse updates even at a ready replica, each with the reason.
     #[serde(default)]
     pub refusing_keyspaces: BTreeMap<String, String>,

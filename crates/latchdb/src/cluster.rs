@@ -11,7 +11,9 @@ use latchdb_cluster::{
     Cluster, ClusterError, ClusterOptions, Direction, FlapSchedule, LinkConditions, RegionLink, WAIT_TIMEOUT,
     run_supervisor,
 };
+use latchdb_server::Backup;
 
+use crate::download::CompletenessArguments;
 use crate::input_file::InputFile;
 use crate::schema::read_schema_file;
 use crate::table::format_table;
@@ -129,6 +131,8 @@ struct StartArguments {
     /// Start from this backup, with its schema.
     #[arg(long, value_name = "FILE", conflicts_with = "schema")]
     restore: Option<PathBuf>,
+    #[command(flatten)]
+    completeness: CompletenessArguments,
     /// The first of 4 consecutive ports per replica plus one, RESP ports first. The default is free ports.
     #[arg(long)]
     base_port: Option<u16>,
@@ -218,6 +222,9 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
 async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
     // A download from S3 runs a runtime of its own.
     let backup = tokio::task::block_in_place(|| arguments.restore.as_deref().map(InputFile::open_backup).transpose())?;
+    if let Some(input) = &backup {
+        arguments.completeness.check_snapshots(&Backup::open(&input.path)?)?;
+    }
     let options = ClusterOptions {
         schema: arguments.schema.as_deref().map(read_schema_file).transpose()?.unwrap_or_default(),
         backup_file: backup.as_ref().map(|backup| backup.path.clone()),

@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use clap::Args;
 use latchdb_client::{AdminRequest, AdminResponse, BatchOutcome, Client, ClientOptions, CommandError, UpdateBatch};
 use latchdb_command::ErrorCode;
-use latchdb_command::admin::Status;
+use latchdb_command::admin::{SHARD_REQUESTS_WIRE_VERSION, Status};
 use latchdb_schema::Schema;
 use tokio::runtime::{Builder, Runtime};
 
@@ -90,7 +90,24 @@ impl Connection {
 
     /// Makes one attempt.
     pub fn send_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
-        self.runtime.block_on(self.client.send_admin_request(request))
+        let send = |request| self.runtime.block_on(self.client.send_admin_request(request));
+        if request.needs_shard_index()
+            && let AdminResponse::Status(status) =
+                send(AdminRequest::GetStatus { include_digest: false }).map_err(|error| match error.code {
+                    // `request` has not been sent.
+                    ErrorCode::Unknown => CommandError { code: ErrorCode::Refused, ..error },
+                    _ => error,
+                })?
+            && let Some(shard) = status.shard.filter(|_| status.newest_wire_version >= SHARD_REQUESTS_WIRE_VERSION)
+        {
+            return send(AdminRequest::InShard { shard: shard.index, inner: Box::new(request) });
+        }
+        send(request)
+    }
+
+    /// Whether the replica's release knows the requests of `SHARD_REQUESTS_WIRE_VERSION`.
+    pub fn supports_shard_requests(&self) -> anyhow::Result<bool> {
+        Ok(self.get_status()?.newest_wire_version >= SHARD_REQUESTS_WIRE_VERSION)
     }
 
     /// Makes one attempt.

@@ -18,7 +18,7 @@ const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct CompletenessArguments {
-    /// If acknowledged updates may be missing, mark the result as incomplete instead of failing.
+    /// If acknowledged updates may be missing, continue instead of failing. A backup or an export is then marked as incomplete.
     #[arg(long)]
     allow_incomplete: bool,
     /// Require only the keyspaces with survives = "region" to be complete, as they can be while a region is unreachable.
@@ -42,6 +42,11 @@ impl CompletenessArguments {
             ensure!(self.allow_incomplete, "{description}: pass --allow-incomplete to use it");
             eprintln!("warning: {description}");
         }
+        self.check_snapshots(backup)
+    }
+
+    /// Fails if `backup` has an incomplete shard, unless that is allowed.
+    pub fn check_snapshots(self, backup: &Backup) -> anyhow::Result<()> {
         backup.iter_snapshots().try_for_each(|snapshot| self.check_header(&snapshot.header))
     }
 
@@ -55,7 +60,7 @@ impl CompletenessArguments {
     }
 }
 
-pub fn describe_omission(header: &BackupHeader) -> Option<String> {
+fn describe_omission(header: &BackupHeader) -> Option<String> {
     let reason = header.omission.as_ref()?;
     let scope =
         if header.has_complete_spanning_keyspaces { " of the keyspaces without survives = \"region\"" } else { "" };

@@ -19,6 +19,7 @@ mod import;
 mod init;
 mod input_file;
 mod log_queue;
+mod loss_scope;
 mod member_shards;
 mod output_file;
 mod replay_order;

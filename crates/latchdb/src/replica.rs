@@ -17,8 +17,9 @@ use crate::bootstrap::print_start_steps;
 use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
+use crate::loss_scope::select_accepting_shards;
 use crate::member_shards::{divide_names, divide_topology};
-use crate::shards::Shards;
+use crate::shards::{Shards, format_shards};
 
 /// A replica probes every member of a healthy region within this time, so the first status is normally fresh enough.
 const PROBE_DELAY: Duration = Duration::from_millis(300);
@@ -73,6 +74,9 @@ enum Action {
     },
     /// Let final answers resume after a restore or a detected loss. First replay what can be replayed.
     AcceptLoss {
+        /// Accept the lost logs of every shard, instead of only those of the shard at --address.
+        #[arg(long, conflicts_with = "shard")]
+        all_shards: bool,
         /// Do not ask for confirmation.
         #[arg(long)]
         yes: bool,
@@ -200,14 +204,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 );
             }
         }
-        Action::AcceptLoss { yes } => {
+        Action::AcceptLoss { all_shards, yes } => {
+            let mut results = select_accepting_shards(&shards, all_shards)?;
             if !yes {
                 let warning = "closed keys become final without the acknowledged updates that have not been replayed, \
                                and their outcomes may contradict earlier answers";
                 require_confirmation(warning, "accept loss")?;
             }
-            shards.run_on_all(|_, connection| apply_change(connection, &AdminRequest::AcceptLoss)).require_success()?;
-            println!("Every known loss is accepted, so final answers resume.");
+            let indexes = Vec::from_iter(results.values.drain(..).map(|(index, ())| index));
+            let accept_loss = |_, connection: &Connection| apply_change(connection, &AdminRequest::AcceptLoss);
+            results.append_results(shards.run_on_shards(indexes.clone(), accept_loss));
+            results.require_success()?;
+            let scope = shards.get_map().map(|_| format!(" in {}", format_shards(&indexes))).unwrap_or_default();
+            println!("Every known loss is accepted{scope}, so final answers resume.");
         }
         Action::ActivateVersion { wire_version: version, dry_run: is_dry_run } => {
             let request = AdminRequest::ActivateWireVersion { version, is_dry_run };

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::ensure;
 use latchdb_server::{Backup, BackupSnapshot, InitOptions};
 
-use crate::download::describe_omission;
+use crate::download::CompletenessArguments;
 use crate::init::{DeploymentArguments, create_deployment};
 use crate::input_file::InputFile;
 use crate::schema_change::require_equal_schemas;
@@ -18,9 +17,8 @@ pub struct Arguments {
     /// Take each shard that the backup lacks from this earlier backup of the same cluster.
     #[arg(long, value_name = "FILE")]
     fallback_backup: Option<PathBuf>,
-    /// Fail unless the keyspaces with survives = "region" are complete. By default, an incomplete backup only gets a warning.
-    #[arg(long)]
-    spanning_keyspaces: bool,
+    #[command(flatten)]
+    completeness: CompletenessArguments,
     #[command(flatten)]
     deployment: DeploymentArguments,
 }
@@ -37,12 +35,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         backup.fill_missing_shards(Backup::open(&fallback.path)?)?;
     }
+    arguments.completeness.check_snapshots(&backup)?;
     let mut schemas = Vec::new();
     for BackupSnapshot { header, .. } in backup.iter_snapshots() {
-        if let Some(description) = describe_omission(header) {
-            ensure!(!arguments.spanning_keyspaces || header.has_complete_spanning_keyspaces, "{description}");
-            eprintln!("warning: {description}");
-        }
         schemas.push((
             header.get_shard().map_or(0, |shard| shard.index),
             header.create_store()?.get_schema().format_toml(),

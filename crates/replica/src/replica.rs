@@ -19,6 +19,7 @@ use crate::backup::BackupSource;
 use crate::catalog::genesis::StartError;
 use crate::catalog::join_catalog::JoinCatalog;
 use crate::catalog::operations::{Operations, describe_join};
+use crate::catalog::shard_requests::unwrap_shard_request;
 use crate::interface::{Input, Output, RequestId};
 use crate::membership::region_start::{check_region_start, start_region};
 use crate::membership::removal::Removals;
@@ -373,6 +374,10 @@ impl Replica {
 
     fn handle_admin_request(&mut self, id: RequestId, request: AdminRequest) {
         let Replica { state, outbox, .. } = self;
+        let request = match unwrap_shard_request(state, request) {
+            Ok(request) => request,
+            Err(error) => return outbox.send_admin_response(id, Err(error)),
+        };
         let response = match request {
             AdminRequest::GetStatus { include_digest: false } => return self.send_status(id, None),
             AdminRequest::GetStatus { include_digest: true } => {
@@ -395,6 +400,7 @@ impl Replica {
             }
             // The server answers it in a deployment with shards.
             AdminRequest::ListShards => Err(CommandError::new_malformed("this cluster has no shards")),
+            AdminRequest::InShard { .. } => unreachable!("unwrap_shard_request returns no InShard"),
             AdminRequest::ListOrigins => {
                 let origins = state.get_replicator().list_origins().into_iter();
                 Ok(AdminResponse::Origins(origins.map(|origin| state.get_member_name(origin).to_owned()).collect()))
@@ -433,6 +439,7 @@ impl Replica {
             },
             AdminRequest::ApplySchema { .. }
             | AdminRequest::PlanSchema { .. }
+            | AdminRequest::CheckKeyspace { .. }
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::SealKeyspace { .. }
             | AdminRequest::MoveKeyspace { .. }

@@ -42,7 +42,7 @@ def check_replay(cluster: Cluster) -> Verdict:
     cluster.run_action("partition", "eu", "us")
     cluster.run_latchdb("backup", "backup", "--allow-incomplete", "--timeout-seconds", 10, at="eu-1")
 
-    cluster.restore_backup("backup", *EU_NAMES)
+    cluster.restore_backup("backup", *EU_NAMES, allow_incomplete=True)
     cluster.start_replicas(*EU_NAMES)
     cluster.require_readiness(*EU_NAMES)
     require_equal(cluster.execute_command("eu-1", "TALLY", "wins:bob", "match-1") != "OK", True, "a restored move")

@@ -107,8 +107,13 @@ impl Workload {
         let invoke_us = log.get_time_us();
         let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone(), discard_events: true };
         let shards = self.recorder.list_shards();
-        let replies =
-            join_all(shards.iter().map(|members| members[0].send_admin(request.clone(), ATTEMPT_TIMEOUT))).await;
+        let build_request = |shard| match shards.len() {
+            1 => request.clone(),
+            _ => AdminRequest::InShard { shard, inner: Box::new(request.clone()) },
+        };
+        let attempts =
+            (0..).zip(&shards).map(|(shard, members)| members[0].send_admin(build_request(shard), ATTEMPT_TIMEOUT));
+        let replies = join_all(attempts).await;
         let mut outcomes = Vec::from_iter(replies.into_iter().map(|reply| {
             reply.map_or_else(|error| convert_error_code(error.code.as_str()), |_| Outcome::Acknowledged)
         }));

@@ -10,6 +10,7 @@ use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
 
+use super::logs::NO_DATA_REASON;
 use crate::catalog::genesis::{Genesis, StartError};
 use crate::catalog::operations::resolve_deferred_seals;
 use crate::catalog::{Catalog, CatalogChange, check_encoded_changes};
@@ -100,6 +101,11 @@ impl BackupHeader {
     pub(super) fn encode(&self) -> Bytes {
         let header = encode_value(&(BACKUP_VERSION, self, self.has_complete_spanning_keyspaces));
         [&header[..], &self.genesis.encode_shard()].concat().into()
+    }
+
+    /// Whether the source had an empty disk, and no peer from which to repair it.
+    pub fn lacks_all_data(&self) -> bool {
+        self.key_count == 0 && self.omission.as_ref().is_some_and(|omission| omission.contains(NO_DATA_REASON))
     }
 
     /// Returns the shard whose keys the backup has, or `None` if its deployment had one shard.

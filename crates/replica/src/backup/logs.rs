@@ -16,6 +16,8 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::wire::{LogMessage, LogReport, PeerMessage};
 
+/// Follows the name of the source in an omission. Backups store this text.
+pub(super) const NO_DATA_REASON: &str = "has no data: the cluster has not been bootstrapped, or has lost its disks";
 /// A `Batches` message exceeds this by at most one batch.
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -168,7 +170,7 @@ impl LogCollector {
         let mut genesis_streams =
             membership.list_regions().map(|region| membership.get_genesis_descriptor(region).stream);
         if genesis_streams.all(|stream| state.get_table().get_sequence(stream) == 0) {
-            reasons.push(format!("{name} has no data: the cluster has not been bootstrapped, or has lost its disks"));
+            reasons.push(format!("{name} {NO_DATA_REASON}"));
         }
         if let Some(destination) = state.get_store().find_incomplete_destination() {
             reasons.push(format!("{name} has not applied the whole move to keyspace {:?}", destination.name));

@@ -8,6 +8,7 @@ pub(crate) mod genesis;
 pub(crate) mod join_catalog;
 pub(crate) mod operations;
 pub(crate) mod proposals;
+pub(crate) mod shard_requests;
 mod spanning_members;
 
 use std::collections::{BTreeMap, BTreeSet};

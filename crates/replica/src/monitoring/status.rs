@@ -172,6 +172,8 @@ pub(crate) fn build_status(
         has_reached_memory_limit: replicator.has_reached_memory_limit(),
         refusing_keyspaces: list_refusing_keyspaces(state),
         is_restore_unaccepted: state.get_store().get_suspension_release_key().is_some(),
+        has_unaccepted_loss: state.list_unaccepted_losses().next().is_some()
+            || state.list_unclosed_losses().next().is_some(),
         is_routable: replicator.is_routable(),
         impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
             reason: impairment.get_name().to_owned(),

@@ -103,9 +103,10 @@ impl Rights {
             AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter => {
                 self.require_right(Right::Write, ALL_KEYSPACES.as_bytes())
             }
-            AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } => {
-                self.require_right(Right::Admin, keyspace.as_bytes())
-            }
+            AdminRequest::InShard { inner, .. } => self.authorize_admin(inner),
+            AdminRequest::RetireKeyspace { keyspace, .. }
+            | AdminRequest::SealKeyspace { keyspace }
+            | AdminRequest::CheckKeyspace { keyspace } => self.require_right(Right::Admin, keyspace.as_bytes()),
             _ => self.require_right(Right::Admin, ALL_KEYSPACES.as_bytes()),
         }
     }

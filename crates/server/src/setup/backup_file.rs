@@ -2,7 +2,8 @@
 //!
 //! Without shards, the file has a [`BackupHeader`] and then the chunks of the snapshot. Otherwise its first chunk is
 //! `SHARDED_VERSION` and the shard map as JSON. The chunks of all shards follow, interleaved, each with the index of its
-//! shard as an extra last byte. A shard starts with its header, and is missing unless it ends with an empty chunk.
+//! shard as an extra last byte. A shard starts with its header, and is missing unless it ends with an empty chunk
+//! and its source had data.
 
 use std::error::Error;
 use std::io;
@@ -116,9 +117,12 @@ impl Backup {
         }
         let reader = Arc::new(reader);
         let convert_section = |Section { header, chunk_offsets, is_complete }| {
-            Some(BackupSnapshot { header: header.filter(|_| is_complete)?, reader: reader.clone(), chunk_offsets })
+            // The replicas of a shard that has lost every disk may run again.
+            let header = header.filter(|header| is_complete && !(map.is_some() && header.lacks_all_data()))?;
+            Some(BackupSnapshot { header, reader: reader.clone(), chunk_offsets })
         };
-        Ok(Backup { map, snapshots: sections.into_iter().map(convert_section).collect() })
+        let snapshots = sections.into_iter().map(convert_section).collect();
+        Ok(Backup { map, snapshots })
     }
 
     /// Yields the snapshots in order of their shards, without the missing ones.

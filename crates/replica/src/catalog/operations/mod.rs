@@ -401,6 +401,13 @@ impl CatalogOperation {
             AdminRequest::CancelNamedMove { source, destination } => {
                 plan_named_cancellation(state, source, destination)
             }
+            AdminRequest::CheckKeyspace { keyspace } => {
+                let schema = state.get_store().get_schema();
+                if schema.find_keyspace(keyspace.as_bytes()).is_some() {
+                    schema.plan_retirement(keyspace).map_err(convert_schema_error)?;
+                }
+                Ok(Step::Done)
+            }
             AdminRequest::AcceptLoss => self.plan_loss_acceptance(state),
             _ => Ok(Step::Done),
         }

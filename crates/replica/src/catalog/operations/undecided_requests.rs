@@ -37,6 +37,7 @@ pub(super) fn depends_on_catalog(request: &AdminRequest, error: &CommandError) -
             | AdminRequest::PrepareMove { schema, .. }
             | AdminRequest::PlanMove { schema, .. } => Schema::has_valid_syntax(schema),
             AdminRequest::SealKeyspace { .. }
+            | AdminRequest::CheckKeyspace { .. }
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::CancelMove { .. }
             | AdminRequest::PlanMoveCancellation { .. }

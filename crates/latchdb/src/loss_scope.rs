@@ -1,0 +1,28 @@
+//! Selects the shards whose losses `replica accept-loss` gives up. Each shard has its own updates to replay.
+
+use anyhow::ensure;
+
+use crate::shards::{ShardResults, Shards, format_shards};
+
+/// Returns the shards that the options select, with an error for each that cannot be asked. Without an option, those are the
+/// shard of `--address` and the restored ones, and it fails if another has lost logs.
+pub fn select_accepting_shards(shards: &Shards<'_>, is_all_shards: bool) -> anyhow::Result<ShardResults<()>> {
+    let selected = shards.list_selected();
+    if is_all_shards || selected.len() == 1 {
+        return Ok(shards.collect_results(selected.into_iter().map(|index| (index, Ok(())))));
+    }
+    let (statuses, own_index) =
+        (shards.run_on_all(|_, connection| connection.get_status()), shards.get_addressed_index());
+    let others = statuses.values.iter().filter(|(index, status)| *index != own_index && status.has_unaccepted_loss);
+    let lossy_indexes = Vec::from_iter(others.map(|(index, _)| *index));
+    ensure!(
+        lossy_indexes.is_empty(),
+        "nothing was accepted: --address is in shard {own_index}, and logs are lost in {}. Replay the updates of each \
+         shard, and then pass --shard INDEX or --all-shards",
+        format_shards(&lossy_indexes)
+    );
+    let accepting =
+        statuses.values.iter().filter(|(index, status)| *index == own_index || status.is_restore_unaccepted);
+    let errors = statuses.errors.into_iter().map(|(index, error)| (index, Err(error)));
+    Ok(shards.collect_results(accepting.map(|(index, _)| (*index, Ok(()))).chain(errors)))
+}
