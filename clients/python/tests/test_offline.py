@@ -15,8 +15,8 @@ from support import SINGLE_ATTEMPT_OPTIONS, ClientFactory
 import latchdb
 from latchdb._core.batch import BatchCodec, QueryRequest, UpdateRequest, pack_updates
 from latchdb._core.connection import ConnectionState
-from latchdb._core.session import Session, SessionToken, ShardedSession, parse_token
-from latchdb._core.update_flow import UpdateItem
+from latchdb._core.session import MAX_TOKEN_STREAMS, Session, SessionToken, ShardedSession, parse_token
+from latchdb._core.update_flow import UpdateItem, _omit_excess_sessions
 from latchdb._core.writers import DotAllocator
 from latchdb._io.coalescer import _split_into_batches
 from latchdb.errors import parse_error
@@ -201,3 +201,17 @@ def test_concurrent_calls_keep_the_updates_of_a_sealed_key_in_one_batch() -> Non
     [sealed_batch] = [batch for batch in batches if any(item.get_key() == b"board:1" for item in batch)]
     assert [item for item in sealed_batch if item.get_key() == b"board:1"] == [*items[1::3], items[-1]]
     assert max(len(batch) for batch in batches if batch is not sealed_batch) == 8192
+
+
+def test_request_omits_the_sessions_whose_tokens_would_exceed_the_stream_limit() -> None:
+    def build_item(first_stream: int, stream_count: int) -> UpdateItem:
+        frontier = dict.fromkeys(range(first_stream, first_stream + stream_count), 1)
+        return UpdateItem(latchdb.Max("best:ada", 1), ShardedSession([SessionToken(7, 0, 0, frontier)]))
+
+    items = [build_item(10**6, MAX_TOKEN_STREAMS), build_item(0, MAX_TOKEN_STREAMS + 1), build_item(0, 3)]
+    assert _omit_excess_sessions(7, items) == items[2:]
+    assert [(type(item.error), item.is_finished) for item in items[:2]] == [
+        (latchdb.RefusedError, False),
+        (latchdb.InvalidRequestError, True),
+    ]
+    assert _omit_excess_sessions(7, items[:1]) == items[:1]

@@ -11,7 +11,7 @@ from ..answers import NOT_YET_KNOWN, YES, DisputedSlot, FeedEvent, FeedPage, Fin
 from ..errors import ERROR_TYPES, CommandError, ProtocolError, decode_error
 from ..updates import Dot
 from .encoding import MAX_UINT64, Reader, pack_fixed, pack_varint
-from .session import SessionToken, read_token
+from .session import MAX_TOKEN_STREAMS, SessionToken, read_token
 
 _FORMAT_VERSION = b"\x01"
 _UPDATES, _QUERIES, _ADMIN, _FAILED = range(4)
@@ -28,7 +28,7 @@ _MAX_VALUE_DEPTH = 32
 _MAX_CHUNK_ITEMS = 8192
 _MAX_CHUNK_BYTES = 1 << 20
 # No run of updates with one token may start once the earlier runs and their streams number this many.
-_MAX_TOKEN_WEIGHT = 32768
+_MAX_TOKEN_WEIGHT = MAX_TOKEN_STREAMS
 
 
 @dataclass(frozen=True)

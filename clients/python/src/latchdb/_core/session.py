@@ -13,6 +13,7 @@ from ..errors import InvalidRequestError, ProtocolError
 from .encoding import Reader, pack_fixed, pack_varint
 from .process_local import ProcessLocal
 
+MAX_TOKEN_STREAMS = 1 << 15
 _MAX_RETIRED_STREAMS = 4
 _TEXT_VERSION = 1
 _SHARDED_TEXT_VERSION = 2
@@ -93,6 +94,8 @@ def parse_token(text: str) -> list[SessionToken]:
         cluster_ids = [part.cluster_id for part in parts]
         if version == _SHARDED_TEXT_VERSION and (len(parts) < 2 or cluster_ids != sorted(set(cluster_ids))):
             raise ValueError("it has fewer than two parts, or unsorted ones")
+        if any(len(part.frontier) > MAX_TOKEN_STREAMS for part in parts):
+            raise ValueError(f"it exceeds the limit of {MAX_TOKEN_STREAMS} streams")
         if not reader.is_empty():
             raise ValueError("it has trailing bytes")
     except (ValueError, ProtocolError) as error:

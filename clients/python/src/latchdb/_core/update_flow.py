@@ -30,7 +30,7 @@ from ..updates import Dot, FeedAck, Fill, FillRetry, Increment, Retry, Rule, Sea
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
 from .routing import Route, Router, is_awaiting_finality
-from .session import SessionToken, ShardedSession, parse_token
+from .session import MAX_TOKEN_STREAMS, SessionToken, ShardedSession, parse_token
 from .writers import ANY_REGION, DotAllocator, WriterRegistry, parse_writer
 
 # Every command replies within this time.
@@ -40,6 +40,8 @@ _HELD_ERROR = RefusedError("not sent, because an earlier update of its key is re
 _LAGGING_REPLICA_ERROR = RefusedError(
     "not sent, because the replica lacks the earlier fills or the seal of its key", "lagging"
 )
+_OVERSIZED_TOKEN_ERROR = InvalidRequestError(f"the session token exceeds the limit of {MAX_TOKEN_STREAMS} streams")
+_FULL_REQUEST_ERROR = RefusedError("not sent, because other sessions' tokens filled the request", "request_budget")
 
 
 class UpdateItem:
@@ -237,6 +239,25 @@ def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem])
     return [*seals, *reversed(reversed_items)]
 
 
+def _omit_excess_sessions(cluster_id: int, items: list[UpdateItem]) -> list[UpdateItem]:
+    """Returns the items whose tokens fit one request, which may have to join them. Records an error for the others."""
+    tokens = {session: session.get_part(cluster_id).token for session in dict.fromkeys(item.session for item in items)}
+    frontiers = {session: token.frontier for session, token in tokens.items() if token is not None}
+    if sum(map(len, frontiers.values())) <= MAX_TOKEN_STREAMS:
+        return items
+    streams: set[int] = set()
+    errors: dict[ShardedSession, CommandError] = {}
+    for session, frontier in sorted(frontiers.items(), key=lambda entry: len(entry[1])):
+        if len(streams) + sum(stream not in streams for stream in frontier) <= MAX_TOKEN_STREAMS:
+            streams.update(frontier)
+        else:
+            errors[session] = _OVERSIZED_TOKEN_ERROR if len(frontier) > MAX_TOKEN_STREAMS else _FULL_REQUEST_ERROR
+    for item in items:
+        if item.session in errors:
+            item.record_result(errors[item.session])
+    return [item for item in items if item.session not in errors]
+
+
 async def _omit_uncovered_fills(route: Route, items: list[UpdateItem]) -> list[UpdateItem]:
     """Refuses the items with a `required_token`, unless the replica of `route` covers all of those. Returns the others."""
     tokens = {id(item.required_token): item.required_token for item in items}
@@ -353,7 +374,7 @@ class _UpdateOperation:
     async def _prepare_items(self, route: Route, candidates: Sequence[UpdateItem]) -> list[UpdateItem]:
         """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
         candidates = [item for item in candidates if self._is_sendable(item, route.identity.region)]
-        candidates = await _omit_uncovered_fills(route, candidates)
+        candidates = await _omit_uncovered_fills(route, _omit_excess_sessions(route.identity.cluster_id, candidates))
         keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
         allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
         items = []
