@@ -19,6 +19,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Source {{ $labels.source }} keeps retrying messages." }
       - alert: LatchdbConnectDeadLetters
-        expr: sum by (source) (increase(latchdb_connect_messages_total{result="dead_lettered"}[15m])) > 0
+        # `increase` omits the first sample of a series, and a new process can read its backlog before the first scrape.
+        expr: >-
+          sum by (source) (
+            increase(latchdb_connect_messages_total{result="dead_lettered"}[15m]) > 0
+            or (latchdb_connect_messages_total{result="dead_lettered"} > 0
+              unless latchdb_connect_messages_total{result="dead_lettered"} offset 15m)
+          )
         labels: { severity: warning }
         annotations: { summary: "Source {{ $labels.source }} has new dead letters." }

@@ -96,15 +96,24 @@ def inject_faults(cluster, broker, ledger_url, start_instance):
     time.sleep(2)
     cluster.run_action("heal")
     cluster.run_action("restart", "eu-1", "us-2")
+    return connectors
 
 
-def is_quiescent(cluster):
+def fetch_statuses(cluster):
     outputs = (cluster.run_command("status", "--json", "--address", address) for address in cluster.list_addresses())
-    statuses = list(map(json.loads, outputs))
-    return len({status["digest"] for status in statuses}) == 1 and not any(
+    return list(map(json.loads, outputs))
+
+
+def has_pending_work(statuses):
+    return any(
         status["closed_key_count"] or any(feed["event_count"] for feed in status["feed_backlogs"])
         for status in statuses
     )
+
+
+def is_quiescent(cluster):
+    statuses = fetch_statuses(cluster)
+    return len({status["digest"] for status in statuses}) == 1 and not has_pending_work(statuses)
 
 
 @pytest.mark.parametrize("cluster", [["eu", "us"]], indirect=True)
@@ -119,12 +128,17 @@ def test_ledger_equals_the_calculation_after_faults(cluster, client, broker, sta
         have_faults_ended = threading.Event()
         publication = pool.submit(publish_in_chunks, broker, payloads, have_faults_ended)
         try:
-            inject_faults(cluster, broker, ledger_url, lambda region: start_connector(config, region))
+            connectors = inject_faults(cluster, broker, ledger_url, lambda region: start_connector(config, region))
         finally:
             have_faults_ended.set()
         publication.result()
 
         wait_until(lambda: broker.count_unacknowledged_messages() == 0, "every message is acknowledged")
+        wait_until(lambda: len(query_rows(ledger_url, "SELECT 1 FROM prizes")) >= len(expected_rows), "the rows exist")
+        wait_until(lambda: not has_pending_work(fetch_statuses(cluster)), "every event is acknowledged")
+        # Their heartbeats would change the digests between the requests to two replicas.
+        for connector in connectors:
+            connector.process.kill()
         wait_until(lambda: is_quiescent(cluster), "the replicas are equal, and every event is acknowledged")
         rows = query_rows(ledger_url, "SELECT trigger, key, body->'outcome' FROM prizes")
 

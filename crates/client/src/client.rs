@@ -39,6 +39,11 @@ impl Client {
     /// Returns once one replica is connected. Tasks on the current runtime maintain the connections until the last
     /// handle is dropped.
     pub async fn connect(options: ClientOptions) -> Result<Client, ConnectError> {
+        // The address is not quoted, because it may be a URL with an access token.
+        if options.addresses.iter().any(|address| address.contains('@')) {
+            let message = "an address has user information: expected host:port, and the access token separately";
+            return Err(ConnectError::InvalidOptions(message.to_owned()));
+        }
         Ok(Client::start_session(ShardTable::connect(options).await?))
     }
 

@@ -49,6 +49,11 @@ pub struct TaskFailure {
 }
 
 impl Health {
+    /// Returns a separate state that logs under the same name, and does not affect `/health`.
+    pub fn create_unlisted_copy(&self) -> Arc<Health> {
+        Arc::new(Health { component: self.component.clone(), state: Mutex::default(), gauge: Gauge::default() })
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, HealthState> {
         self.state.lock().expect("a panic aborts the process")
     }

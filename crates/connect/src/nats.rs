@@ -8,7 +8,9 @@ use async_nats::{Client, ConnectOptions, ServerAddr};
 use crate::config::read_secret;
 
 pub struct NatsConnector {
+    /// Without credentials, because the library logs these addresses.
     servers: Vec<ServerAddr>,
+    user_and_password: Option<(String, String)>,
     ca_file: Option<PathBuf>,
     token: Option<String>,
     credentials: Option<String>,
@@ -22,9 +24,12 @@ impl NatsConnector {
         token_file: Option<&Path>,
         credentials_file: Option<&Path>,
     ) -> anyhow::Result<NatsConnector> {
-        let servers = url.split(',').map(|url| url.trim().parse()).collect::<Result<_, _>>();
+        let servers = url.split(',').map(|url| url.trim().parse()).collect::<Result<Vec<ServerAddr>, _>>();
+        let servers = servers.context("nats.url is invalid")?;
+        let user_and_password = servers[0].username().zip(servers[0].password());
         let connector = NatsConnector {
-            servers: servers.context("nats.url is invalid")?,
+            user_and_password: user_and_password.map(|(user, password)| (user.to_owned(), password.to_owned())),
+            servers: servers.into_iter().map(remove_credentials).collect::<Result<_, _>>()?,
             ca_file: ca_file.map(Path::to_owned),
             token: token_file.map(|path| read_secret("nats.token_file", path)).transpose()?,
             credentials: credentials_file.map(|path| read_secret("nats.credentials_file", path)).transpose()?,
@@ -37,7 +42,7 @@ impl NatsConnector {
         if let Some(path) = &self.ca_file {
             options = options.add_root_certificates(path.clone()).require_tls(true);
         }
-        if let Some((username, password)) = self.servers[0].username().zip(self.servers[0].password()) {
+        if let Some((username, password)) = &self.user_and_password {
             options = options.user_and_password(username.to_owned(), password.to_owned());
         }
         if let Some(token) = &self.token {
@@ -62,6 +67,13 @@ impl NatsConnector {
     pub async fn open_connection(&self) -> anyhow::Result<Client> {
         self.build_options()?.connect(&self.servers).await.context("cannot connect to NATS")
     }
+}
+
+fn remove_credentials(server: ServerAddr) -> std::io::Result<ServerAddr> {
+    let mut url = server.into_inner();
+    // Both fail only for a URL without a host, which has no credentials.
+    _ = (url.set_username(""), url.set_password(None));
+    ServerAddr::from_url(url)
 }
 
 /// Checks the name of a stream or consumer, or one token of a subject.

@@ -198,6 +198,11 @@ impl Schema {
             .join("\n")
     }
 
+    /// Returns the part of `format_toml` that defines `keyspace`.
+    pub fn format_keyspace_table(&self, keyspace: &Keyspace) -> String {
+        self.format_keyspace(keyspace, self.get_keyspaces().iter().any(Keyspace::is_spanning))
+    }
+
     fn format_keyspace(&self, keyspace: &Keyspace, has_spanning_keyspace: bool) -> String {
         if keyspace.is_retired {
             return format!("# retired: {}\n", keyspace.name);

@@ -20,6 +20,8 @@ pub struct Deliverer {
     /// Its health fails while no verdict can be reached.
     verdicts: Option<(VerdictDecider, Arc<Health>)>,
     call_permits: Semaphore,
+    /// Retries get half of the calls, so that events which time out leave the other half to new ones.
+    retry_permits: Semaphore,
     /// Fails while the destination is unreachable. One that rejects single events is healthy.
     health: Arc<Health>,
     delivered: Counter,
@@ -39,7 +41,9 @@ impl Deliverer {
         let health = monitor.add_component(format!("sinks.{name}.destination"));
         let verdicts = verdicts.map(|decider| (decider, monitor.add_component(format!("sinks.{name}.verdicts"))));
         let call_permits = Semaphore::new(destination.get_concurrency());
-        let deliverer = Deliverer { destination, verdicts, call_permits, health, delivered, withheld, failed };
+        let retry_permits = Semaphore::new(destination.get_concurrency().div_ceil(2));
+        let deliverer =
+            Deliverer { destination, verdicts, call_permits, retry_permits, health, delivered, withheld, failed };
         deliverer.reset_health();
         deliverer
     }
@@ -61,6 +65,7 @@ impl Deliverer {
         client: &Client,
         source: &EventSource,
         event: &FeedEvent,
+        is_retry: bool,
         stop: &CancellationToken,
     ) -> bool {
         let preparation = async {
@@ -71,8 +76,9 @@ impl Deliverer {
                     return Ok(None);
                 }
             }
-            let permit = self.call_permits.acquire().await?;
-            anyhow::Ok(Some((Box::pin(source.build_body(client, event)).await?, permit)))
+            let retry_permit = if is_retry { Some(self.retry_permits.acquire().await?) } else { None };
+            let permits = (retry_permit, self.call_permits.acquire().await?);
+            anyhow::Ok(Some((Box::pin(source.build_body(client, event)).await?, permits)))
         };
         let result = match stop.run_until_cancelled(preparation).await {
             None => return false,
@@ -81,7 +87,7 @@ impl Deliverer {
                 self.withheld.inc();
                 return true;
             }
-            Some(Ok(Some((body, _permit)))) => Box::pin(self.destination.deliver_event(&body)).await,
+            Some(Ok(Some((body, _permits)))) => Box::pin(self.destination.deliver_event(&body)).await,
             Some(Err(error)) => {
                 self.record_failure(event, &error);
                 return false;

@@ -38,22 +38,30 @@ impl Default for FailoverConfig {
 }
 
 impl FailoverConfig {
-    /// Returns whether the shard at `shard_index` lacked the keyspace.
+    /// Returns the table of the keyspace, if the shard at `shard_index` has it.
+    async fn fetch_definition(&self, client: &Client, shard_index: usize) -> anyhow::Result<Option<String>> {
+        let text = timeout(REQUEST_TIMEOUT, fetch_schema_text(client, shard_index)).await??;
+        let schema = Schema::parse_formatted(&text)?;
+        Ok(schema.find_keyspace(self.keyspace.as_bytes()).map(|keyspace| schema.format_keyspace_table(keyspace)))
+    }
+
+    /// Returns whether the shard at `shard_index` lacked the keyspace. Shard 0 decides its definition.
     async fn add_missing_keyspace(&self, client: &Client, shard_index: usize) -> anyhow::Result<bool> {
-        let (text, keyspace) =
-            (timeout(REQUEST_TIMEOUT, fetch_schema_text(client, shard_index)).await??, &self.keyspace);
-        if Schema::parse_formatted(&text)?.find_keyspace(keyspace.as_bytes()).is_some() {
+        if self.fetch_definition(client, shard_index).await?.is_some() {
             return Ok(false);
         }
-        // A sealable keyspace is not shed with the statistics during an overload.
-        let schema =
-            format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX);
+        let keyspace = &self.keyspace;
+        let schema = match shard_index {
+            // A sealable keyspace is not shed with the statistics during an overload.
+            0 => format!("keyspaces.{keyspace:?} = {{ type = \"max\", sealable = true, progress_cap = {} }}", i64::MAX),
+            _ => self.fetch_definition(client, 0).await?.context("shard 0 lacks the keyspace")?,
+        };
         let context = format!("cannot add `{schema}` to the schema");
         let request = client.send_shard_request(shard_index, AdminRequest::ApplySchema { schema, backfill: None });
         timeout(REQUEST_TIMEOUT, request).await.context(context.clone())?.map(|_| true).context(context)
     }
 
-    /// Returns once each of several shards has the keyspace. Only one holds the heartbeats, but `latchdb` requires equal schemas.
+    /// Returns once each of several shards has the keyspace. `latchdb` requires equal schemas.
     pub async fn add_keyspace_to_shards(self, client: Client) {
         let (config, client) = (&self, &client);
         let shard_indexes = (0..client.get_shard_count()).filter(|_| self.is_enabled && client.get_shard_count() > 1);
@@ -152,9 +160,12 @@ pub struct Election {
 }
 
 impl Election {
-    /// All instances with the same `name` take part in one election.
-    pub fn new(cluster: Cluster, config: FailoverConfig, name: &str) -> Election {
-        let (key, now) = (format!("{}:{name}", config.keyspace), Instant::now());
+    /// All instances with the same `name` take part in one election for the shard at `shard_index`. Its key is in that
+    /// shard, so that it depends on no other.
+    pub fn new(cluster: Cluster, config: FailoverConfig, name: &str, shard_index: usize) -> Election {
+        let (first_key, now) = (format!("{}:{name}", config.keyspace), Instant::now());
+        let mut keys = std::iter::once(first_key.clone()).chain((0..).map(|number| format!("{first_key}/{number}")));
+        let key = keys.find(|key| cluster.find_shard(key.as_bytes()) == shard_index).expect("each shard has a slot");
         Election { cluster, config, key, candidate: Candidate::new(now), next_warning_time: now + LEADER_TIMEOUT }
     }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use latchdb_client::{Answer, Client, FeedEvent, Operation, Path, Query, Update};
-use latchdb_schema::{Schema, Trigger};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -29,7 +28,9 @@ pub struct FeedReader {
     group: String,
     shard_index: usize,
     deliverer: Arc<Deliverer>,
-    health: Arc<Health>,
+    /// Fails while no feed of this shard can be read.
+    shard_health: Arc<Health>,
+    sink_health: Arc<Health>,
     stop: CancellationToken,
 }
 
@@ -37,14 +38,13 @@ impl FeedReader {
     pub fn new(
         sink: &Sink,
         cluster: Cluster,
-        schema: &Schema,
-        trigger: &Trigger,
+        source: EventSource,
         shard_index: usize,
+        shard_health: Arc<Health>,
         stop: CancellationToken,
     ) -> Arc<FeedReader> {
-        let (deliverer, health) = (sink.deliverer.clone(), sink.feed_health.clone());
-        let (source, group) = (EventSource::new(schema, trigger), sink.group.clone());
-        Arc::new(FeedReader { cluster, source, group, shard_index, deliverer, health, stop })
+        let (group, deliverer, sink_health) = (sink.group.clone(), sink.deliverer.clone(), sink.feed_health.clone());
+        Arc::new(FeedReader { cluster, source, group, shard_index, deliverer, shard_health, sink_health, stop })
     }
 
     /// Returns after `stop`, once the deliveries in progress are acknowledged.
@@ -62,9 +62,9 @@ impl FeedReader {
                 pending_ids.remove(&result.expect("a task is never aborted, and a panic aborts the process"));
             }
             let Some(result) = self.stop.run_until_cancelled(self.read_page(&client, &mut cursor)).await else { break };
-            self.health.record_result(&result);
+            self.shard_health.record_result(&result);
             let Ok(events) = result else {
-                failure.get_or_insert_with(|| self.health.begin_task_failure());
+                failure.get_or_insert_with(|| self.sink_health.begin_task_failure());
                 backoff.wait_for_retry().await;
                 client = self.cluster.create_session();
                 continue;
@@ -98,9 +98,10 @@ impl FeedReader {
     async fn handle_event(&self, client: &Client, event: &FeedEvent) {
         let (mut backoff, mut is_handled) = (Backoff::default(), false);
         let operation = Operation::FeedAck { trigger: &self.source.trigger, group: &self.group };
-        for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
-            is_handled = is_handled
-                || self.deliverer.attempt_delivery(&self.cluster, client, &self.source, event, &self.stop).await;
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let FeedReader { deliverer, cluster, source, stop, .. } = self;
+            is_handled =
+                is_handled || deliverer.attempt_delivery(cluster, client, source, event, attempt_index > 0, stop).await;
             if is_handled {
                 match client.submit_update(&Update { key: &event.key, path: Path::ROOT, operation }).await.into_result()
                 {
@@ -108,7 +109,9 @@ impl FeedReader {
                     Err(error) => self.deliverer.record_failure(event, &format_args!("cannot acknowledge it: {error}")),
                 }
             }
-            if remaining_count == 0 || self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
+            if attempt_index + 1 == MAX_ATTEMPT_COUNT
+                || self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none()
+            {
                 return;
             }
         }

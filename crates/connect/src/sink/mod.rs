@@ -13,8 +13,9 @@ mod verdict;
 mod webhook;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use futures::future::join_all;
 use latchdb_schema::{NamePattern, Schema, Trigger, check_name};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::Deserialize;
@@ -25,6 +26,7 @@ use self::delivery::Deliverer;
 use self::destination::{Destination, KafkaSinkConfig, NatsSinkConfig};
 pub use self::election::FailoverConfig;
 use self::election::{Election, HEARTBEAT_INTERVAL};
+use self::event::EventSource;
 use self::feed::FeedReader;
 use self::postgres::PostgresConfig;
 use self::verdict::VerdictConfig;
@@ -68,9 +70,10 @@ pub struct Sink {
     trigger_pattern: NamePattern,
     group: String,
     deliverer: Arc<Deliverer>,
-    /// Fails while no trigger matches, or no feed can be read. One unreadable feed is only a task failure, so that the
-    /// leader keeps delivering the others.
+    /// Fails while no trigger matches, or some feed cannot be read.
     feed_health: Arc<Health>,
+    /// The names of the triggers that this instance delivers, by shard index.
+    active_triggers: Mutex<HashMap<usize, Vec<String>>>,
     active_trigger_count: Gauge,
 }
 
@@ -84,49 +87,63 @@ impl Sink {
             trigger_pattern: config.trigger,
             group: config.group,
             feed_health: monitor.add_component(format!("sinks.{name}.feed")),
+            active_triggers: Mutex::default(),
             active_trigger_count: monitor.add_trigger_gauge(name),
         })
     }
 
-    /// Runs a reader for each matching trigger and shard while this instance is the leader. Returns after `shutdown`.
+    /// Returns after `shutdown`.
     pub async fn consume_feeds(self, cluster: Cluster, failover: FailoverConfig, shutdown: CancellationToken) {
-        tokio::spawn(
-            shutdown
-                .clone()
-                .run_until_cancelled_owned(failover.clone().add_keyspace_to_shards(cluster.create_session())),
-        );
-        let mut election =
-            Election::new(cluster.clone(), failover, &format!("{}/{}", self.group, self.trigger_pattern));
-        let (tasks, mut readers) = (TaskTracker::new(), HashMap::<(String, usize), DropGuard>::new());
-        let mut was_active = None;
+        let addition = failover.clone().add_keyspace_to_shards(cluster.create_session());
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(addition));
+        // Each shard has its own election, because an instance can lose its replicas of only one.
+        let shard_indexes = 0..cluster.get_shard_count();
+        join_all(shard_indexes.map(|index| self.consume_shard(&cluster, index, failover.clone(), &shutdown))).await;
+    }
+
+    /// Runs a reader for each matching trigger while this instance is the leader for the shard at `shard_index`.
+    async fn consume_shard(
+        &self,
+        cluster: &Cluster,
+        shard_index: usize,
+        failover: FailoverConfig,
+        shutdown: &CancellationToken,
+    ) {
+        let Sink { name, trigger_pattern, group, .. } = self;
+        let mut election = Election::new(cluster.clone(), failover, &format!("{group}/{trigger_pattern}"), shard_index);
+        let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());
+        let (shard_health, mut was_active) = (self.feed_health.create_unlisted_copy(), None);
         while !shutdown.is_cancelled() {
-            let can_deliver = !self.feed_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
+            let can_deliver = !shard_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
             let is_active = election.update_role(can_deliver).await;
             if was_active.replace(is_active) != Some(is_active) {
-                tracing::info!("sink {:?} is {}", self.name, if is_active { "active" } else { "on standby" });
+                let role = if is_active { "active" } else { "on standby" };
+                tracing::info!("sink {name:?} is {role} for shard {shard_index}");
             }
             let schemas = cluster.list_schemas();
-            let triggers = self.find_triggers(&schemas);
-            if triggers.is_empty() {
-                let Sink { trigger_pattern, group, .. } = &self;
-                self.feed_health
-                    .record_failure(&format_args!("no trigger \"{trigger_pattern}\" has the group {group:?}"));
-            } else if readers.is_empty() {
-                // Failures of an earlier term say nothing about the next one.
+            let triggers = self.find_triggers(&schemas[shard_index]);
+            if triggers.is_empty() && schemas.iter().all(|schema| self.find_triggers(schema).is_empty()) {
+                let error = format!("no trigger \"{trigger_pattern}\" has the group {group:?}");
+                shard_health.record_failure(&error);
+                self.feed_health.record_failure(&error);
+            } else {
                 self.feed_health.record_success();
-                self.deliverer.reset_health();
+                if readers.is_empty() {
+                    // Failures of an earlier term say nothing about the next one.
+                    shard_health.record_success();
+                }
             }
-            readers.retain(|(name, index), _| is_active && triggers.contains_key(&(name.as_str(), *index)));
-            for ((name, index), trigger) in triggers.into_iter().filter(|_| is_active) {
-                readers.entry((name.to_owned(), index)).or_insert_with(|| {
-                    let stop = shutdown.child_token();
-                    let reader = FeedReader::new(&self, cluster.clone(), &schemas[index], trigger, index, stop.clone());
+            readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
+            for trigger in triggers.into_values().filter(|_| is_active) {
+                readers.entry(trigger.name.clone()).or_insert_with(|| {
+                    let (stop, health) = (shutdown.child_token(), shard_health.clone());
+                    let source = EventSource::new(&schemas[shard_index], trigger);
+                    let reader = FeedReader::new(self, cluster.clone(), source, shard_index, health, stop.clone());
                     tasks.spawn(reader.read_events());
                     stop.drop_guard()
                 });
             }
-            let active_names: HashSet<_> = readers.keys().map(|(name, _)| name).collect();
-            self.active_trigger_count.set(active_names.len() as i64);
+            self.record_active_triggers(shard_index, readers.keys().cloned().collect());
             shutdown.run_until_cancelled(tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
         }
         // Heartbeats continue until the last delivery has ended, so that the next leader repeats none.
@@ -137,14 +154,21 @@ impl Sink {
         election.resign_leadership().await;
     }
 
-    /// Returns the matching triggers of each shard, by name and shard index.
-    fn find_triggers<'a>(&self, schemas: &'a [Arc<Schema>]) -> HashMap<(&'a str, usize), &'a Trigger> {
-        let iter_shard_triggers = |(index, schema): (usize, &'a Arc<Schema>)| {
-            (schema.iter_named_triggers())
-                .filter(|trigger| self.trigger_pattern.matches_name(trigger.name.as_bytes()))
-                .filter(|trigger| schema.find_group(&trigger.name, &self.group).is_some())
-                .map(move |trigger| ((trigger.name.as_str(), index), trigger))
-        };
-        schemas.iter().enumerate().flat_map(iter_shard_triggers).collect()
+    fn record_active_triggers(&self, shard_index: usize, names: Vec<String>) {
+        let mut active_triggers = self.active_triggers.lock().expect("a panic aborts the process");
+        active_triggers.insert(shard_index, names);
+        let active_names: HashSet<_> = active_triggers.values().flatten().collect();
+        self.active_trigger_count.set(active_names.len() as i64);
+        if active_names.is_empty() {
+            self.deliverer.reset_health();
+        }
+    }
+
+    fn find_triggers<'a>(&self, schema: &'a Schema) -> HashMap<&'a str, &'a Trigger> {
+        (schema.iter_named_triggers())
+            .filter(|trigger| self.trigger_pattern.matches_name(trigger.name.as_bytes()))
+            .filter(|trigger| schema.find_group(&trigger.name, &self.group).is_some())
+            .map(|trigger| (trigger.name.as_str(), trigger))
+            .collect()
     }
 }

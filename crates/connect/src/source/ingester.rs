@@ -20,7 +20,7 @@ use crate::monitoring::{Health, Monitor, format_single_line};
 use crate::publisher::Publisher;
 
 /// A source stops reading while its unfinished messages have this size.
-const MAX_PENDING_BYTES: usize = 16 << 20;
+pub const MAX_PENDING_BYTES: usize = 16 << 20;
 /// Each message counts as at least this many bytes.
 const MIN_MESSAGE_BYTES: usize = 256;
 const MAX_BATCH_BYTES: usize = 2048 * MIN_MESSAGE_BYTES;

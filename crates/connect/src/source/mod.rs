@@ -10,6 +10,7 @@ mod nats;
 mod offset_committer;
 mod offsets;
 mod stages;
+mod unparsable_messages;
 
 use std::sync::Arc;
 

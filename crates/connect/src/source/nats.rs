@@ -3,6 +3,7 @@
 use std::future::ready;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -11,11 +12,12 @@ use async_nats::jetstream::context::GetStreamByNameErrorKind;
 use async_nats::jetstream::{self, AckKind, Message, stream};
 use futures::StreamExt;
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::ingester::{AttemptResult, Ingester, QueueMessage};
+use super::ingester::{AttemptResult, Ingester, MAX_PENDING_BYTES, QueueMessage};
+use super::unparsable_messages::UnparsableMessageReader;
 use crate::monitoring::Health;
 use crate::nats::{NatsConnector, check_subject, check_token};
 use crate::publisher::Publisher;
@@ -24,7 +26,9 @@ use crate::publisher::Publisher;
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(12);
 const MAX_UNACKNOWLEDGED_COUNT: i64 = 65_536;
 const PREFETCH_COUNT: usize = 8192;
+/// The delay of a retry grows by this much with each delivery, up to `MAX_DELAY_FACTOR` times.
 const REDELIVERY_DELAY: Duration = Duration::from_secs(1);
+const MAX_DELAY_FACTOR: i64 = 5;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Each round of acknowledgements costs one request for the state of the consumer.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(10);
@@ -101,20 +105,41 @@ impl NatsSource {
         let consumer = self.open_consumer(&source).await?;
         self.provide_dead_letter_stream(&context, &source.cached_info().config).await?;
         let dead_letters =
-            Arc::new(Publisher::Nats { context: context.into(), subject: self.dead_letter_subject.clone() });
+            Arc::new(Publisher::Nats { context: context.clone().into(), subject: self.dead_letter_subject.clone() });
         let max_batch = usize::try_from(consumer.cached_info().config.max_batch).ok().filter(|count| *count > 0);
         let prefetch_count = PREFETCH_COUNT.min(max_batch.unwrap_or(usize::MAX));
         let stream = consumer.stream().max_messages_per_batch(prefetch_count).messages().await?;
         let (stop, (sender, receiver)) = (shutdown.child_token(), mpsc::unbounded_channel());
+        let (unparsable_sender, mut unparsable_messages) = mpsc::channel(1);
+        let reader = UnparsableMessageReader {
+            context,
+            stream: self.stream.clone(),
+            consumer: self.consumer.clone(),
+            sender: unparsable_sender,
+            health: health.clone(),
+        };
+        tokio::spawn(stop.clone().run_until_cancelled_owned(reader.scan_after_connections()));
+        let redelivery_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
         let reception = async {
             let stream = stream.filter_map(|result| ready(result.inspect_err(|error| health.log_warning(error)).ok()));
+            let mut stream = stream.boxed();
+            let stream = futures::stream::poll_fn(move |task| match unparsable_messages.poll_recv(task) {
+                Poll::Ready(Some(message)) => Poll::Ready(Some(message)),
+                _ => stream.poll_next_unpin(task),
+            });
             let (sender, mut stream) = (sender, stream.take_until(stop.cancelled()).fuse().boxed());
             while let Some((messages, permit)) = ingester.receive_batch(&mut stream).await {
-                let (ingester, dead_letters, sender) = (ingester.clone(), dead_letters.clone(), sender.clone());
-                tokio::spawn(async move {
-                    // If the receiver has failed, the server delivers the messages again.
-                    _ = sender.send((ingester.ingest_messages(messages, &dead_letters).await, permit));
-                });
+                for (messages, permit) in separate_redeliveries(messages, permit, &redelivery_bytes) {
+                    let (ingester, dead_letters, sender) = (ingester.clone(), dead_letters.clone(), sender.clone());
+                    tokio::spawn(async move {
+                        let result = match permit {
+                            Some(_) => ingester.ingest_messages(messages, &dead_letters).await,
+                            None => AttemptResult { finished: Vec::new(), unfinished: messages },
+                        };
+                        // If the receiver has failed, the server delivers the messages again.
+                        _ = sender.send((result, permit));
+                    });
+                }
             }
         };
         let acknowledgement = async {
@@ -185,11 +210,29 @@ impl NatsSource {
     }
 }
 
+fn get_delivery_count(message: &Message) -> i64 {
+    message.info().map_or(1, |info| info.delivered)
+}
+
+/// The server sends redeliveries first, so they must not wait for a permit in front of new messages. They have their own
+/// budget, `redelivery_bytes`. A part without a permit must be returned to the server.
+fn separate_redeliveries(
+    mut messages: Vec<Message>,
+    mut permit: OwnedSemaphorePermit,
+    redelivery_bytes: &Arc<Semaphore>,
+) -> impl Iterator<Item = (Vec<Message>, Option<OwnedSemaphorePermit>)> + use<> {
+    let redeliveries = Vec::from_iter(messages.extract_if(.., |message| get_delivery_count(message) > 1));
+    let byte_count = redeliveries.iter().map(QueueMessage::get_byte_count).sum();
+    drop(permit.split(byte_count));
+    let redelivery_permit = redelivery_bytes.clone().try_acquire_many_owned(byte_count as u32).ok();
+    [(messages, Some(permit)), (redeliveries, redelivery_permit)].into_iter().filter(|part| !part.0.is_empty())
+}
+
 /// Returns once every sender is dropped. An acknowledgement names only a sequence number, which belongs to another message
 /// after the stream was created again. So each round of them follows a check that the consumer is still the same.
 async fn acknowledge_batches(
     consumer: &PullConsumer,
-    mut receiver: mpsc::UnboundedReceiver<(AttemptResult<Message>, OwnedSemaphorePermit)>,
+    mut receiver: mpsc::UnboundedReceiver<(AttemptResult<Message>, Option<OwnedSemaphorePermit>)>,
     health: &Health,
 ) -> anyhow::Result<()> {
     loop {
@@ -208,12 +251,15 @@ async fn acknowledge_batches(
 }
 
 async fn acknowledge_messages(AttemptResult { finished, unfinished }: AttemptResult<Message>) {
-    for (messages, kind) in [(finished, AckKind::Ack), (unfinished, AckKind::Nak(Some(REDELIVERY_DELAY)))] {
-        for message in messages {
-            // The server delivers a message again if its acknowledgement is lost.
-            if let Err(error) = message.ack_with(kind).await {
-                tracing::debug!("cannot acknowledge a message: {error}");
-            }
+    let acknowledgements = finished.into_iter().map(|message| (AckKind::Ack, message));
+    let retries = unfinished.into_iter().map(|message| {
+        let delay = REDELIVERY_DELAY * get_delivery_count(&message).clamp(1, MAX_DELAY_FACTOR) as u32;
+        (AckKind::Nak(Some(delay)), message)
+    });
+    for (kind, message) in Vec::from_iter(acknowledgements.chain(retries)) {
+        // The server delivers a message again if its acknowledgement is lost.
+        if let Err(error) = message.ack_with(kind).await {
+            tracing::debug!("cannot acknowledge a message: {error}");
         }
     }
 }

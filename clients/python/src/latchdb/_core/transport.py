@@ -33,6 +33,8 @@ class Address(NamedTuple):
 
 
 def parse_address(text: str) -> Address:
+    if "@" in text:
+        raise ValueError("an address has user information: expected host:port, and the access token in auth_token")
     host, _, port = text.rpartition(":")
     if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise ValueError(f"address {text!r} is invalid: expected host:port")
