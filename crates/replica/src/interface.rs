@@ -25,6 +25,8 @@ pub struct UpdateContext {
     /// Earlier updates of their connection that have had a retryable error. Each blocks the `SEAL` of its key, unless
     /// `Store::is_update_settled` holds.
     pub failed_updates: Vec<PackedUpdates>,
+    /// Whether their connection holds later finishers until the response, or until `Output::RacesResolved`.
+    pub needs_race_report: bool,
 }
 
 pub enum Input {
@@ -96,6 +98,10 @@ pub enum Output {
     AdminResponse {
         id: RequestId,
         response: Result<AdminResponse, CommandError>,
+    },
+    /// No update of request `id` can still finish a key in a race, although its response may take longer.
+    RacesResolved {
+        id: RequestId,
     },
     /// The transport drops the message if a destination is unreachable or its queue is full.
     Send {

@@ -101,6 +101,10 @@ impl Outbox {
         self.outputs.push_back(Output::Checkpoint(CheckpointCommand(action)));
     }
 
+    pub fn report_resolved_races(&mut self, id: RequestId) {
+        self.outputs.push_back(Output::RacesResolved { id });
+    }
+
     pub fn announce_shutdown(&mut self) {
         self.outputs.push_back(Output::ShutdownReady);
     }

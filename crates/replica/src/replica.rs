@@ -48,7 +48,7 @@ use crate::recovery::state_transfer_host::RepairHost;
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::Requester;
-use crate::updates::{UpdatePipeline, WriterRequester};
+use crate::updates::{TOKEN_TIMEOUT, UpdatePipeline, WriterRequester};
 use crate::wire::frame_router::FrameRouter;
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
 
@@ -177,6 +177,15 @@ impl Replica {
 
     pub fn get_schema(&self) -> &Schema {
         self.state.get_store().get_schema()
+    }
+
+    /// Yields the names of the keyspaces with an undecided race. They change only with the catalog and `get_decision_count`.
+    pub fn iter_race_keyspaces(&self) -> impl Iterator<Item = &str> {
+        self.state.get_store().iter_race_keyspaces()
+    }
+
+    pub fn get_decision_count(&self) -> u64 {
+        self.state.get_store().get_decision_count()
     }
 
     /// Whether no replica can have a newer schema.
@@ -545,19 +554,34 @@ impl Replica {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
             }
             PeerMessage::Forward(request) => {
-                self.updates.submit_forwarded_request(state, outbox, source, request, Default::default(), None)
+                let tokens = (UpdateTokens::default(), TOKEN_TIMEOUT / 2);
+                self.updates.submit_forwarded_request(state, outbox, source, request, tokens, (None, None))
             }
             PeerMessage::ForwardWithTokens { request, tokens, token_timeout } => {
                 if let Some(tokens) = UpdateTokens::decode(&tokens) {
-                    self.updates.submit_forwarded_request(state, outbox, source, request, (tokens, token_timeout), None)
+                    self.updates.submit_forwarded_request(
+                        state,
+                        outbox,
+                        source,
+                        request,
+                        (tokens, token_timeout),
+                        (None, None),
+                    )
                 }
             }
-            PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts } => {
+            PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks } => {
                 if let Some(tokens) =
                     tokens.map_or(Some(UpdateTokens::default()), |tokens| UpdateTokens::decode(&tokens))
                 {
                     let tokens = (tokens, token_timeout);
-                    self.updates.submit_forwarded_request(state, outbox, source, request, tokens, Some(timeouts))
+                    self.updates.submit_forwarded_request(
+                        state,
+                        outbox,
+                        source,
+                        request,
+                        tokens,
+                        (Some(timeouts), ranks),
+                    )
                 }
             }
             PeerMessage::ForwardReply { issuer, id, failures, frontier } => {

@@ -133,10 +133,15 @@ impl OwnStream {
         table.get_watermark(scope, self.region) < self.watermarks[scope.get_index()]
     }
 
+    /// Returns the timestamp that `append_batch` would assign to a batch with `min_timestamp`.
+    pub fn get_next_timestamp(&self, table: &StreamTable, min_timestamp: Timestamp) -> Timestamp {
+        min_timestamp.max(self.timestamp + 1).max(table.get_max_timestamp() + 1)
+    }
+
     /// Assigns the sequence, the timestamp and the watermarks. The caller has validated the payload against the state at
     /// `table`: an entry applied in between could close a key below the watermark that this batch announces.
     pub fn append_batch(&mut self, table: &StreamTable, content: BatchContent) -> &Batch {
-        self.timestamp = content.min_timestamp.max(self.timestamp + 1).max(table.get_max_timestamp() + 1);
+        self.timestamp = self.get_next_timestamp(table, content.min_timestamp);
         self.watermarks = Scope::BOTH.map(|scope| {
             let minimum = content.min_watermarks[scope.get_index()].max(self.watermarks[scope.get_index()]);
             table.get_watermark(scope, self.region).max(minimum).min(self.timestamp)

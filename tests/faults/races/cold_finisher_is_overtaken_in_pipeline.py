@@ -4,8 +4,7 @@ Steps: `wins:early` has 99,999 events, whose IDs move to disk. A race with `at_l
 with backfill. One pipeline finishes `wins:early`, and then `wins:late`. With CONTROL=1, nothing is evicted.
 Cause: both updates are in one batch, but only a load shows that `wins:early` has finished, and `wins:late` is claimed
 meanwhile.
-Promises: Q18, R3. The two are concurrent, so this checks only the reservation of a cold key's position.
-Expected: `wins:early` has position 1.
+Promises: Q18, Q21, R3. Expected: `wins:early` has position 1.
 
 Tags: wrong
 """

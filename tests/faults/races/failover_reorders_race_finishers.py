@@ -1,25 +1,24 @@
-"""The positions of a race follow the tokens of its finishers, even if the member to which they are forwarded pauses.
+"""The positions of a race follow the order of a pipeline, even if the member to which it is forwarded pauses.
 
-Steps: `wins` has a race and the home region us. For each member of us, pause it for 3.5 s, and meanwhile finish ten
-keys at the replicas of eu in turn, each with the token of the last acknowledged one.
+Steps: `wins` has a race and the home region us. For each member of us, pause it for 3.5 s, and meanwhile send ten
+finishing updates on one connection to eu-1, each with its own `AFTER` token, without waiting for replies.
 With CONTROL=1, no member is paused.
-Promises: Q18, Q34. Expected: the positions of the acknowledged updates follow the order of their commands.
+Promises: Q18, Q21. Expected: the positions of the acknowledged updates follow the order of their commands.
 
 Tags: wrong
 """
 
 import signal
-import threading
 import time
-from typing import Any
 
-from fault_steps import IS_CONTROL, restart_after_kill
-from harness import EU_NAMES, US_NAMES, Cluster, Verdict, require_equal, run_checks
-from race_order import check_order
+from fault_steps import IS_CONTROL, read_events, restart_after_kill
+from harness import US_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 from resp import Error
 
 UPDATE_COUNT = 10
 SCHEMA = """
+[keyspaces.logins]
+type = "tally"
 [keyspaces.wins]
 type = "tally"
 home_region = "us"
@@ -27,34 +26,41 @@ triggers.race = { at_least = 1, first = 100, groups = ["payer"] }
 """
 
 
-def finish_during_pause(cluster: Cluster, name: str, keys: list[str], token: str) -> str:
-    """Appends the keys whose updates were acknowledged to `keys`, and returns the token of the last."""
+def finish_during_pause(cluster: Cluster, name: str) -> list[str]:
+    """Returns the keys whose updates were acknowledged, in the order of their commands."""
+    connection, keys = cluster.open_session("eu-1"), [f"wins:{name}-{index}" for index in range(UPDATE_COUNT)]
+    tokens = [connection.execute_command("TALLY", "logins:all", key, "AFTER", "new")[1] for key in keys]
     if not IS_CONTROL:
         cluster.processes[name].send_signal(signal.SIGSTOP)
-    timer = threading.Timer(3.5, cluster.processes[name].send_signal, [signal.SIGCONT])
-    timer.start()
-    for index in range(UPDATE_COUNT):
-        key = f"wins:{name}-{index}"
-        reply: Any = cluster.execute_command(EU_NAMES[index % len(EU_NAMES)], "TALLY", key, "match", "AFTER", token)
-        if not isinstance(reply, Error):
-            keys.append(key)
-            token = reply[1]
-        time.sleep(0.7 * (index % 2))
-    timer.join()
-    return token
+    for key, token in zip(keys, tokens, strict=True):
+        connection.send_commands([("TALLY", key, "match", "AFTER", token)])
+        time.sleep(0.35)
+    cluster.processes[name].send_signal(signal.SIGCONT)
+    return [key for key in keys if not isinstance(connection.read_reply(), Error)]
 
 
 def check_race_order(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu,us", "--no-proxy", schema=SCHEMA)
     restart_after_kill(cluster, *US_NAMES)
-    keys: list[str] = []
-    token = "new"
+    keys = []
     for name in US_NAMES:
         cluster.require_readiness(*cluster.replicas)
         time.sleep(2)
-        token = finish_during_pause(cluster, name, keys, token)
+        keys += finish_during_pause(cluster, name)
     require_equal(len(keys) > 1, True, "two acknowledged updates")
-    return check_order(cluster, {"race": keys})
+    winners = []
+
+    def refresh_winners() -> bool:
+        events = read_events(cluster, "eu-1", "race", "payer")
+        events = sorted(events, key=lambda event: event[2]) if isinstance(events, list) else []
+        winners[:] = [key for key, _, _ in events if key in keys]
+        return len(winners) == len(keys)
+
+    require_equal(wait_until(refresh_winners, 30), True, "an event for each acknowledged update")
+    pairs = [(winner, key) for winner, key in zip(winners, keys, strict=True) if winner != key]
+    return Verdict(
+        not pairs, f"{len(pairs)} of {len(keys)} positions differ from the order of the commands: {pairs[:2]}"
+    )
 
 
 run_checks(check_race_order)

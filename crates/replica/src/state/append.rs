@@ -6,11 +6,15 @@
 use bytes::Bytes;
 use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, UpdateTokens, WriterId};
 use latchdb_replication::{Micros, Replicator, SECOND};
-use latchdb_store::{MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession, ValidationOutcome};
+use latchdb_store::{
+    FinisherRanks, MemoryPressure, OriginContext, PayloadBuilder, PreparedUpdates, RaceContext, RankGroup, Ranking,
+    Store, StreamSuccession, ValidationOutcome,
+};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use super::bulk_queue::BulkQueue;
+use super::claims::RankGroups;
 use crate::catalog::proposals::list_possible_races;
 use crate::updates::ObservedPositions;
 
@@ -25,6 +29,10 @@ pub(crate) struct OpenBatch<'a> {
     store: &'a mut Store,
     payload: &'a mut PayloadBuilder,
     context: OriginContext<'a>,
+    timestamp: Timestamp,
+    /// The earliest group of ranks that the batch may assign.
+    rank_group: Option<RankGroup>,
+    rank_groups: &'a mut RankGroups,
     /// Whether the outcome of some update depends on this batch.
     is_needed: bool,
     region_names: &'a [String],
@@ -45,6 +53,8 @@ pub(crate) struct Validation {
     pub exceptions: Vec<(u32, ValidationOutcome)>,
     /// Whether the other updates may be acknowledged only once the batch is applied.
     pub depends_on_batch: bool,
+    /// Set if the updates have got ranks.
+    pub rank_group: Option<RankGroup>,
 }
 
 struct AppliedStreams<'a> {
@@ -98,13 +108,14 @@ impl OpenBatch<'_> {
         self.payload.get_size()
     }
 
-    /// Until `after` is applied, defers the updates to sealable keys, and those to events that have not fired here.
+    /// Until `after` is applied, defers the updates to sealable keys, the finishers of races, and the updates to events that have not fired here.
     pub fn add_updates(
         &mut self,
         updates: &PackedUpdates,
         tokens: &UpdateTokens,
         permissions: UpdatePermissions,
         after: Option<&Frontier>,
+        ranks: Option<&FinisherRanks>,
     ) -> Validation {
         let UpdatePermissions { memory_pressure, is_privileged, is_baseline, is_import, has_confirmed_copies } =
             permissions;
@@ -127,15 +138,32 @@ impl OpenBatch<'_> {
         if is_behind_sender {
             (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);
         }
+        // The sender may have applied the claim of an earlier finisher of the same pipeline.
+        let lacks_sender_claims = |home_region| {
+            after.is_some_and(|after| {
+                self.observed_positions.iter_missing_positions(after, home_region).next().is_some()
+            })
+        };
+        context.is_counted_globally &= !(is_behind_sender && lacks_sender_claims(None));
+        context.is_counted_regionally &= !(is_behind_sender && lacks_sender_claims(Some(context.region)));
+        let unused_group = self.rank_group.map(|group| self.rank_groups.get_unused_group(group));
+        let race_context = RaceContext {
+            ranking: ranks.map(Ranking::Assigned).or(unused_group.map(Ranking::Available)).unwrap_or_default(),
+            batch_timestamp: self.timestamp,
+            observed_timestamp: self.observed_positions.replicator.get_max_observed_timestamp(),
+            is_behind_sender: is_behind_sender && lacks_sender_claims(Some(context.region)),
+        };
         let mut exceptions = Vec::new();
-        let depends_on_batch = self.store.prepare_updates(updates, &context, self.payload, &mut exceptions);
+        let PreparedUpdates { depends_on_batch, rank_group } =
+            self.store.prepare_ranked_updates(updates, &context, race_context, self.payload, &mut exceptions);
+        rank_group.into_iter().for_each(|group| self.rank_groups.record_assignment(group));
         for (_, exception) in exceptions.iter_mut().filter(|_| is_behind_sender) {
             if matches!(exception, ValidationOutcome::Rejected(error) if error.code == ErrorCode::Lagging) {
                 *exception = ValidationOutcome::Deferred;
             }
         }
         self.is_needed |= depends_on_batch;
-        Validation { exceptions, depends_on_batch }
+        Validation { exceptions, depends_on_batch, rank_group }
     }
 }
 
@@ -188,7 +216,11 @@ impl ReplicatedState {
             is_state_durable: !self.is_in_replay_period()
                 && self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
+        let timestamp = self.replicator.find_next_timestamp().expect("a replica with an append time has a stream");
         let mut batch = OpenBatch {
+            timestamp,
+            rank_group: self.find_rank_group(timestamp),
+            rank_groups: &mut self.rank_groups,
             catalog_version: self.catalog.get_version(),
             region_names: self.catalog.get_regions(),
             table,

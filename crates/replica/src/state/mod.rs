@@ -80,6 +80,7 @@ pub(crate) struct ReplicatedState {
     payload: PayloadBuilder,
     /// The position of this replica's last batch with claims.
     last_claim_batch: Option<(StreamId, u64)>,
+    rank_groups: claims::RankGroups,
     ruling_copies: RulingCopies,
     /// The last token, with the version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
@@ -127,6 +128,7 @@ impl ReplicatedState {
             loss_evidence: LossEvidence::default(),
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
+            rank_groups: claims::RankGroups::default(),
             ruling_copies: RulingCopies::new(),
             token: None,
         };

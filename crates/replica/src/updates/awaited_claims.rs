@@ -1,9 +1,9 @@
 //! Holds the acknowledgement of an update whose key has finished a race, until a claim records the key's position.
 //!
-//! The claim is in a later batch than the update. Without this wait, a crash between the two would leave an acknowledged
-//! finisher behind every key that finishes before the restart.
+//! The claim can be in a later batch than the update. Without this wait, a crash between the two would leave an acknowledged
+//! finisher behind every key that finishes before the restart. A provisional claim can be overtaken too, until it is confirmed.
 
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::{CommandError, ErrorCode, Operation};
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -20,7 +20,7 @@ type UnclaimedKeys = Vec<(u32, Vec<u8>)>;
 #[derive(Default)]
 pub(super) struct AwaitedClaims {
     sub_requests: Vec<(SubRequest, UnclaimedKeys)>,
-    /// The store's version plus its load count at the last check of all sub-requests.
+    /// The versions of the store and the stream table, plus the load count, at the last check of all sub-requests.
     checked_version: u64,
 }
 
@@ -36,6 +36,11 @@ fn cover_claims(state: &mut ReplicatedState, sub_request: &SubRequest) {
     }
 }
 
+/// The origin that has assigned the ranks of `sub_request` waits for their confirmation, which needs this acknowledgement.
+fn is_awaiting_claim(state: &ReplicatedState, sub_request: &SubRequest, key: &[u8]) -> bool {
+    state.get_store().is_awaiting_claim(key) || sub_request.ranks.is_none() && state.is_awaiting_confirmation(key)
+}
+
 impl AwaitedClaims {
     /// Acknowledges `sub_request`, whose updates the store contains, once none of them awaits a claim.
     pub fn acknowledge_sub_request(
@@ -45,11 +50,14 @@ impl AwaitedClaims {
         open: &mut OpenRequests,
         sub_request: SubRequest,
     ) {
-        let (store, mut keys) = (state.get_store(), Vec::new());
-        if store.has_race_candidates() {
+        let mut keys = Vec::new();
+        if state.get_store().has_race_candidates() || state.has_provisional_claims() {
             let updates = Vec::from_iter(sub_request.updates.iter());
             let selected = sub_request.list_offsets().map(|offset| (offset, &updates[offset as usize]));
-            let awaiting = selected.filter(|(_, update)| store.is_update_awaiting_claim(update));
+            let awaiting = selected.filter(|(_, update)| {
+                !matches!(update.operation, Operation::FeedAck { .. })
+                    && is_awaiting_claim(state, &sub_request, update.key)
+            });
             keys.extend(awaiting.map(|(offset, update)| (offset, update.key.to_vec())));
         }
         if keys.is_empty() {
@@ -63,12 +71,12 @@ impl AwaitedClaims {
     /// Acknowledges the sub-requests whose claims have been applied.
     pub fn resolve_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let store = state.get_store();
-        let version = store.get_version() + store.get_load_count();
+        let version = store.get_version() + store.get_load_count() + state.get_table().get_version();
         if std::mem::replace(&mut self.checked_version, version) == version {
             return;
         }
-        let claimed = self.sub_requests.extract_if(.., |(_, keys)| {
-            while keys.pop_if(|(_, key)| !store.is_awaiting_claim(key)).is_some() {}
+        let claimed = self.sub_requests.extract_if(.., |(sub_request, keys)| {
+            while keys.pop_if(|(_, key)| !is_awaiting_claim(state, sub_request, key)).is_some() {}
             keys.is_empty()
         });
         for (sub_request, _) in Vec::from_iter(claimed) {
@@ -81,7 +89,7 @@ impl AwaitedClaims {
         let now = state.get_time();
         for (sub_request, mut keys) in self.sub_requests.extract_if(.., |(sub_request, _)| sub_request.is_expired(now))
         {
-            keys.retain(|(_, key)| state.get_store().is_awaiting_claim(key));
+            keys.retain(|(_, key)| is_awaiting_claim(state, &sub_request, key));
             cover_claims(state, &sub_request);
             open.resolve_sub_request(
                 state,

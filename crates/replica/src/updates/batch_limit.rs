@@ -1,9 +1,9 @@
 //! Limits the work and the size of a batch, which its origin validates in one turn and every replica joins in one turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::get_keyspace;
 use latchdb_command::update_order::divide_updates;
+use latchdb_command::{Update, get_keyspace};
 use latchdb_schema::{Keyspace, Schema};
 
 use super::{MAX_BATCH_UPDATE_COUNT, UpdatePipeline};
@@ -88,7 +88,18 @@ impl UpdatePipeline {
         let schema = state.get_store().get_schema();
         let is_round =
             |key: &[u8]| schema.find_keyspace(get_keyspace(key)).and_then(Keyspace::get_slot_count).is_some();
-        let division = divide_updates(&self.queue[0].updates, prefix_count, is_round);
+        let mut division = divide_updates(&self.queue[0].updates, prefix_count, is_round);
+        // A finisher could overtake one of the prefix. Blocking only the updates of races would leave gaps in a writer's window.
+        let race_keyspaces = BTreeSet::from_iter(state.get_store().iter_race_keyspaces().map(str::as_bytes));
+        let (updates, prefix_length) = (&self.queue[0].updates, prefix_count as usize);
+        let is_in_race = |update: Update<'_>| race_keyspaces.contains(get_keyspace(update.key));
+        if !race_keyspaces.is_empty()
+            && updates.iter().take(prefix_length).any(is_in_race)
+            && updates.iter().skip(prefix_length).any(is_in_race)
+        {
+            division.blocked.append(&mut division.independent);
+            division.blocked.sort_unstable();
+        }
         let first = self.open.select_updates(&self.queue[0], &division.first);
         self.queue_bytes += first.updates.as_bytes().len();
         let whole = std::mem::replace(&mut self.queue[0], first);

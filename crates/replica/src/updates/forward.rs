@@ -252,7 +252,8 @@ fn build_forward_message(
     if state.get_wire_version() >= FORWARD_TIMEOUT_WIRE_VERSION {
         let round_trip = state.get_replicator().find_round_trip(target);
         let timeouts = sub_request.deadlines.compute_receiver_timeouts(state.get_time(), round_trip);
-        return PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts };
+        let ranks = sub_request.ranks.as_deref().cloned();
+        return PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks };
     }
     match tokens {
         Some(tokens) => PeerMessage::ForwardWithTokens { request, tokens, token_timeout },

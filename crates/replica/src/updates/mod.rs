@@ -7,9 +7,11 @@ mod batch_limit;
 pub(crate) mod compact_response;
 pub(crate) mod deadlines;
 mod deferred;
+mod finisher_ranks;
 mod forward;
 pub(crate) mod open_requests;
 mod overdue;
+mod race_reports;
 mod repetitions;
 mod shedding;
 mod sub_request_order;
@@ -26,7 +28,7 @@ use latchdb_command::{
     StreamId, Timestamp, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
-use latchdb_store::{MemoryPressure, ValidationOutcome, WriterOwner};
+use latchdb_store::{FinisherRanks, MemoryPressure, ValidationOutcome, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -35,6 +37,7 @@ use self::awaited_claims::AwaitedClaims;
 use self::deadlines::Timeouts;
 use self::deferred::DeferredSubRequests;
 use self::overdue::allow_short_wait;
+use self::race_reports::RaceReports;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
 use self::token_waits::TokenWaits;
 pub(crate) use self::token_waits::{ObservedPositions, TOKEN_TIMEOUT};
@@ -97,6 +100,7 @@ pub(crate) struct UpdatePipeline {
     repetitions: RepeatedIncrements,
     unknown_names: UnknownNames,
     claims: AwaitedClaims,
+    race_reports: RaceReports,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(SubRequest, CommandError)>,
     /// The time of the next retry of `deferred`, and the `compute_retry_version` of the last.
@@ -143,6 +147,7 @@ impl UpdatePipeline {
             repetitions: RepeatedIncrements::default(),
             unknown_names: UnknownNames::default(),
             claims: AwaitedClaims::default(),
+            race_reports: RaceReports::default(),
             undecided: Vec::new(),
             writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
             next_retry_at: 0,
@@ -187,6 +192,7 @@ impl UpdatePipeline {
         let mut sub_request =
             self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
         sub_request.tokens = context.tokens;
+        sub_request.race_report_id = context.needs_race_report.then_some(id);
         sub_request.is_backdated = counted_delay > 0;
         sub_request.deadlines.ruling -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_sub_request(state, outbox, sub_request, &context.failed_updates);
@@ -199,10 +205,13 @@ impl UpdatePipeline {
         source: ReplicaId,
         request: ForwardedRequest,
         (tokens, token_timeout): (UpdateTokens, Micros),
-        timeouts: Option<Timeouts>,
+        (timeouts, ranks): (Option<Timeouts>, Option<FinisherRanks>),
     ) {
         let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
         let Ok(updates) = PackedUpdates::parse(updates) else { return };
+        if ranks.as_ref().is_some_and(|ranks| ranks.indexes.len() != updates.get_count() as usize) {
+            return;
+        }
         if incarnation != state.get_replicator().get_incarnation() {
             // The earlier process may have accepted another copy of this message.
             let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
@@ -214,7 +223,7 @@ impl UpdatePipeline {
         }
         let requester = Requester::Peer { source, issuer, id, hop_count, kind };
         let mut sub_request = self.open.open_request(requester, updates, state.get_time());
-        sub_request.after = Some(Arc::new(after));
+        (sub_request.after, sub_request.ranks) = (Some(Arc::new(after)), ranks.map(Arc::new));
         let timeouts = timeouts.unwrap_or_else(|| Timeouts::from_hop_count(hop_count));
         sub_request.deadlines.apply_timeouts(state.get_time(), timeouts);
         (sub_request.tokens, sub_request.token_deadline) =
@@ -277,6 +286,7 @@ impl UpdatePipeline {
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
         self.resume_unblocked_sub_requests(state, outbox);
+        self.race_reports.send_reports(outbox);
         self.token_waits
             .take_ready_sub_requests(state)
             .into_iter()
@@ -338,7 +348,10 @@ impl UpdatePipeline {
 
     fn resume_unblocked_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         for sub_request in self.open.take_unblocked_sub_requests() {
-            if !sub_request.is_expired(state.get_time()) {
+            if let Some(group) = sub_request.awaited_group {
+                state.complete_rank_group(group);
+                self.claims.acknowledge_sub_request(state, outbox, &mut self.open, sub_request);
+            } else if !sub_request.is_expired(state.get_time()) {
                 self.enqueue_sub_request(sub_request);
             } else {
                 let error =
@@ -456,6 +469,7 @@ impl UpdatePipeline {
                         &sub_request.tokens,
                         permissions,
                         sub_request.after.as_deref(),
+                        sub_request.ranks.as_deref(),
                     ),
                     sub_request,
                 ));
@@ -469,6 +483,11 @@ impl UpdatePipeline {
         let mut sub_requests = Vec::new();
         for (validation, mut sub_request) in validated {
             if !validation.exceptions.is_empty() {
+                self.race_reports.watch_sub_request(state, &mut sub_request);
+            }
+            if let Some(group) = validation.rank_group {
+                self.split_with_ranks(state, outbox, &mut sub_request, validation.exceptions, group);
+            } else if !validation.exceptions.is_empty() {
                 self.split_sub_request(state, outbox, &mut sub_request, validation.exceptions);
             }
             if validation.depends_on_batch {
@@ -481,6 +500,7 @@ impl UpdatePipeline {
             self.writer_issuer.record_append(writer_ids, (stream, sequence), state.get_time());
             self.pending.push(PendingBatch { stream, sequence, update_count, byte_count, sub_requests });
         }
+        self.race_reports.send_reports(outbox);
     }
 
     fn split_sub_request(
@@ -497,10 +517,9 @@ impl UpdatePipeline {
         let (mut loading_offsets, mut repeated_offsets) = (Vec::new(), Vec::new());
         let (mut unknown_offsets, mut unknown_errors) = (Vec::new(), Vec::new());
         let mut late_offsets_by_scope: [(Vec<u32>, Timestamp); 2] = Default::default();
+        let excluded = exceptions.iter().filter(|(_, exception)| *exception != ValidationOutcome::RepeatsRuling);
+        sub_request.exclude_updates(excluded.map(|&(offset, _)| offset));
         for (offset, exception) in exceptions {
-            if exception != ValidationOutcome::RepeatsRuling {
-                sub_request.exclude_update(offset);
-            }
             match exception {
                 ValidationOutcome::Rejected(error) if state.request_name_confirmation(&error) => {
                     unknown_offsets.push(offset);

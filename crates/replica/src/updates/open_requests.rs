@@ -12,7 +12,7 @@ use latchdb_command::{
     ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
-use latchdb_store::SPANNING_CATALOG_PREFIX;
+use latchdb_store::{FinisherRanks, RankGroup, SPANNING_CATALOG_PREFIX};
 use serde::{Deserialize, Serialize};
 
 use crate::interface::RequestId;
@@ -22,6 +22,7 @@ use crate::updates::TOKEN_TIMEOUT;
 use crate::updates::compact_response::{CompactResponse, ShedUpdates};
 use crate::updates::deadlines::Deadlines;
 use crate::updates::forward::abbreviate_repeated_errors;
+use crate::updates::race_reports::RaceKeyspaces;
 use crate::updates::sub_request_order::{NextStep, SubRequestOrder};
 use crate::wire::PeerMessage;
 
@@ -106,6 +107,14 @@ pub(crate) struct SubRequest {
     excluded: Vec<u32>,
     /// Forwarded updates to sealable keys are deferred until this frontier is applied.
     pub after: Option<Arc<Frontier>>,
+    /// The ranks of its race finishers, if others of their request take another route.
+    pub ranks: Option<Arc<FinisherRanks>>,
+    /// If set, other sub-requests log its updates. Once they are resolved, it waits for the confirmation of this group.
+    pub awaited_group: Option<RankGroup>,
+    /// The ID for `Output::RacesResolved`, while it is the whole of a request that has asked for that.
+    pub race_report_id: Option<RequestId>,
+    /// That output waits for every sub-request that has this.
+    pub race_keyspaces: Option<Arc<RaceKeyspaces>>,
     pub kind: RequestKind,
     /// Whether it has only repeated increments, whose originals had two copies after the request arrived.
     pub has_confirmed_copies: bool,
@@ -155,10 +164,10 @@ impl SubRequest {
         self.is_sheddable() && !self.is_urgent_remainder
     }
 
-    /// Removes the update at `offset`, which must exceed every offset excluded before. The caller either rejects
-    /// that update or selects it into another sub-request.
-    pub fn exclude_update(&mut self, offset: u32) {
-        self.excluded.push(offset);
+    /// Removes the updates at `offsets`. The caller either rejects each, or selects it into another sub-request.
+    pub fn exclude_updates(&mut self, offsets: impl IntoIterator<Item = u32>) {
+        self.excluded.extend(offsets);
+        self.excluded.sort();
     }
 
     /// Returns a new sub-request with the updates at the sorted `offsets`. Adds those that do not fit it to `failures`.
@@ -194,9 +203,18 @@ impl SubRequest {
                 )),
             }
         }
+        let updates = packer.finish();
+        let has_race_update = |keyspaces: &Arc<RaceKeyspaces>| {
+            updates
+                .iter()
+                .any(|update| !update.operation.is_order_sensitive() && keyspaces.contains(get_keyspace(update.key)))
+        };
         SubRequest {
-            updates: packer.finish(),
+            race_report_id: None,
+            race_keyspaces: self.race_keyspaces.clone().filter(has_race_update),
+            updates,
             tokens: self.tokens.select_tokens(offsets.iter().copied()),
+            ranks: self.ranks.as_ref().map(|ranks| Arc::new(ranks.select_ranks(&offsets))),
             indexes: Some(offsets.into_iter().map(|offset| self.get_index(offset)).collect()),
             excluded: Vec::new(),
             after: self.after.clone(),
@@ -275,6 +293,10 @@ impl OpenRequests {
             indexes: None,
             excluded: Vec::new(),
             after: None,
+            ranks: None,
+            awaited_group: None,
+            race_report_id: None,
+            race_keyspaces: None,
             kind: requester.get_kind(),
             has_confirmed_copies: false,
             is_awaiting_finality: false,
@@ -366,11 +388,31 @@ impl OpenRequests {
         self.get_request(&sub_request).order.block_sub_request(sub_request);
     }
 
+    /// Holds the response and the blocked updates of the request of `sub_request` until the claims of `group` are confirmed.
+    /// `unranked_offsets` is sorted.
+    pub fn await_confirmation(&mut self, sub_request: &SubRequest, group: RankGroup, unranked_offsets: Vec<u32>) {
+        let order = &mut self.get_request(sub_request).order;
+        order.add_running_sub_request();
+        order.block_sub_request(SubRequest {
+            updates: sub_request.updates.clone(),
+            tokens: UpdateTokens::default(),
+            indexes: Some((0..sub_request.updates.get_count()).map(|offset| sub_request.get_index(offset)).collect()),
+            excluded: unranked_offsets,
+            after: None,
+            ranks: None,
+            awaited_group: Some(group),
+            race_keyspaces: sub_request.race_keyspaces.clone(),
+            is_urgent_remainder: false,
+            ..*sub_request
+        });
+    }
+
     /// Records that `sub_request` waits for seals, which can take its whole timeout. It then blocks only the updates of
     /// its keys.
     pub fn begin_finality_wait(&mut self, mut sub_request: SubRequest) -> SubRequest {
         self.get_request(&sub_request).order.begin_finality_wait(&sub_request.updates);
-        sub_request.is_awaiting_finality = true;
+        // An update of a closed key finishes no race.
+        (sub_request.is_awaiting_finality, sub_request.race_keyspaces) = (true, None);
         sub_request
     }
 
@@ -387,8 +429,15 @@ impl OpenRequests {
     }
 
     /// Refuses the updates that would overtake the retry of an earlier update of their key.
-    fn unblock_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, sub_request: SubRequest) {
+    fn unblock_sub_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, mut sub_request: SubRequest) {
         let request = self.get_request(&sub_request);
+        if sub_request.awaited_group.is_some() {
+            let failed_indexes = BTreeSet::from_iter(request.failures.iter().map(|failure| failure.0));
+            let is_failed = |&offset: &u32| failed_indexes.contains(&sub_request.get_index(offset));
+            let failed_offsets = Vec::from_iter(sub_request.list_offsets().filter(is_failed));
+            sub_request.exclude_updates(failed_offsets);
+            return self.unblocked_sub_requests.push(sub_request);
+        }
         let is_baseline = sub_request.kind == RequestKind::Baseline;
         let barriers = RetryBarriers::from_failures(&request.updates, &request.failures, is_baseline);
         if barriers.is_empty() {

@@ -76,9 +76,13 @@ impl SubRequestOrder {
     /// Removes the updates to keys for which no sub-request waits, from the last blocked sub-request that has any.
     fn take_independent_updates(&mut self, failures: &mut Vec<(u32, CommandError)>) -> Option<SubRequest> {
         let is_awaited = |key: &[u8]| self.awaited_keys.get(key).is_some_and(|&count| count > 0);
-        let has_independent_update =
-            |sub_request: &SubRequest| sub_request.updates.iter().any(|update| !is_awaited(update.key));
+        let has_independent_update = |sub_request: &SubRequest| {
+            sub_request.awaited_group.is_some() || sub_request.updates.iter().any(|update| !is_awaited(update.key))
+        };
         let index = self.blocked.iter().rposition(has_independent_update)?;
+        if self.blocked[index].awaited_group.is_some() {
+            return Some(self.blocked.remove(index));
+        }
         let (mut dependent_offsets, mut independent_offsets) = (Vec::new(), Vec::new());
         for (update, offset) in self.blocked[index].updates.iter().zip(0..) {
             if is_awaited(update.key) { &mut dependent_offsets } else { &mut independent_offsets }.push(offset);

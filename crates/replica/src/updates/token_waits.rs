@@ -5,10 +5,10 @@
 //! applied, and the wait here only avoids that refusal. `journal/race-order.md` has the alternatives.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use latchdb_command::{Frontier, RegionId, SessionToken, StreamId, UpdateTokens};
+use latchdb_command::{Frontier, RegionId, StreamId, UpdateTokens};
 use latchdb_replication::{MILLISECOND, Micros, Replicator, SECOND};
 use latchdb_stream::get_urgent_alias;
 
@@ -50,12 +50,12 @@ impl<'a> ObservedPositions<'a> {
     }
 
     /// Only the streams of `home_region`, if there is one, carry the claims of its keyspaces.
-    fn iter_missing_positions(
+    pub fn iter_missing_positions(
         self,
-        token: &SessionToken,
+        frontier: &Frontier,
         home_region: Option<RegionId>,
     ) -> impl Iterator<Item = Position> {
-        token.frontier.get_positions().iter().copied().filter(move |&position| {
+        frontier.get_positions().iter().copied().filter(move |&position| {
             self.is_missing(position)
                 && home_region.zip(self.find_region(position.0)).is_none_or(|(home, region)| home == region)
         })
@@ -69,7 +69,7 @@ impl<'a> ObservedPositions<'a> {
             let arguments = (Arc::as_ptr(token), home_region);
             let is_applied = match last_result.get() {
                 Some((last_arguments, is_applied)) if last_arguments == arguments => is_applied,
-                _ => self.iter_missing_positions(token, home_region).next().is_none(),
+                _ => self.iter_missing_positions(&token.frontier, home_region).next().is_none(),
             };
             last_result.set(Some((arguments, is_applied)));
             is_applied
@@ -116,30 +116,41 @@ impl TokenWaits {
     fn find_requirement(&self, state: &ReplicatedState, sub_request: &SubRequest) -> Option<(Frontier, u32)> {
         let (observed, own_version) = (state.get_observed_positions(), state.get_catalog().get_version());
         let has_newer_catalog = sub_request.tokens.iter_tokens().any(|token| token.catalog_version > own_version);
-        let is_behind = |token: &Arc<_>| observed.iter_missing_positions(token, None).next().is_some();
-        let may_wait = has_newer_catalog
-            || state.get_store().has_undecided_races() && sub_request.tokens.iter_tokens().any(is_behind);
+        // The sender of a forwarded request has applied the earlier finishers of its pipeline, with or without a token.
+        let after = sub_request.after.as_deref();
+        let mut frontiers = sub_request.tokens.iter_tokens().map(|token| &token.frontier).chain(after);
+        let is_behind = |frontier| observed.iter_missing_positions(frontier, None).next().is_some();
+        let may_wait = has_newer_catalog || state.get_store().has_undecided_races() && frontiers.any(is_behind);
         if !may_wait {
             return None;
         }
         let (mut positions, mut catalog_version, mut last_arguments) = (Frontier::default(), own_version, None);
+        let mut add_positions = |frontier, home_region| {
+            let missing = Vec::from_iter(observed.iter_missing_positions(frontier, home_region));
+            let is_available = !missing.iter().any(|&position| self.is_unavailable(state, position));
+            is_available.then(|| positions.join(&missing.into())).is_some()
+        };
+        let mut sender_scopes = BTreeSet::new();
         for (update, offset) in sub_request.updates.iter().zip(0..) {
-            let Some(token) = sub_request.tokens.find_token(offset) else { continue };
+            let token = sub_request.tokens.find_token(offset);
             // A newer catalog may have added a race to any keyspace.
-            let scope = match token.catalog_version > own_version {
+            let scope = match token.is_some_and(|token| token.catalog_version > own_version) {
                 true => Some(None),
                 false => state.get_store().find_race_scope(&update, state.get_region()),
             };
-            if let Some(home_region) = scope
+            let Some(home_region) = scope else { continue };
+            if let Some(after) = after
+                && sender_scopes.insert(home_region)
+            {
+                add_positions(after, home_region);
+            }
+            if let Some(token) = token
                 && let arguments = (Arc::as_ptr(token), home_region)
                 && last_arguments.replace(arguments) != Some(arguments)
-                && let missing = Vec::from_iter(observed.iter_missing_positions(token, home_region))
-                && !missing.iter().any(|&position| self.is_unavailable(state, position))
+                && add_positions(&token.frontier, home_region)
+                && self.overdue_catalog_version.is_none_or(|overdue| token.catalog_version < overdue)
             {
-                positions.join(&missing.into());
-                if self.overdue_catalog_version.is_none_or(|overdue| token.catalog_version < overdue) {
-                    catalog_version = catalog_version.max(token.catalog_version);
-                }
+                catalog_version = catalog_version.max(token.catalog_version);
             }
         }
         (!positions.is_empty() || catalog_version > own_version).then_some((positions, catalog_version))
@@ -148,7 +159,7 @@ impl TokenWaits {
     /// Returns `sub_request` unless it has to wait.
     pub fn admit_sub_request(&mut self, state: &ReplicatedState, mut sub_request: SubRequest) -> Option<SubRequest> {
         let (now, replicator) = (state.get_time(), state.get_replicator());
-        if !sub_request.tokens.is_empty()
+        if (!sub_request.tokens.is_empty() || sub_request.after.is_some())
             && now < sub_request.token_deadline
             && let Some((missing_positions, catalog_version)) = self.find_requirement(state, &sub_request)
             && replicator.find_forwarding_target().is_none()

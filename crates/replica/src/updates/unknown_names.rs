@@ -39,13 +39,13 @@ impl UnknownNames {
             if !is_outdated && !is_confirmed && state.get_time() < deadline {
                 return true;
             }
+            sub_request.exclude_updates(0..errors.len() as u32);
             for (offset, error) in (0..sub_request.updates.get_count()).zip(errors.drain(..)) {
                 open.reject_update(
                     sub_request,
                     offset,
                     find_unknown_name_error(&error).filter(|_| is_confirmed).unwrap_or(error),
                 );
-                sub_request.exclude_update(offset);
             }
             open.resolve_sub_request(state, outbox, sub_request, []);
             false

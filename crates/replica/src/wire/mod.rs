@@ -209,6 +209,7 @@ pub(crate) enum PeerMessage {
         tokens: Option<Bytes>,
         token_timeout: Micros,
         timeouts: Timeouts,
+        ranks: Option<latchdb_store::FinisherRanks>,
     },
 }
 

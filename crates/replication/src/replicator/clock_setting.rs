@@ -13,6 +13,12 @@ impl Replicator {
         self.view.table.get_max_timestamp().max(self.origin.clock.get_delta_timestamp())
     }
 
+    /// Returns the timestamp that a batch would have if it were appended now, or `None` without a stream.
+    pub fn find_next_timestamp(&self) -> Option<Timestamp> {
+        let min_timestamp = self.origin.clock.get_next_timestamp(self.view.now);
+        Some(self.origin.get_stream()?.get_next_timestamp(&self.view.table, min_timestamp))
+    }
+
     /// Makes the timestamp of every later batch exceed the `get_max_observed_timestamp` of the source of a state delta.
     pub fn observe_delta_timestamp(&mut self, timestamp: Timestamp) {
         self.origin.clock.observe_delta_timestamp(timestamp);

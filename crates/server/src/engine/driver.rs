@@ -49,6 +49,7 @@ pub(super) struct Driver {
     completions: Vec<(RequestId, Completion)>,
     /// The catalog version of the published triggers, and whether it was current.
     published_catalog: Option<(u32, bool)>,
+    published_decision_count: u64,
     is_stale: bool,
     next_deadline_refresh_at: Micros,
     /// Its file is deleted once the region has started.
@@ -85,6 +86,7 @@ pub(crate) fn start_engine(
         reports: ReportQueue::default(),
         completions: Vec::new(),
         published_catalog: None,
+        published_decision_count: 0,
         is_stale: false,
         next_deadline_refresh_at: 0,
         permit,
@@ -242,6 +244,7 @@ impl Driver {
                     }
                     self.completions.push((id, Completion::Admin(response)));
                 }
+                Output::RacesResolved { id } => self.completions.push((id, Completion::RacesResolved)),
                 Output::Send { destinations, lane, message } => self.peers.queue_message(&destinations, lane, message),
                 Output::Log(command) => log_commands.push(command),
                 Output::Checkpoint(command) => self.checkpoint.send(command).expect("the checkpoint thread is running"),
@@ -277,12 +280,20 @@ impl Driver {
         let catalog_version = self.replica.get_catalog_version();
         let is_schema_current = self.replica.is_schema_current();
         let catalog = (catalog_version, is_schema_current);
-        if self.published_catalog.replace(catalog) != Some(catalog) {
+        let is_catalog_new = self.published_catalog.replace(catalog) != Some(catalog);
+        if is_catalog_new {
             let mut published = self.handle.triggers.write().unwrap();
             // It is copied only while a client thread is authorizing a request.
             let index = Arc::make_mut(&mut published);
             (index.catalog_version, index.is_schema_current) = catalog;
             index.update_triggers(self.replica.get_schema());
+        }
+        let decision_count = self.replica.get_decision_count();
+        if std::mem::replace(&mut self.published_decision_count, decision_count) != decision_count || is_catalog_new {
+            let race_keyspaces = self.replica.iter_race_keyspaces().map(|name| name.as_bytes().to_vec()).collect();
+            if self.handle.triggers.read().unwrap().race_keyspaces != race_keyspaces {
+                Arc::make_mut(&mut self.handle.triggers.write().unwrap()).race_keyspaces = race_keyspaces;
+            }
         }
     }
 
@@ -293,12 +304,14 @@ impl Driver {
         let now = Instant::now();
         let mut completions = std::mem::take(&mut self.completions);
         for (id, mut completion) in completions.drain(..) {
-            if let Some(route) = self.remove_route(id) {
+            if matches!(completion, Completion::RacesResolved) {
+                let _ = self.routes.get(&id).map(|route| route.sender.send((id, completion, None)));
+            } else if let Some(route) = self.remove_route(id) {
                 let reservation = match &mut completion {
                     Completion::Response(response) => {
                         reserve_results(&self.handle.client_buffers, response.get_body_mut())
                     }
-                    Completion::Admin(_) => None,
+                    Completion::Admin(_) | Completion::RacesResolved => None,
                 };
                 self.metrics.request_seconds[route.kind as usize].observe((now - route.submitted_at).as_secs_f64());
                 // The send fails if the client has disconnected.

@@ -75,12 +75,14 @@ impl RequestKind {
 pub(crate) enum Completion {
     Response(CompactResponse),
     Admin(Result<AdminResponse, CommandError>),
+    /// It may precede the response to a request with `UpdateContext::needs_race_report`.
+    RacesResolved,
 }
 
 /// A large response has a share of `EngineHandle::client_buffers`, which its receiver keeps until it has encoded it.
 pub(crate) type Reply = (RequestId, Completion, Option<Reservation>);
 
-/// Its queue holds at most one item per unanswered request of its owner.
+/// Its queue holds at most two items per unanswered request of its owner.
 pub(crate) type ReplySender = mpsc::UnboundedSender<Reply>;
 
 /// Where the answer to a request goes.

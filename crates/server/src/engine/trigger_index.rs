@@ -12,6 +12,8 @@ pub(crate) struct TriggerIndex {
     pub keyspace_names: HashSet<Vec<u8>>,
     /// The names of the keyspaces whose keys no `SEAL` can close.
     pub unsealable_keyspaces: HashSet<Vec<u8>>,
+    /// The names of the keyspaces with a race that has an undecided position.
+    pub race_keyspaces: HashSet<Vec<u8>>,
     /// The triggers of the schema below this index need no further update.
     pub settled_trigger_count: usize,
 }

@@ -117,6 +117,7 @@ impl Batches {
                 encoder.write_response(&mut context.output, batch_id, &response);
             }
             Completion::Admin(Ok(response)) => encoder.write_admin_response(&mut context.output, batch_id, &response),
+            Completion::RacesResolved => unreachable!("a batch asks for no race report"),
             Completion::Admin(Err(error)) => encoder.write_error(&mut context.output, batch_id, &error),
         }
         None

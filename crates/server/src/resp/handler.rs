@@ -158,6 +158,7 @@ impl<'a> Handler<'a> {
             Some(Completion::Response(response)) => {
                 self.pipeline.complete_request(&mut self.context, id, response.expand())
             }
+            Some(Completion::RacesResolved) => self.pipeline.record_resolved_races(id),
             Some(Completion::Admin(result)) => {
                 let format = self.pending_admin.take().expect("an admin request is pending");
                 self.write_admin_reply(format, result);

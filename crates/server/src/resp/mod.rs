@@ -13,6 +13,7 @@ mod group;
 mod handler;
 mod info;
 mod pipeline;
+mod race_order;
 mod read_set;
 mod session;
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //!
 //! - The replica keeps the order of each key's updates within a request. A group of updates is submitted at once,
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
+//! - A group is held too while a finisher of it could overtake one in flight: see `RaceOrder`.
 //! - An update is refused if it would overtake the retry of an earlier one: see `RetryBarrier`.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
@@ -27,6 +28,7 @@ use latchdb_replica::{Input, RequestId, UpdateContext};
 use super::context::Context;
 use super::failed_updates::{Barriers, FailedUpdates};
 use super::group::{Group, GroupIndex, GroupState};
+use super::race_order::RaceOrder;
 use super::read_set::ReadSet;
 use super::update_order::UpdatesInFlight;
 use crate::engine::{Delivery, Event, RequestKind};
@@ -91,6 +93,7 @@ pub(super) struct Pipeline {
     updates_in_flight: UpdatesInFlight,
     failed_updates: FailedUpdates,
     update_tokens: UpdateTokens,
+    races: RaceOrder,
     /// While `open_updates` is set, the token of the connection. It applies to updates without `AFTER`.
     connection_token: Option<Arc<SessionToken>>,
     /// When the first and the last of the latest consecutive groups of updates were refused.
@@ -139,14 +142,18 @@ impl Pipeline {
     /// Whether `push_update` has to wait for a response.
     #[inline]
     pub fn is_update_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full())
-            || self.is_read_pending(context, update.key)
+        self.is_open_group_held() && self.updates.is_full() || self.is_read_pending(context, update.key)
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
     pub fn are_combined_updates_blocked(&mut self, context: &Context<'_>, updates: &[Update<'_>]) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held && self.can_pack_updates(updates) == Ok(false))
+        self.is_open_group_held() && self.can_pack_updates(updates) == Ok(false)
             || updates.iter().any(|update| self.is_read_pending(context, update.key))
+    }
+
+    #[inline]
+    fn is_open_group_held(&self) -> bool {
+        self.open_updates.is_some_and(|open| open.is_held) || self.races.is_group_held()
     }
 
     /// Whether the open group has room for all `updates`. Fails if no request has.
@@ -212,6 +219,7 @@ impl Pipeline {
         after: &Option<ShardedToken>,
     ) -> Result<(), CommandError> {
         self.updates.push(update)?;
+        self.races.record_update(update);
         let token = match after {
             None => self.connection_token.as_ref(),
             Some(session) => session.find_part(context.gateway.identity.cluster_id),
@@ -306,7 +314,9 @@ impl Pipeline {
 
     /// Submits the groups that may be submitted. Without `may_submit_queries`, queries stay deferred.
     pub fn submit_groups(&mut self, context: &Context<'_>, may_submit_queries: bool) {
-        if self.open_updates.is_some_and(|open| !open.is_held || self.updates_in_flight.is_empty()) {
+        if self.open_updates.is_some_and(|open| !open.is_held || self.updates_in_flight.is_empty())
+            && !self.races.is_group_held()
+        {
             self.submit_updates(context);
         }
         self.defer_queries();
@@ -345,9 +355,15 @@ impl Pipeline {
         }
     }
 
+    /// Call `submit_groups` afterwards.
+    pub fn record_resolved_races(&mut self, id: RequestId) {
+        self.races.remove_request(id);
+    }
+
     /// Ignores the response to a request that was cancelled.
     pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
         let Some(index) = self.group_by_request.remove(&id) else { return };
+        self.races.remove_request(id);
         self.get_group(index).complete_request(context, response);
         if self.open_updates.is_some() {
             self.connection_token = context.session.find_token();
@@ -457,6 +473,7 @@ impl Pipeline {
             Some(open) if !self.updates.is_full() => open.index,
             _ => {
                 self.submit_updates(context);
+                self.races.open_group(&context.gateway.engine.triggers.read().unwrap());
                 self.connection_token = context.session.find_token();
                 let (index, received_at) = (self.create_group(None), context.arrivals.get_arrival_time(byte_count));
                 self.finality_timeout_at.take_if(|timeout_at| *timeout_at < received_at);
@@ -479,9 +496,15 @@ impl Pipeline {
             is_overdue: self.get_group(open.index).is_overdue,
             delay: delay.unwrap_or_default().as_micros() as u64,
             tokens: std::mem::take(&mut self.update_tokens),
+            needs_race_report: self.races.has_race_updates(),
         };
         let delivery = Delivery { update_context, refused_indexes, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);
+        let id = match &self.get_group(open.index).state {
+            GroupState::Submitted(submission) => Some(submission.ticket.id),
+            _ => None,
+        };
+        self.races.close_group(id);
         if self.get_group(open.index).is_answered() {
             self.record_update_errors(context, open.index, &updates);
         } else {

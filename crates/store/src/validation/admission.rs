@@ -104,24 +104,36 @@ impl Preparation<'_> {
         keyspace: &Keyspace,
         target: &Target<'_>,
     ) -> Result<(), ValidationOutcome> {
-        let is_counted = match keyspace.home_region {
-            Some(_) => self.context.is_counted_regionally,
-            None => self.context.is_counted_globally,
-        };
-        let is_behind_token = keyspace.triggers.iter().any(|trigger| trigger.winner_count.is_some())
-            && !(self.context.is_token_applied)(self.update_index, keyspace.home_region);
-        let can_order = is_counted && !is_behind_token;
-        if can_order && !self.store.has_race_backfills() {
+        if keyspace.triggers.iter().all(|trigger| trigger.winner_count.is_none()) {
+            return Ok(());
+        }
+        let permission = self.check_claim_permission(keyspace);
+        if permission.is_ok() && !self.store.has_race_backfills() {
             return Ok(());
         }
         let gains = self.builder.get_unapplied_gains();
-        match self.store.admit_race_update(target, (update.path, lattice_update), can_order, gains) {
-            Err(ValidationOutcome::Deferred) if is_behind_token => Err(refuse_update(
-                ReasonCode::Lagging,
-                "key would finish a race, and this replica is behind the session token: retry, or try another replica",
-            )),
+        match self.store.admit_race_update(target, (update.path, lattice_update), permission.is_ok(), gains) {
+            Err(ValidationOutcome::Deferred) => permission.and(Err(ValidationOutcome::Deferred)),
             result => result,
         }
+    }
+
+    pub(super) fn is_counted(&self, keyspace: &Keyspace) -> bool {
+        match keyspace.home_region {
+            Some(_) => self.context.is_counted_regionally,
+            None => self.context.is_counted_globally,
+        }
+    }
+
+    /// Fails with the outcome of the current update if that is a finisher whose order this origin cannot record.
+    pub(super) fn check_claim_permission(&self, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
+        if !(self.context.is_token_applied)(self.update_index, keyspace.home_region) {
+            return Err(refuse_update(
+                ReasonCode::Lagging,
+                "key would finish a race, and this replica is behind the session token: retry, or try another replica",
+            ));
+        }
+        if self.is_counted(keyspace) { Ok(()) } else { Err(ValidationOutcome::Deferred) }
     }
 
     /// The rows of a baseline and their acknowledgements are refused together, although only some of them allocate.

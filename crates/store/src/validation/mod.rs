@@ -7,6 +7,7 @@ mod admission;
 mod catalog_keys;
 mod cold_keys;
 mod context;
+mod finisher_order;
 mod home_region;
 mod moves;
 mod outcome;
@@ -23,9 +24,12 @@ use hashbrown::HashSet;
 use latchdb_command::{Operation, PackedUpdates, Update};
 
 pub use self::context::{MemoryPressure, OriginContext};
+use self::finisher_order::FinisherOrder;
+pub use self::finisher_order::{RaceContext, Ranking};
 pub use self::outcome::ValidationOutcome;
 use crate::codec::payload::PayloadBuilder;
 use crate::deduplication::writers::DotValidator;
+use crate::finality::decision::RankGroup;
 use crate::keyspace::{Access, Keyspace, Layout, Target};
 use crate::validation::request_order::RequestOrder;
 use crate::{GROUP_LENGTH, Store};
@@ -37,11 +41,19 @@ struct Preparation<'a> {
     builder: &'a mut PayloadBuilder,
     dots: DotValidator<'a>,
     order: RequestOrder<'a>,
+    finishers: FinisherOrder<'a>,
     /// The index of the update that is being validated.
     update_index: u32,
     /// The keyspace index and the name of each key whose marks are in the batch. No division of a request separates the
     /// fills of a round that has a `ConcurrentFill`, so a record for each of them and each group would have no bound.
     marked_keys: HashSet<(u32, Vec<u8>)>,
+}
+
+pub struct PreparedUpdates {
+    /// Whether any update depends on the batch being committed.
+    pub depends_on_batch: bool,
+    /// Set if the updates need the ranks of `Ranking::Available`, wherever they are logged.
+    pub rank_group: Option<RankGroup>,
 }
 
 impl Store {
@@ -55,7 +67,21 @@ impl Store {
         builder: &mut PayloadBuilder,
         exceptions: &mut Vec<(u32, ValidationOutcome)>,
     ) -> bool {
+        self.prepare_ranked_updates(updates, context, RaceContext::default(), builder, exceptions).depends_on_batch
+    }
+
+    /// Like `prepare_updates`, which has no ranks, and so blocks each race finisher that takes another route than an earlier one.
+    pub fn prepare_ranked_updates(
+        &mut self,
+        updates: &PackedUpdates,
+        context: &OriginContext<'_>,
+        race_context: RaceContext<'_>,
+        builder: &mut PayloadBuilder,
+        exceptions: &mut Vec<(u32, ValidationOutcome)>,
+    ) -> PreparedUpdates {
         self.advance_race_backfills();
+        // The rows of a baseline must stay in one batch with their acknowledgements.
+        let has_multiple_updates = updates.get_count() > 1 && !context.is_baseline;
         let initial_size = builder.get_size();
         let mut preparation = Preparation {
             store: self,
@@ -63,6 +89,7 @@ impl Store {
             builder,
             dots: DotValidator::new(&self.writers, context),
             order: RequestOrder::new(updates, context.is_baseline),
+            finishers: FinisherOrder::new(race_context, has_multiple_updates),
             update_index: 0,
             marked_keys: HashSet::new(),
         };
@@ -96,7 +123,10 @@ impl Store {
             }
         }
         preparation.dots.finish_run(preparation.builder);
-        preparation.builder.get_size() > initial_size
+        PreparedUpdates {
+            depends_on_batch: preparation.builder.get_size() > initial_size,
+            rank_group: preparation.finishers.find_used_group(),
+        }
     }
 }
 
@@ -110,7 +140,8 @@ impl<'a> Preparation<'a> {
     ) -> Result<(), ValidationOutcome> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         self.update_index = index;
-        let mut result = match self.order.is_blocked(update, keyspace, target) {
+        let is_remainder_blocked = self.finishers.is_remainder_blocked(update, keyspace);
+        let mut result = match is_remainder_blocked || self.order.is_blocked(update, keyspace, target) {
             true => Err(ValidationOutcome::Blocked),
             false
                 if keyspace.cold.has_files()
@@ -121,9 +152,21 @@ impl<'a> Preparation<'a> {
             }
             false => self.prepare_update(update, target),
         };
+        let mut is_postponed_in_race = false;
+        if let Err(outcome) = &mut result
+            && !is_remainder_blocked
+            && !update.operation.is_order_sensitive()
+            && self.finishers.is_enabled_for(keyspace)
+        {
+            self.order_exception(update, keyspace, target, outcome);
+            is_postponed_in_race = *outcome != ValidationOutcome::Blocked;
+        }
         // The acknowledgements of a baseline must stay in one request with its rows. Their receiver orders them.
         if !(self.context.is_baseline && matches!(result, Err(ValidationOutcome::Forward(_)))) {
             self.order.record_result((index, update), keyspace, target, &mut result);
+        }
+        if is_postponed_in_race && result == Err(ValidationOutcome::Blocked) {
+            self.block_finishers(keyspace);
         }
         result
     }

@@ -46,7 +46,7 @@ impl<'a> Preparation<'a> {
     /// 6. **Containment** precedes admission, so that the retry of an applied update succeeds after a seal or at the memory
     ///    limit. `SEALED` would tell the client that it has not counted.
     /// 7. **Admission** precedes race order, so that an update of a final key is rejected instead of deferred.
-    /// 8. **Race order** is the last stage that can fail, because it records the gain of the update as part of the batch.
+    /// 8. **Race order** is the last stage that can fail, because it adds the gain and the claims of the update to the batch.
     /// 9. **Append** consumes the dot, so an increment that fails earlier can be retried with the same one.
     #[inline(always)]
     pub(super) fn prepare_update(&mut self, update: &Update<'a>, target: &Target<'a>) -> Result<(), ValidationOutcome> {
@@ -81,6 +81,9 @@ impl<'a> Preparation<'a> {
         }
         let Containment { is_contained, logged_dot } =
             self.find_containment(update, &lattice_update, keyspace, target)?;
+        if is_contained && self.finishers.is_enabled_for(keyspace) {
+            self.order_repetition(update, keyspace);
+        }
         if is_contained && self.context.is_state_durable {
             if self.context.is_baseline {
                 self.acknowledge_baseline(update, &lattice_update, keyspace, target, true);
@@ -105,10 +108,21 @@ impl<'a> Preparation<'a> {
             }
             if !keyspace.triggers.is_empty() {
                 self.check_race_order(update, &lattice_update, keyspace, target)?;
+                if self.finishers.is_enabled_for(keyspace) {
+                    self.order_local_update((update, &lattice_update), keyspace, target)?;
+                }
             }
         }
         self.append_update(update, &lattice_update, logged_dot, keyspace, target);
         Ok(())
+    }
+
+    /// Returns `None` unless `update` is a valid change of a value.
+    pub(super) fn find_lattice_update(&self, update: &Update<'a>, keyspace: &Keyspace) -> Option<lattice::Update<'a>> {
+        let Ok(ConvertedOperation::Lattice(lattice_update)) = self.convert_operation(update, keyspace) else {
+            return None;
+        };
+        check_update_type(update, &lattice_update, keyspace).ok().map(|()| lattice_update)
     }
 
     #[inline(always)]

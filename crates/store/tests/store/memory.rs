@@ -97,7 +97,9 @@ fn only_the_winners_of_a_decided_race_stay_in_memory() {
     let (mut replica, _) = create_replica(0);
     let trigger = "triggers.race = { at_least = 5, first = 2, groups = ['payer'] }";
     replica.extend_schema(&format!("keyspaces.laps = {{ type = 'max', sealable = true, {trigger} }}"), None);
-    update_keys(&mut replica, "laps", 0..100, &[Operation::Max(5), Operation::Seal]);
+    // A finisher that is alone in its request comes without its claim.
+    (0..100).for_each(|key| update_keys(&mut replica, "laps", key..key + 1, &[Operation::Max(5)]));
+    update_keys(&mut replica, "laps", 0..100, &[Operation::Seal]);
     let mut builder = PayloadBuilder::default();
     replica.prepare_claims(|_| true, &mut builder);
     replica.apply_batches([&Batch { region: RegionId(0), timestamp: 2, payload: builder.take_payload() }]);

@@ -26,10 +26,15 @@ const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "race"
 fn create_replica(names: &[&str]) -> Replica {
     let mut replica = Replica::new(0);
     replica.extend_schema(SCHEMA, None);
-    for name in names {
-        replica.commit_updates(&["1", "2"].map(|lap| create_update(format!("laps:{name}"), create_tally(lap))), 1);
-    }
+    names.iter().for_each(|name| finish_without_claim(&mut replica, &format!("laps:{name}"), 1));
     replica
+}
+
+/// A finisher that is alone in its request gets its claim in a later batch.
+fn finish_without_claim(replica: &mut Replica, key: &str, timestamp: Timestamp) {
+    for lap in ["1", "2"] {
+        replica.commit_updates(&[create_update(key.to_owned(), create_tally(lap))], timestamp);
+    }
 }
 
 fn prepare_claims(replica: &Replica, timestamp: Timestamp) -> Batch {
@@ -123,9 +128,11 @@ fn retirement_and_activation_wait_for_undecided_claims() {
     assert_eq!(replica.list_old_events(&group_indexes).map(|updates| updates.get_count()), Some(1));
 }
 
+/// An update that follows another of its key is deferred only once that one is applied.
 fn list_deferred_offsets(replica: &mut Replica, updates: &[TestUpdate]) -> Vec<u32> {
     let (_, exceptions) = replica.prepare_batch(updates, 1);
-    assert!(exceptions.iter().all(|(_, exception)| *exception == ValidationOutcome::Deferred), "{exceptions:?}");
+    let is_deferred = |exception| matches!(exception, &ValidationOutcome::Deferred | &ValidationOutcome::Blocked);
+    assert!(exceptions.iter().all(|(_, exception)| is_deferred(exception)), "{exceptions:?}");
     exceptions.into_iter().map(|(offset, _)| offset).collect()
 }
 
@@ -157,7 +164,7 @@ fn uncounted_origin_defers_only_the_update_that_would_finish_a_key_of_any_type()
         replica.context.is_counted_globally = false;
         assert_eq!(list_deferred_offsets(&mut replica, &updates), [2]);
         replica.commit_updates(&updates[..2], 1);
-        assert_eq!(list_deferred_offsets(&mut replica, &updates), [2]);
+        assert_eq!(replica.prepare_batch(&updates, 1).1, [(2, ValidationOutcome::Deferred)]);
     }
 }
 
@@ -186,7 +193,7 @@ fn no_key_finishes_until_the_keys_that_preceded_the_race_have_their_claims() {
     assert_eq!(list_deferred_offsets(&mut replica, &create_laps("laps:new")), [1]);
     let old_claims = prepare_claims(&replica, 5);
     replica.apply_batches([&old_claims]);
-    replica.commit_updates(&create_laps("laps:new"), 6);
+    finish_without_claim(&mut replica, "laps:new", 6);
     let new_claims = prepare_claims(&replica, 7);
     replica.apply_batches([&new_claims]);
     replica.finalize_keys(7);
@@ -309,7 +316,8 @@ fn later_finishers_get_their_claims_after_the_load_of_a_cold_key() {
     ] {
         let mut replica = evict_during_race(0);
         let mut origin = Replica::new(0);
-        origin.extend_schema(SCHEMA, None);
+        // Without the race, it logs no claim.
+        origin.extend_schema("keyspaces.laps.type = 'tally'", None);
         let [first, second] = operations_of_ada;
         let updates = [("laps:ada", first), ("laps:bob", finish), ("laps:ada", second), ("laps:cy", finish)];
         let batch = origin.commit_updates(&updates.map(|(key, operation)| create_update(key, operation)), 2);

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, Update, UpdatePacker, WriterId};
 use latchdb_disk::MemoryFileSystem;
-use latchdb_store::{OriginContext, PayloadBuilder, Store, ValidationOutcome, WriterOwner};
+use latchdb_store::{
+    FinisherRanks, OriginContext, PayloadBuilder, RaceContext, RankGroup, Ranking, Store, ValidationOutcome,
+    WriterOwner,
+};
 
 use crate::harness::{Replica, create_fill, create_increment, create_tally, create_update};
 
@@ -95,17 +98,41 @@ const RACE_SCHEMA: &str = "[keyspaces.kills]\ntype = 'counter'\nsealable = true
     triggers.race = { at_least = 2, first = 9, groups = ['payer'] }";
 
 #[test]
-fn finishers_on_different_routes_do_not_wait_for_each_other() {
+fn finisher_waits_for_an_earlier_one_with_an_unknown_owner() {
     let mut replica = Replica::new(0);
     replica.extend_schema(RACE_SCHEMA, Some(true));
     replica.finish_maintenance();
     let issuer = ReplicaId(0);
     let remote = Operation::Increment { amount: 2, dot: Dot { writer_id: WriterId::new(issuer, 2), sequence: 1 } };
-    let updates = [create_update("kills:ada", remote), create_update("kills:bob", create_increment(0, 1, 2))];
+    let updates = [
+        create_update("kills:ada", remote),
+        create_update("kills:bob", create_increment(0, 1, 2)),
+        create_update("kills:cy", create_increment(0, 2, 1)),
+    ];
     assert_eq!(
         replica.prepare_batch(&updates, 2).1,
-        [(0, ValidationOutcome::Undecided(WriterOwner::Unknown { issuer }))]
+        [(0, ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })), (1, ValidationOutcome::Blocked)]
     );
+}
+
+#[test]
+fn finisher_is_refused_once_the_batch_has_passed_its_rank() {
+    let mut replica = Replica::new(0);
+    replica.extend_schema(RACE_SCHEMA, Some(true));
+    replica.finish_maintenance();
+    let mut packer = UpdatePacker::default();
+    packer.push(&Update { key: b"kills:ada", path: Path::ROOT, operation: create_increment(0, 1, 2) }).unwrap();
+    let (updates, context) = (packer.finish(), OriginContext { ..replica.context });
+    let ranks = FinisherRanks { group: RankGroup { timestamp: 10, origin: ReplicaId(1) }, indexes: vec![0] };
+    for (batch_timestamp, is_refused) in [(10, false), (11, true)] {
+        let race_context =
+            RaceContext { ranking: Ranking::Assigned(&ranks), batch_timestamp, ..RaceContext::default() };
+        let (mut builder, mut exceptions) = (PayloadBuilder::default(), Vec::new());
+        replica.prepare_ranked_updates(&updates, &context, race_context, &mut builder, &mut exceptions);
+        let has_refusal =
+            matches!(&exceptions[..], [(0, ValidationOutcome::Rejected(error))] if error.code == ErrorCode::Refused);
+        assert_eq!((has_refusal, builder.get_size() == 0), (is_refused, is_refused), "{exceptions:?}");
+    }
 }
 
 #[test]

@@ -204,6 +204,7 @@ impl Cluster {
             Output::Response { id, response } => self.deliver_reply(node, id, Reply::Response(response.expand()))?,
             Output::AdminResponse { id, response } => self.deliver_reply(node, id, Reply::Admin(response))?,
             Output::Send { destinations, lane, message } => self.send_message(node, &destinations, lane, &message),
+            Output::RacesResolved { .. } => {}
             Output::Log(command) => self.get_process(node).log_queue.push(command),
             Output::Checkpoint(command) => self.get_process(node).checkpoint_queue.push_back(command),
             Output::Members(members) => self.get_process(node).members = members,

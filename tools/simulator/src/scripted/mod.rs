@@ -28,6 +28,7 @@ mod remote_log;
 mod removal;
 mod repair;
 mod repaired_losses;
+mod request_race_order;
 mod roles;
 mod rotation;
 mod scale;

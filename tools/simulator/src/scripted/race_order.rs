@@ -26,7 +26,7 @@ const FINISH: Operation<'static> = Operation::Tally { event_id: b"finish", amoun
 /// It exceeds the time of a commit, and is too short to look like a failure.
 const CLOCK_JUMP: Micros = 50 * MILLISECOND;
 
-type SessionUpdate<'a> = (&'a str, Operation<'a>, Option<&'a Arc<SessionToken>>);
+pub type SessionUpdate<'a> = (&'a str, Operation<'a>, Option<&'a Arc<SessionToken>>);
 
 fn run_races(region_sizes: &[usize], test: impl Fn(&mut Script)) {
     run_scripts(region_sizes, &Settings::default(), |script| {
@@ -40,7 +40,7 @@ fn build_race_addition() -> AdminRequest {
     AdminRequest::ApplySchema { schema: SCHEMA.to_owned(), backfill: Some(true) }
 }
 
-fn submit_updates(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<'_>]) -> RequestId {
+pub fn submit_updates(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<'_>]) -> RequestId {
     let (mut packer, mut tokens) = (UpdatePacker::default(), UpdateTokens::default());
     for &(key, operation, token) in updates {
         tokens.push_token(packer.get_count(), token);
@@ -77,7 +77,7 @@ fn list_refusals(script: &mut Script, node: NodeIndex, updates: &[SessionUpdate<
     (failures.into_iter().map(|failure| failure.0).collect(), duration)
 }
 
-fn assert_winners(script: &mut Script, trigger: &str, expected: &[String]) {
+pub fn assert_winners(script: &mut Script, trigger: &str, expected: &[String]) {
     let query = Query::Feed { trigger, group: "payer", shard_index: 0, shard_count: 1, cursor: b"", count: 99 };
     for node in 0..script.cluster.get_node_count() {
         let mut winners = Vec::new();

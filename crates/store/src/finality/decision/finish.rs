@@ -97,17 +97,23 @@ impl Decisions {
 impl Keyspace {
     /// Returns `cell`, a result of `read_key`, with `update` applied at `path`.
     fn preview_update(&self, cell: &Cell, path: Path<'_>, update: &lattice::Update<'_>) -> Cell {
+        let mut copy = cell.clone();
+        self.apply_to_copy(&mut copy, path, update);
+        copy
+    }
+
+    /// Applies `update` at `path` of `copy`, which was cloned from a result of `read_key`.
+    pub(crate) fn apply_to_copy(&self, copy: &mut Cell, path: Path<'_>, update: &lattice::Update<'_>) {
         if let (Layout::Counter, &lattice::Update::Increment { amount, .. }) = (self.layout, update) {
-            let total = cell.value.get_number(self.get_type()).unwrap_or(0);
-            return Cell::new(Max::new(total.saturating_add_unsigned(amount)).into());
+            let total = copy.value.get_number(self.get_type()).unwrap_or(0);
+            copy.value = Max::new(total.saturating_add_unsigned(amount)).into();
+        } else {
+            copy.value.apply_update(self.get_type(), path.iter(), update).expect("the update is valid for the type");
         }
-        let mut value = cell.value.clone();
-        value.apply_update(self.get_type(), path.iter(), update).expect("the update is valid for the type");
-        Cell::new(value)
     }
 
     /// Returns `false` only if `update` makes no value meet the condition of `trigger` that does not meet it already.
-    fn may_finish_key(&self, trigger: &Trigger, update: &Update<'_>) -> bool {
+    pub(crate) fn may_finish_key(&self, trigger: &Trigger, update: &Update<'_>) -> bool {
         let lattice_update = match update.operation {
             Operation::Max(number) => lattice::Update::Max(number),
             Operation::Min(number) => lattice::Update::Min(number),
@@ -227,10 +233,17 @@ impl Store {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 
+    /// Yields the names of the keyspaces with a race that has a position which is not decided.
+    pub fn iter_race_keyspaces(&self) -> impl Iterator<Item = &str> {
+        let is_undecided = |trigger| self.observers.decisions.is_race_undecided(trigger);
+        let keyspaces =
+            self.keyspaces.iter_resident().filter(move |keyspace| keyspace.triggers.iter().any(is_undecided));
+        keyspaces.map(|keyspace| keyspace.definition.name.as_str())
+    }
+
     /// Whether any race has a position that is not decided.
     pub fn has_undecided_races(&self) -> bool {
-        let mut triggers = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.triggers);
-        triggers.any(|trigger| self.observers.decisions.is_race_undecided(trigger))
+        self.iter_race_keyspaces().next().is_some()
     }
 
     /// Whether `key` meets the condition of a race in which it has neither won nor lost yet.
@@ -252,11 +265,6 @@ impl Store {
                 .keyspaces
                 .iter_with_cold_files()
                 .any(|keyspace| is_loading(keyspace) && self.has_open_race(keyspace))
-    }
-
-    /// Whether `update` is to a key for which `is_awaiting_claim` holds.
-    pub fn is_update_awaiting_claim(&self, update: &Update<'_>) -> bool {
-        !matches!(update.operation, Operation::FeedAck { .. }) && self.is_awaiting_claim(update.key)
     }
 
     /// Whether `key` meets the condition of a race, or is being loaded to find out, and no applied claim records yet whether it

@@ -8,6 +8,7 @@
 
 mod finish;
 mod races;
+mod ranks;
 mod rulings;
 mod table;
 mod transfer;
@@ -21,6 +22,7 @@ use latchdb_schema::Trigger;
 use self::finish::BackfillStage;
 pub use self::finish::UnappliedIncrements;
 use self::races::Candidates;
+pub use self::ranks::{FinisherRanks, RankGroup};
 pub use self::rulings::includes_ruling;
 use self::table::{ProposalTable, StoredProposal};
 pub use self::transfer::ProposalScan;
@@ -38,7 +40,7 @@ pub struct Proposal<'a> {
     pub trigger_index: Option<u32>,
     /// In a batch, 0 stands for the batch's timestamp.
     pub timestamp: Timestamp,
-    /// A packed ruling, or the big-endian index of a claim in its batch.
+    /// A packed ruling, or bytes that order the claims of one timestamp.
     pub content: &'a [u8],
 }
 

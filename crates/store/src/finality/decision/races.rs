@@ -2,6 +2,7 @@
 //!
 //! The updates themselves carry no order. The origin of every counted stream logs a *claim* for each key
 //! that meets the condition and has none, until `first` keys have one. The keys with the lowest claims win.
+//! A finisher that shares its request with other updates comes with its claim: see `validation/finisher_order.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -229,7 +230,7 @@ impl Store {
 impl Keyspace {
     /// The watermark of a destroyed home region is infinite, so each claim would be decided as soon as it is applied.
     /// The source of a move accepts them, and its copy waits for their decision.
-    pub(super) fn accepts_claims(&self) -> bool {
+    pub(crate) fn accepts_claims(&self) -> bool {
         let has_known_scope = self.home_region.is_some() == self.definition.home_region.is_some();
         let is_receiving_keys = self.is_moving && self.definition.moved_to.is_none();
         has_known_scope && !self.is_retired() && !is_receiving_keys && self.watermark != Timestamp::MAX

@@ -104,6 +104,12 @@ impl ProposalTable {
         self.undecided.first().is_some_and(|proposal| proposal.timestamp <= watermark)
     }
 
+    /// Yields the undecided proposals with at least `timestamp`, in their order.
+    pub fn iter_undecided_from(&self, timestamp: Timestamp) -> impl Iterator<Item = &StoredProposal> {
+        let first = StoredProposal { timestamp, content: Arc::default(), name: Arc::default(), slot_count: 0 };
+        self.undecided.range(first..)
+    }
+
     pub fn iter_undecided_names(&self) -> impl Iterator<Item = &[u8]> {
         self.undecided.iter().map(|proposal| &*proposal.name)
     }
