@@ -80,15 +80,15 @@ pub(crate) fn route_increments(
     IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message).with_reason(ReasonCode::WriterUnavailable))
 }
 
-/// Returns a mirror of the spanning `stream` if its origin is unreachable from here. While only the link between two sites is
-/// cut, that stream stays open, and commits with a mirror in a third site.
+/// Returns a mirror of `stream` if its origin is unreachable from here. While only the link between the two is cut, that
+/// stream stays open, and commits with its other mirror.
 fn find_route_through_mirror(
     state: &ReplicatedState,
     stream: StreamId,
     source: Option<ReplicaId>,
 ) -> Option<ReplicaId> {
     let (replicator, origin) = (state.get_replicator(), stream.get_origin());
-    if !state.get_membership().is_spanning(origin) || replicator.is_reachable(origin) != Some(false) {
+    if replicator.is_reachable(origin) != Some(false) {
         return None;
     }
     let descriptor = state.get_table().get_stream(stream)?.descriptor;
