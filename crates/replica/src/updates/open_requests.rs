@@ -508,7 +508,7 @@ impl OpenRequests {
         request.failures.extend(failures.into_iter().map(|(offset, error)| (sub_request.get_index(offset), error)));
         match request.order.resolve_sub_request(&mut request.failures) {
             NextStep::Wait => {}
-            NextStep::Unblock(unblocked) => self.unblock_sub_request(state, outbox, unblocked),
+            NextStep::Unblock(unblocked) => self.unblock_sub_request(state, outbox, *unblocked),
             NextStep::Respond => {
                 let request = self.requests.remove(&sub_request.request).expect("a request outlives its sub-requests");
                 self.send_response(state, outbox, request);

@@ -12,7 +12,7 @@ use super::open_requests::SubRequest;
 /// What follows the resolution of a sub-request.
 pub(super) enum NextStep {
     Wait,
-    Unblock(SubRequest),
+    Unblock(Box<SubRequest>),
     Respond,
 }
 
@@ -70,7 +70,7 @@ impl SubRequestOrder {
             _ => None,
         };
         self.running_count += u32::from(unblocked.is_some());
-        unblocked.map_or(NextStep::Wait, NextStep::Unblock)
+        unblocked.map(Box::new).map_or(NextStep::Wait, NextStep::Unblock)
     }
 
     /// Removes the updates to keys for which no sub-request waits, from the last blocked sub-request that has any.

@@ -305,7 +305,9 @@ impl Driver {
         let mut completions = std::mem::take(&mut self.completions);
         for (id, mut completion) in completions.drain(..) {
             if matches!(completion, Completion::RacesResolved) {
-                let _ = self.routes.get(&id).map(|route| route.sender.send((id, completion, None)));
+                if let Some(route) = self.routes.get(&id) {
+                    let _ = route.sender.send((id, completion, None));
+                }
             } else if let Some(route) = self.remove_route(id) {
                 let reservation = match &mut completion {
                     Completion::Response(response) => {

@@ -33,7 +33,7 @@ fn create_replica(names: &[&str]) -> Replica {
 /// A finisher that is alone in its request gets its claim in a later batch.
 fn finish_without_claim(replica: &mut Replica, key: &str, timestamp: Timestamp) {
     for lap in ["1", "2"] {
-        replica.commit_updates(&[create_update(key.to_owned(), create_tally(lap))], timestamp);
+        replica.commit_updates(&[create_update(key, create_tally(lap))], timestamp);
     }
 }
 
