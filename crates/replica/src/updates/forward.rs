@@ -1,14 +1,18 @@
 //! Forwards updates from a learner to an origin, to the home region of their keyspace, or to the owner of their writer.
 
+mod window;
+
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
-use latchdb_command::{CommandError, ErrorCode, Frontier, Operation, ReasonCode, RegionId, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_command::{
+    CommandError, ErrorCode, Frontier, Operation, QUEUE_TIMED_OUT, ReasonCode, RegionId, ReplicaId, UpdateTokens,
+};
+use latchdb_replication::{Micros, SECOND};
 use latchdb_stream::Membership;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use self::window::Window;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
@@ -16,6 +20,11 @@ use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
 
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
 const REMEMBERED_PROCESS_COUNT: usize = 32;
+
+/// A sub-request that has waited this long for the window of its target is shed, like one in the update queue.
+const WINDOW_TIMEOUT: Micros = SECOND;
+/// An upper bound on the size of a message without its updates, its tokens and its frontier.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
 
 pub(crate) const NOT_CONFIRMED: CommandError = CommandError::new_static(
     ErrorCode::Unknown,
@@ -59,6 +68,12 @@ struct SentSubRequest {
     loss_count: usize,
 }
 
+/// A sub-request that waits for the window of its target.
+struct UnsentSubRequest {
+    sub_request: SubRequest,
+    queued_at: Micros,
+}
+
 /// Returns a number that increases whenever a batch that a peer has confirmed may have lost a copy, or both. The frontier
 /// does not show that, since a lossy `Close` has the sequence of the first lost batch.
 fn count_losses(state: &ReplicatedState) -> usize {
@@ -94,8 +109,9 @@ pub(super) fn select_receiver(
 pub(crate) struct Forwarder {
     sent: BTreeMap<u64, SentSubRequest>,
     answered: Vec<AnsweredSubRequest>,
+    windows: BTreeMap<ReplicaId, Window<UnsentSubRequest>>,
     last_id: u64,
-    /// The size of the updates in `sent`.
+    /// The size of the updates in `sent` and in `windows`.
     sent_bytes: usize,
     /// The highest request ID from each recent process of each member, by issuer, oldest first.
     received: BTreeMap<ReplicaId, VecDeque<(u64, u64)>>,
@@ -107,6 +123,7 @@ impl Forwarder {
         Forwarder {
             sent: BTreeMap::new(),
             answered: Vec::new(),
+            windows: BTreeMap::new(),
             last_id: 0,
             sent_bytes: 0,
             received: BTreeMap::new(),
@@ -140,6 +157,33 @@ impl Forwarder {
         sub_request: SubRequest,
         target: ReplicaId,
     ) {
+        let update_bytes = sub_request.updates.as_bytes().len();
+        let token_bytes = find_needed_tokens(state, &sub_request).map_or(0, UpdateTokens::get_heap_size);
+        self.sent_bytes += update_bytes;
+        let unsent = UnsentSubRequest { sub_request, queued_at: state.get_time() };
+        self.windows
+            .entry(target)
+            .or_default()
+            .push_request(unsent, update_bytes + token_bytes + MESSAGE_OVERHEAD_BYTES);
+        self.fill_window(state, outbox, open, target);
+    }
+
+    fn fill_window(&mut self, state: &ReplicatedState, outbox: &mut Outbox, open: &OpenRequests, target: ReplicaId) {
+        while let Some((unsent, byte_count)) = self.windows.get_mut(&target).and_then(Window::pop_sendable_request) {
+            self.send_message(state, outbox, open, unsent.sub_request, target, byte_count);
+        }
+    }
+
+    /// `byte_count` is the size of the message without its frontier.
+    fn send_message(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        open: &OpenRequests,
+        sub_request: SubRequest,
+        target: ReplicaId,
+        byte_count: usize,
+    ) {
         self.last_id += 1;
         let hop_count = open.get_hop_count(&sub_request).saturating_add(1);
         let incarnation = state.get_replicator().find_incarnation(target);
@@ -150,7 +194,8 @@ impl Forwarder {
             let membership = state.get_membership();
             after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
         }
-        self.sent_bytes += updates.len();
+        let byte_count = byte_count + size_of_val(after.get_positions());
+        self.windows.entry(target).or_default().record_message(self.last_id, byte_count);
         let request = ForwardedRequest {
             incarnation: incarnation.unwrap_or(0),
             issuer: state.get_issuer(),
@@ -181,6 +226,7 @@ impl Forwarder {
 
     pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
         if let Some(sent) = self.sent.remove(&id) {
+            self.windows.entry(sent.target).or_default().record_reply(id);
             let sub_request = &sent.sub_request;
             self.sent_bytes -= sub_request.updates.as_bytes().len();
             restore_repeated_errors(&mut failures);
@@ -195,6 +241,9 @@ impl Forwarder {
     }
 
     pub fn resolve_replies(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+        self.windows.retain(|_, window| !window.is_empty());
+        let blocked_targets = self.windows.iter().filter(|entry| entry.1.has_waiting_requests()).map(|entry| *entry.0);
+        Vec::from_iter(blocked_targets).into_iter().for_each(|target| self.fill_window(state, outbox, open, target));
         let table = state.get_table();
         for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
         {
@@ -218,17 +267,29 @@ impl Forwarder {
                         || state.is_local(target) && replicator.has_lost_streams(target)
                         || replicator.find_incarnation(target) != incarnation)
         };
-        let mut failed =
-            Vec::from_iter(self.sent.extract_if(.., |_, sent| has_failed(sent)).map(|(_, sent)| sent.sub_request));
-        self.sent_bytes -= failed.iter().map(|sub_request| sub_request.updates.as_bytes().len()).sum::<usize>();
+        let (mut failed, mut shed) = (Vec::new(), Vec::new());
+        for (id, sent) in self.sent.extract_if(.., |_, sent| has_failed(sent)) {
+            let window = self.windows.entry(sent.target).or_default();
+            window.forget_message(id);
+            // Otherwise they would follow it to a failed target, and become unknown too.
+            shed.extend(window.take_waiting_requests(|_| true).into_iter().map(|unsent| unsent.sub_request));
+            failed.push(sent.sub_request);
+        }
+        let is_overdue =
+            |unsent: &UnsentSubRequest| now >= unsent.queued_at + WINDOW_TIMEOUT || unsent.sub_request.is_expired(now);
+        let overdue = self.windows.values_mut().flat_map(|window| window.take_waiting_requests(is_overdue));
+        shed.extend(overdue.map(|unsent| unsent.sub_request));
+        self.sent_bytes -=
+            failed.iter().chain(&shed).map(|sub_request| sub_request.updates.as_bytes().len()).sum::<usize>();
         let unapplied = self.answered.extract_if(.., |answered| has_failed(&answered.sent));
         failed.extend(unapplied.map(|answered| answered.sent.sub_request));
         failed.iter().for_each(|sub_request| open.fail_sub_request(state, outbox, sub_request, &NOT_CONFIRMED));
+        shed.iter().for_each(|sub_request| open.fail_sub_request(state, outbox, sub_request, &QUEUE_TIMED_OUT));
     }
 }
 
 /// Returns the tokens of `sub_request` if its receiver may know an open race.
-fn encode_needed_tokens(state: &ReplicatedState, sub_request: &SubRequest) -> Option<Bytes> {
+fn find_needed_tokens<'a>(state: &ReplicatedState, sub_request: &'a SubRequest) -> Option<&'a UpdateTokens> {
     let has_newer_catalog =
         || sub_request.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
     if sub_request.tokens.is_empty()
@@ -237,7 +298,7 @@ fn encode_needed_tokens(state: &ReplicatedState, sub_request: &SubRequest) -> Op
     {
         return None;
     }
-    Some(sub_request.tokens.encode().into())
+    Some(&sub_request.tokens)
 }
 
 /// Adds the timeouts and the tokens of `sub_request` to `request`.
@@ -247,7 +308,7 @@ fn build_forward_message(
     target: ReplicaId,
     request: ForwardedRequest,
 ) -> PeerMessage {
-    let tokens = encode_needed_tokens(state, sub_request);
+    let tokens = find_needed_tokens(state, sub_request).map(|tokens| tokens.encode().into());
     let token_timeout = sub_request.token_deadline.saturating_sub(state.get_time());
     if state.get_wire_version() >= FORWARD_TIMEOUT_WIRE_VERSION {
         let round_trip = state.get_replicator().find_round_trip(target);

@@ -1,0 +1,108 @@
+//! Limits the forwarded bytes that a target may not have received yet, because the queue of its connection drops any excess.
+
+use std::collections::{BTreeMap, VecDeque};
+
+/// The queue of the control lane holds 8 MiB, and also has the probes of the target.
+const MAX_WINDOW_BYTES: usize = 6 << 20;
+/// The rest of the window is reserved for small requests, so that batches do not delay them.
+const MAX_LARGE_WINDOW_BYTES: usize = 5 << 20;
+const MAX_SMALL_REQUEST_BYTES: usize = 64 << 10;
+
+/// The requests of type `T` for one target.
+pub(super) struct Window<T> {
+    /// By request ID, the size of each message that may still be queued.
+    unreceived_sizes: BTreeMap<u64, usize>,
+    unreceived_bytes: usize,
+    /// The small and the large requests that wait for room, each with its size.
+    waiting: [VecDeque<(T, usize)>; 2],
+}
+
+impl<T> Default for Window<T> {
+    fn default() -> Window<T> {
+        Window { unreceived_sizes: BTreeMap::new(), unreceived_bytes: 0, waiting: Default::default() }
+    }
+}
+
+impl<T> Window<T> {
+    pub fn is_empty(&self) -> bool {
+        self.unreceived_sizes.is_empty() && !self.has_waiting_requests()
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        self.waiting.iter().any(|queue| !queue.is_empty())
+    }
+
+    pub fn push_request(&mut self, request: T, byte_count: usize) {
+        self.waiting[usize::from(byte_count > MAX_SMALL_REQUEST_BYTES)].push_back((request, byte_count));
+    }
+
+    /// Removes a request that fits the window. The caller sends it, and calls `record_message`.
+    pub fn pop_sendable_request(&mut self) -> Option<(T, usize)> {
+        let used_bytes = self.unreceived_bytes;
+        let mut queues = self.waiting.iter_mut().zip([MAX_WINDOW_BYTES, MAX_LARGE_WINDOW_BYTES]);
+        queues.find_map(|(queue, limit)| queue.pop_front_if(|entry| used_bytes == 0 || used_bytes + entry.1 <= limit))
+    }
+
+    pub fn record_message(&mut self, id: u64, byte_count: usize) {
+        self.unreceived_sizes.insert(id, byte_count);
+        self.unreceived_bytes += byte_count;
+    }
+
+    /// A connection keeps its order, so a reply also frees the earlier requests, which may wait for seals at the target.
+    pub fn record_reply(&mut self, id: u64) {
+        while let Some(entry) = self.unreceived_sizes.first_entry().filter(|entry| *entry.key() <= id) {
+            self.unreceived_bytes -= entry.remove();
+        }
+    }
+
+    /// Frees a request that has failed without a reply.
+    pub fn forget_message(&mut self, id: u64) {
+        self.unreceived_bytes -= self.unreceived_sizes.remove(&id).unwrap_or(0);
+    }
+
+    pub fn take_waiting_requests(&mut self, mut is_selected: impl FnMut(&T) -> bool) -> Vec<T> {
+        let mut selected = Vec::new();
+        for queue in &mut self.waiting {
+            let taken: VecDeque<_>;
+            (taken, *queue) = queue.drain(..).partition(|entry| is_selected(&entry.0));
+            selected.extend(taken.into_iter().map(|entry| entry.0));
+        }
+        selected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends what fits, and returns the IDs.
+    fn send_requests(window: &mut Window<u64>) -> Vec<u64> {
+        let send_request = || {
+            let (id, byte_count) = window.pop_sendable_request()?;
+            window.record_message(id, byte_count);
+            Some(id)
+        };
+        std::iter::from_fn(send_request).collect()
+    }
+
+    #[test]
+    fn small_request_passes_waiting_batches_and_its_reply_frees_the_window() {
+        let mut window = Window::default();
+        [1, 2, 4, 5, 6].into_iter().for_each(|id| window.push_request(id, MAX_LARGE_WINDOW_BYTES / 2));
+        assert_eq!(send_requests(&mut window), [1, 2]);
+        window.push_request(3, MAX_SMALL_REQUEST_BYTES);
+        assert_eq!(send_requests(&mut window), [3]);
+        window.record_reply(3);
+        assert_eq!(send_requests(&mut window), [4, 5]);
+        assert_eq!(window.take_waiting_requests(|_| true), [6]);
+        [4, 5].into_iter().for_each(|id| window.forget_message(id));
+        assert!(window.is_empty());
+    }
+
+    #[test]
+    fn request_that_exceeds_the_window_is_sent_alone() {
+        let mut window = Window::default();
+        [1, 2].into_iter().for_each(|id| window.push_request(id, MAX_WINDOW_BYTES + 1));
+        assert_eq!(send_requests(&mut window), [1]);
+    }
+}
