@@ -611,6 +611,12 @@ impl Replica {
             PeerMessage::ReportCopy { log, is_copied } => {
                 self.removals.loss_tracker.processes.handle_copy_report(source, log, is_copied)
             }
+            PeerMessage::RegisterLog(log_id) => {
+                self.removals.loss_tracker.confirm_registration(state, outbox, source, log_id)
+            }
+            PeerMessage::ConfirmLogRegistration(log_id) => {
+                self.removals.loss_tracker.registration.handle_confirmation(state, source, log_id)
+            }
             PeerMessage::QueryRemoval(removed) => {
                 self.removals.loss_tracker.confirmed_removals.send_reply(state, outbox, source, removed)
             }

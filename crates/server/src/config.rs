@@ -24,6 +24,9 @@ pub struct Config {
     pub genesis_file: PathBuf,
     /// The members and schema changes since genesis. The default is `join-catalog.bin`, if it exists.
     pub join_catalog_file: Option<PathBuf>,
+    /// The directory of the configuration file.
+    #[serde(skip)]
+    pub base_directory: PathBuf,
     /// If this file exists, the replica consumes it, and may then vote on the start of its region.
     pub permit_file: Option<PathBuf>,
     /// The hashes and rights of the access tokens. Without it, every client has every right.
@@ -110,7 +113,13 @@ impl Config {
         for path in paths {
             *path = base_directory.join(&*path);
         }
+        config.base_directory = base_directory.to_owned();
         Ok(config)
+    }
+
+    /// Returns the file that the next start reads, if it exists by then.
+    pub(crate) fn get_join_catalog_path(&self) -> PathBuf {
+        self.join_catalog_file.clone().unwrap_or_else(|| self.base_directory.join(JOIN_CATALOG_FILE))
     }
 
     /// Fails if a listener beyond loopback lacks TLS or authentication.

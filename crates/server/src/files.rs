@@ -57,11 +57,15 @@ pub(crate) fn create_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> 
 
 /// Creates or atomically replaces the public file `name` in `directory`.
 pub(crate) fn replace_file(directory: &Path, name: &str, content: &[u8]) -> Result<(), ServerError> {
-    let (path, partial_path) = (directory.join(name), directory.join(format!("{name}.partial")));
-    let _ = fs::remove_file(&partial_path);
-    create_file(&partial_path, content, PUBLIC_MODE)?;
-    fs::rename(partial_path, &path).map_err(|error| ServerError::from_file(&path, error))?;
-    sync_directory(directory)
+    replace_file_through(&directory.join(name), &directory.join(format!("{name}.partial")), content)
+}
+
+/// Like `replace_file`. Each program that may replace `path` concurrently needs its own `partial_path` in that directory.
+pub(crate) fn replace_file_through(path: &Path, partial_path: &Path, content: &[u8]) -> Result<(), ServerError> {
+    let _ = fs::remove_file(partial_path);
+    create_file(partial_path, content, PUBLIC_MODE)?;
+    fs::rename(partial_path, path).map_err(|error| ServerError::from_file(path, error))?;
+    sync_directory(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))
 }
 
 pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ServerError> {

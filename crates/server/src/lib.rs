@@ -12,6 +12,7 @@ mod error;
 mod files;
 mod gateway;
 mod http;
+mod join_catalog_writer;
 mod memory;
 mod metrics;
 mod peer;

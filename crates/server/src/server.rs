@@ -18,6 +18,7 @@ use crate::config::SHARD_MEMBERS_FILE;
 use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
+use crate::join_catalog_writer::JoinCatalogWriter;
 use crate::memory::UsableMemory;
 use crate::metrics::Metrics;
 use crate::peer::{PeerSender, Transport, count_peer_descriptors, enlarge_receive_buffer, serve_peers};
@@ -104,7 +105,7 @@ impl Server {
         let genesis_file = GenesisFile::load(&config.genesis_file)?;
         let join_catalog =
             config.join_catalog_file.as_ref().map_or(Ok(Vec::new()), |path| genesis_file.read_join_catalog(path))?;
-        let genesis = genesis_file.genesis;
+        let genesis = genesis_file.genesis.clone();
         let members_path = config.genesis_file.with_file_name(SHARD_MEMBERS_FILE);
         let load_directory = |assignment| ShardDirectory::load(assignment, &members_path, &config.name).map(Arc::new);
         let permit = config.permit_file.as_deref().map_or(Ok(None), Permit::find)?;
@@ -157,7 +158,7 @@ impl Server {
             metrics.clone(),
             security.clone(),
             expected_repair_bytes,
-            permit,
+            (permit, JoinCatalogWriter::start_thread(genesis_file, config.get_join_catalog_path())?),
         )?;
         let (region, failure_group) =
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();

@@ -13,6 +13,7 @@ enum Variant {
     KeyPrecedesVersion,
     VersionPrecedesLogs,
     OutdatedFileIsKept,
+    WritePrecedesRegistration,
 }
 
 /// The number of times that each of the two disks was wiped.
@@ -20,7 +21,7 @@ type Logs = [u8; 2];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Knowledge {
-    /// `None` once they are discarded.
+    /// `None` before the first observation, and once they are discarded.
     logs: Option<Logs>,
     version: u8,
 }
@@ -33,6 +34,8 @@ struct State {
     memory: Knowledge,
     disk: Knowledge,
     snapshot: Option<Knowledge>,
+    /// Whether the witness has stored any logs of the pair.
+    is_registered: bool,
     is_exposed: bool,
     has_unpublished_loss: bool,
     was_rolled_back: bool,
@@ -93,8 +96,7 @@ impl Model for ExposedPairs {
     type Action = Action;
 
     fn build_initial_state(&self) -> State {
-        let knowledge = Knowledge { logs: Some([0; 2]), version: 0 };
-        State { memory: knowledge, disk: knowledge, ..State::default() }
+        State::default()
     }
 
     fn list_transitions(&self, state: &State) -> Vec<(Action, State)> {
@@ -104,7 +106,9 @@ impl Model for ExposedPairs {
             change(&mut next);
             transitions.push((action, next));
         };
-        let write_update = |next: &mut State| next.unseen_update = next.unseen_update.or(Some(next.logs));
+        let may_write = state.is_registered || self.0 == Variant::WritePrecedesRegistration;
+        let write_update =
+            |next: &mut State| next.unseen_update = next.unseen_update.or(may_write.then_some(next.logs));
         add_transition(Action::WriteDuringCut, &|next| {
             write_update(next);
             next.is_exposed = true;
@@ -117,7 +121,10 @@ impl Model for ExposedPairs {
             add_transition(Action::Wipe(index), &|next| next.logs[index] += 1);
         }
         add_transition(Action::ObservePair, &|next| self.observe_pair(next));
-        add_transition(Action::StoreLogs, &|next| next.disk.logs = next.memory.logs);
+        add_transition(Action::StoreLogs, &|next| {
+            next.disk.logs = next.memory.logs;
+            next.is_registered |= next.disk.logs.is_some();
+        });
         if state.has_unpublished_loss && !state.is_exposed && state.published.version < MAX_WIPE_COUNT {
             add_transition(Action::RaiseVersion, &|next| {
                 (next.memory.version, next.has_unpublished_loss) = (next.published.version + 1, false);
@@ -159,6 +166,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         Variant::KeyPrecedesVersion,
         Variant::VersionPrecedesLogs,
         Variant::OutdatedFileIsKept,
+        Variant::WritePrecedesRegistration,
     ];
     let correct = Scenario::expect_safety("exhaustive", ExposedPairs(Variant::Correct), Search::Exhaustive);
     let mutants = mutants.map(|variant| Scenario::expect_violation(variant, ExposedPairs(variant)));

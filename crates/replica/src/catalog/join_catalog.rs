@@ -32,6 +32,16 @@ pub fn merge_join_catalogs(left: &[u8], right: &[u8]) -> Result<Vec<u8>, StartEr
     Ok(encode_value(&(std::cmp::max_by_key(left.changes, right.changes, Vec::len), removed)).into())
 }
 
+/// Whether `recorded` has every addition, address and removal of a member that `current` has. Both are of one cluster.
+pub fn has_member_changes_of(recorded: &[u8], current: &[u8]) -> Result<bool, StartError> {
+    let (recorded, current) = (JoinCatalog::decode(recorded)?, JoinCatalog::decode(current)?);
+    let changes_members = |change: &EncodedChange| {
+        matches!(change.decode(), CatalogChange::AddReplicas(_) | CatalogChange::SetAddresses(_))
+    };
+    Ok(current.removed.iter().all(|replica| recorded.removed.contains(replica))
+        && !current.changes.iter().skip(recorded.changes.len()).any(changes_members))
+}
+
 impl BackupHeader {
     /// Returns `StartOptions::join_catalog` for the members of `genesis`, which is a result of `derive_genesis`. It tells
     /// a replica with an empty data directory that it lacks the restored data.

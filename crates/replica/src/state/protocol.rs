@@ -67,6 +67,10 @@ impl ReplicatedState {
         self.replicator.set_suspended(is_suspended);
     }
 
+    pub fn set_log_registered(&mut self, is_registered: bool) {
+        self.replicator.set_log_registered(is_registered);
+    }
+
     pub fn replay_record(&mut self, record: Record) -> bool {
         self.replicator.replay_record(record)
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, Timestamp, WriterId};
 use latchdb_replication::{Lane, Message, Micros};
 use latchdb_state_transfer::DeltaMessage;
-use latchdb_stream::{Batch, Descriptor, Holder};
+use latchdb_stream::{Batch, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
@@ -211,6 +211,9 @@ pub(crate) enum PeerMessage {
         timeouts: Timeouts,
         ranks: Option<latchdb_store::FinisherRanks>,
     },
+    /// Asks the receiver to confirm that it has stored the ID of the sender's log. Since wire version 7.
+    RegisterLog(LogId),
+    ConfirmLogRegistration(LogId),
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

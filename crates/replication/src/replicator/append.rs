@@ -22,6 +22,8 @@ pub enum Refusal {
     Draining,
     #[strum(to_string = "this replica is catching up")]
     CatchingUp,
+    #[strum(to_string = "this replica started empty, and has not yet reached enough members of its region")]
+    Unregistered,
     #[strum(
         to_string = "this region has not started. If it is new, run `latchdb bootstrap --cluster-directory DIRECTORY` with the \
          output directory of `init` or `restore`. If it has lost every data directory, use `latchdb restore`"
@@ -107,7 +109,7 @@ impl Replicator {
         } else if self.find_open_genesis().is_some_and(|genesis| !self.held.is_acceptor(&genesis, false)) {
             Some(Refusal::RegionNotStarted)
         } else {
-            None
+            self.is_awaiting_registration().then_some(Refusal::Unregistered)
         }
     }
 

@@ -27,6 +27,7 @@ impl Replicator {
     pub(super) fn handle_request(&mut self, source: ReplicaId, request: Request) {
         let descriptor = request.get_descriptor();
         match &request {
+            Request::Append { .. } if self.must_drop_request(&request) => {}
             Request::Append { .. } => {
                 self.execute_request(source, request);
                 self.inbox.schedule_stream(descriptor.stream);

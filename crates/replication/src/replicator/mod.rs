@@ -15,6 +15,7 @@ mod merging;
 mod messages;
 mod probing;
 mod provenance;
+mod registration;
 #[cfg(test)]
 mod replay_tests;
 mod roles;
@@ -131,6 +132,8 @@ pub struct Replicator {
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
     is_draining: bool,
+    /// See `set_log_registered`.
+    is_log_registered: bool,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
     has_reached_majority: bool,
@@ -224,6 +227,7 @@ impl Replicator {
             merging: MergeState::default(),
             is_log_overfull: false,
             is_draining: false,
+            is_log_registered: true,
             majority_bytes: None,
             has_reached_majority: false,
             backlogged_since: None,

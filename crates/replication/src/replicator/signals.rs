@@ -58,7 +58,7 @@ impl Refusal {
         match self {
             Refusal::LogFailed => ReasonCode::LogFailed,
             Refusal::Leaving | Refusal::Draining => ReasonCode::ShuttingDown,
-            Refusal::CatchingUp => ReasonCode::CatchingUp,
+            Refusal::CatchingUp | Refusal::Unregistered => ReasonCode::CatchingUp,
             Refusal::RegionNotStarted => ReasonCode::RegionNotStarted,
             Refusal::NoMirror | Refusal::NoSpanningMirror => ReasonCode::NoMirror,
             Refusal::NoOrigin => ReasonCode::NoOrigin,

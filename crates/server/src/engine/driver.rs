@@ -16,6 +16,7 @@ use super::handle::Route;
 use super::report_queue::{ReportQueue, is_report};
 use super::{Completion, EngineHandle, Event, disk};
 use crate::gateway::reserve_results;
+use crate::join_catalog_writer::JoinCatalogWriter;
 use crate::metrics::Metrics;
 use crate::peer::PeerSender;
 use crate::security::Security;
@@ -54,6 +55,7 @@ pub(super) struct Driver {
     next_deadline_refresh_at: Micros,
     /// Its file is deleted once the region has started.
     permit: Option<Permit>,
+    join_catalog_writer: JoinCatalogWriter,
     /// When the engine thread will run its next turn at the latest.
     wake_time: Micros,
 }
@@ -68,7 +70,7 @@ pub(crate) fn start_engine(
     metrics: Arc<Metrics>,
     security: Arc<Security>,
     expected_repair_bytes: Arc<AtomicU64>,
-    permit: Option<Permit>,
+    (permit, join_catalog_writer): (Option<Permit>, JoinCatalogWriter),
 ) -> Result<(), ServerError> {
     let mut driver = Driver {
         log: disk::start_log_thread(log_worker, handle.clone(), metrics.clone())?,
@@ -90,6 +92,7 @@ pub(crate) fn start_engine(
         is_stale: false,
         next_deadline_refresh_at: 0,
         permit,
+        join_catalog_writer,
         wake_time: 0,
     };
     let start = Instant::now();
@@ -241,6 +244,7 @@ impl Driver {
                 Output::AdminResponse { id, mut response } => {
                     if let Ok(AdminResponse::Status(status)) = &mut response {
                         status.alarms.extend(self.security.list_alarms());
+                        status.alarms.extend(self.join_catalog_writer.list_alarms());
                     }
                     self.completions.push((id, Completion::Admin(response)));
                 }
@@ -248,7 +252,10 @@ impl Driver {
                 Output::Send { destinations, lane, message } => self.peers.queue_message(&destinations, lane, message),
                 Output::Log(command) => log_commands.push(command),
                 Output::Checkpoint(command) => self.checkpoint.send(command).expect("the checkpoint thread is running"),
-                Output::Members(members) => self.peers.set_members(members, self.replica.get_members()),
+                Output::Members(members) => {
+                    self.peers.set_members(members, self.replica.get_members());
+                    self.join_catalog_writer.submit_catalog(self.replica.encode_join_catalog());
+                }
                 Output::ShutdownReady => is_shutdown_ready = true,
             }
         }

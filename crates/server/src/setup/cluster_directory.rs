@@ -260,6 +260,7 @@ impl ClusterDirectory {
             data_directory: DATA_DIRECTORY.into(),
             genesis_file: GENESIS_FILE.into(),
             join_catalog_file: has_join_catalog.then(|| JOIN_CATALOG_FILE.into()),
+            base_directory: PathBuf::new(),
             permit_file: options
                 .is_region_initial_member
                 .then(|| Path::new("../..").join(get_permit_path(&replica.name))),

@@ -1,7 +1,7 @@
 //! Removals of replicas that are unreachable, but still run.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ErrorCode, ResponseBody};
+use latchdb_command::{ErrorCode, Operation, ResponseBody};
 use latchdb_disk::FileSystem;
 use latchdb_replica::Settings;
 
@@ -9,6 +9,7 @@ use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::list_links;
+use crate::scenario::define_member;
 use crate::simulation::removal::are_losses_of_unchecked_witnesses;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -39,6 +40,24 @@ fn removal_waits_for_every_replica_that_may_share_an_unknown_stream() {
         script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
         script.destroy_node(4);
         script.wait_for_keys();
+    });
+}
+
+#[test]
+fn new_member_commits_nothing_until_its_region_has_stored_its_log_id() {
+    run_scripts(&[4, 3], &Settings::default(), |script| {
+        script.add_replicas(0, vec![define_member(7, "r0", 1)]);
+        script.cut(&[3], &[0, 1, 2, 4, 5, 6]);
+        script.cut(&[7], &[0, 1, 2]);
+        start_nodes(script, &[7]);
+        script.run_for(8 * SECOND);
+        assert!(script.get_status(7).is_serving);
+        for node in [3, 7] {
+            assert_eq!(script.run_update(node, "best:ada", Operation::Max(1)), Some(ErrorCode::Refused), "n{node}");
+        }
+
+        script.heal(&[7], &[2]);
+        script.wait_until(|script| script.run_update(3, "best:ada", Operation::Max(1)).is_none());
     });
 }
 

@@ -10,10 +10,11 @@
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
 mod file_version;
+mod log_registration;
 mod outages;
 mod peer_processes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::{ReplicaId, StreamId};
@@ -27,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 #[cfg(test)]
 pub(crate) use self::file_version::PeerLogsVersion;
 use self::file_version::VersionTracker;
+use self::log_registration::{LogRegistration, can_register_at_group, is_alone_in_group};
 pub(crate) use self::outages::Outages;
 use self::peer_processes::PeerProcesses;
 pub(crate) use self::peer_processes::build_copy_report;
@@ -35,6 +37,7 @@ use crate::outbox::Outbox;
 use crate::persistence::stored_value::StoredValue;
 use crate::state::{PairStatus, ReplicatedState};
 use crate::timing::REQUEST_TIMEOUT;
+use crate::wire::PeerMessage;
 use crate::wire::encoding::encode_value;
 
 pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
@@ -86,6 +89,9 @@ pub(crate) struct DiskLossTracker {
     lost_pairs: Vec<[PeerLog; 2]>,
     /// The copies that `PEER_LOGS_FILE` had when it was last up to date.
     synced_copies: Vec<CopiedLog>,
+    /// The peers that have a log ID in that file.
+    synced_peers: BTreeSet<ReplicaId>,
+    pub registration: LogRegistration,
     next_close_request_at: Micros,
     pub confirmed_removals: ConfirmedRemovals,
     pub processes: PeerProcesses,
@@ -115,6 +121,7 @@ impl DiskLossTracker {
     /// Reads `PEER_LOGS_FILE` with blocking I/O.
     pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<DiskLossTracker> {
         let file_version = VersionTracker::load(directory.clone())?;
+        let registration = LogRegistration::load(directory.clone(), state)?;
         let (file, mut contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
         let copies = contents.copies.filter(|&(log_id, _)| log_id == get_own_log_id(state));
         let history = state.get_log_history_mut();
@@ -139,6 +146,8 @@ impl DiskLossTracker {
             observed_incarnations: Vec::new(),
             changed_peers: Vec::new(),
             synced_copies: Vec::new(),
+            synced_peers: BTreeSet::new(),
+            registration,
             next_close_request_at: 0,
             processes: PeerProcesses::new(contents.incarnations),
             rolled_back_peers: Vec::new(),
@@ -151,7 +160,7 @@ impl DiskLossTracker {
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
-        self.file.take_job().or_else(|| self.file_version.take_job())
+        self.file.take_job().or_else(|| self.file_version.take_job()).or_else(|| self.registration.take_job())
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
@@ -175,6 +184,7 @@ impl DiskLossTracker {
         };
         self.processes.retain_answers(is_needed, self.lost_pairs.first());
         self.store_files(state);
+        self.registration.run_timers(state, outbox);
         let find_process = |log| self.processes.find_last_process(log);
         state.set_pair_status(PairStatus {
             loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(logs).stream),
@@ -187,6 +197,7 @@ impl DiskLossTracker {
     /// Leaves this replica with what it would know after the loss of its disk.
     fn discard_known_logs(&mut self) {
         self.log_ids.clear();
+        self.synced_peers.clear();
         self.observed_incarnations.clear();
         self.outages = Outages::default();
         self.exposed_pairs.clear();
@@ -214,11 +225,21 @@ impl DiskLossTracker {
         };
         if self.file.is_synced(&contents) {
             self.synced_copies.clone_from(&history.copies);
+            if !self.synced_peers.iter().eq(contents.log_ids.iter().map(|(peer, _)| peer)) {
+                self.synced_peers = contents.log_ids.iter().map(|&(peer, _)| peer).collect();
+            }
             let has_pair = !(self.exposed_pairs.is_empty() && self.lost_pairs.is_empty())
                 || self.outages.list_pairs().next().is_some();
             self.file_version.store_version(state, !has_pair && state.get_replicator().is_serving());
         }
         self.file.store_value(state.get_time(), contents);
+    }
+
+    /// Answers a `PeerMessage::RegisterLog` once any later log of `peer` would count as a loss, also after a restart.
+    pub fn confirm_registration(&self, state: &ReplicatedState, outbox: &mut Outbox, peer: ReplicaId, log_id: LogId) {
+        if self.synced_peers.contains(&peer) && is_current_log(&self.log_ids, &(peer, log_id)) {
+            outbox.send_message(state, peer, PeerMessage::ConfirmLogRegistration(log_id));
+        }
     }
 
     /// Notes that the removed `peer` accepts updates. It can commit them only with a removed replica of another group.
@@ -391,13 +412,21 @@ impl DiskLossTracker {
                     self.confirmed_removals.confirmation_deadline = state.get_time() + REQUEST_TIMEOUT;
                 }
             }
+            let mut new_peers = Vec::new();
             for peer in peers.clone() {
                 let last_log_id = self.log_ids.entry(peer).or_default();
-                if let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation)
-                    && last_log_id.replace(log_id).is_some_and(|last| last != log_id)
-                {
-                    record_loss(peer, state.get_time());
+                let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation) else { continue };
+                match last_log_id.replace(log_id) {
+                    None => new_peers.push(peer),
+                    Some(last) if last != log_id => record_loss(peer, state.get_time()),
+                    Some(_) => {}
                 }
+            }
+            // Such a peer may have registered and lost an earlier log without this replica.
+            for lost in new_peers.into_iter().filter(|&peer| is_alone_in_group(membership, peer)) {
+                let survivors =
+                    peers.clone().filter(|&peer| peer != lost && can_register_at_group(membership, lost, peer));
+                self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, state.get_time())));
             }
         }
         let is_region_verified = !self.losses.is_empty() && replicator.find_unverified_member().is_none();
