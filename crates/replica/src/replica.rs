@@ -42,6 +42,7 @@ use crate::recovery::digest_check::DigestChecker;
 use crate::recovery::disk_losses::{DiskLossTracker, build_copy_report};
 use crate::recovery::divergence::DivergenceMonitor;
 use crate::recovery::loss_alarm::{LossReporter, check_lost_logs, check_restore_suspension, check_rollback};
+use crate::recovery::partial_digest_check::PartialDigestChecker;
 use crate::recovery::quarantine_cleaner::QuarantineCleaner;
 use crate::recovery::sample_check::SampleChecker;
 use crate::recovery::state_transfer_host::RepairHost;
@@ -87,6 +88,7 @@ pub struct Replica {
     deltas: DeltaExchange,
     digest_checker: DigestChecker,
     sample_checker: SampleChecker,
+    partial_digest_checker: PartialDigestChecker,
     arrivals: ArrivalTimes,
     postponed: PostponedMessages,
     next_timer_at: Micros,
@@ -134,6 +136,7 @@ impl Replica {
             reserved_tag: ReservedTagWriter::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
             sample_checker: SampleChecker::new(ChaCha8Rng::seed_from_u64(state.get_issuer())),
+            partial_digest_checker: PartialDigestChecker::new(ChaCha8Rng::seed_from_u64(!state.get_issuer())),
             digest_checker: DigestChecker::new(
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
@@ -525,7 +528,9 @@ impl Replica {
 
     /// Returns how often a digest of the state or of a final key has differed from that of a peer.
     pub fn get_digest_mismatch_count(&self) -> u64 {
-        self.digest_checker.get_mismatch_count() + self.sample_checker.get_mismatch_count()
+        self.digest_checker.get_mismatch_count()
+            + self.sample_checker.get_mismatch_count()
+            + self.partial_digest_checker.get_mismatch_count()
     }
 
     fn dispatch_message(&mut self, source: ReplicaId, header: &MessageHeader<'_>, message: PeerMessage) {
@@ -534,6 +539,8 @@ impl Replica {
             message,
             PeerMessage::Replication(_)
                 | PeerMessage::ReportDigest { .. }
+                | PeerMessage::QueryPartialDigest(_)
+                | PeerMessage::ReportPartialDigest(_)
                 | PeerMessage::VerifySamples(_)
                 | PeerMessage::ReportSampleVerdicts { .. }
         ) {
@@ -644,6 +651,8 @@ impl Replica {
                     self.operations.handle_stream_report(state, reporter, id, &report, &pairs)
                 }
             }
+            PeerMessage::QueryPartialDigest(query) => self.partial_digest_checker.handle_query(source, query),
+            PeerMessage::ReportPartialDigest(report) => self.partial_digest_checker.handle_report(source, report),
             PeerMessage::VerifySamples(query) => self.sample_checker.handle_query(state.get_time(), source, query),
             PeerMessage::ReportSampleVerdicts { round_id, verdicts } => {
                 self.sample_checker.handle_report(source, round_id, verdicts)
@@ -729,6 +738,7 @@ impl Replica {
         state.run_timers();
         self.checkpointer.run_turn(state, outbox);
         self.backups.run_turn(state, outbox);
+        self.partial_digest_checker.run_turn(state);
         if let Some((digest, requests)) = self.digest_checker.run_turn(state) {
             requests.into_iter().for_each(|id| self.send_status(id, digest));
         }
@@ -758,6 +768,8 @@ impl Replica {
         self.deltas.run_timers(&mut RepairHost { state, outbox });
         self.digest_checker.run_timers(state, outbox, self.deltas.is_idle());
         self.sample_checker.run_timers(state, outbox, alarms, &mut self.digest_checker.divergence);
+        let divergence = &mut self.digest_checker.divergence;
+        self.partial_digest_checker.run_timers(state, outbox, alarms, divergence, self.deltas.is_idle());
         self.digest_checker.divergence.run_timers(state, alarms);
         // A replica that has caught up may be the second copy of batches that its disk had lost.
         if state.get_replicator().is_serving() && !std::mem::replace(&mut self.was_serving, true) {
@@ -822,6 +834,7 @@ impl Replica {
             self.deltas.get_deadline(),
             (self.state.has_joinable_sections()
                 || self.has_store_maintenance
+                || self.partial_digest_checker.has_work(&self.state)
                 || self.digest_checker.has_work(&self.state))
             .then_some(0),
         ];

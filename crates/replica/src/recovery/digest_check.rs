@@ -17,7 +17,7 @@ use crate::wire::PeerMessage;
 use crate::wire::encoding::encode_value;
 
 /// How long the frontier must be unchanged before a replica scans its state unasked.
-const IDLE_PERIOD: Micros = 2 * SECOND;
+pub(super) const IDLE_PERIOD: Micros = 2 * SECOND;
 const REPORT_INTERVAL: Micros = SECOND;
 
 struct DigestScan {

@@ -33,7 +33,7 @@ pub(crate) struct SampleQuery {
     samples: Vec<KeySample>,
 }
 
-fn count_losses(state: &ReplicatedState) -> u64 {
+pub(super) fn count_losses(state: &ReplicatedState) -> u64 {
     state.get_table().list_lossy_closes().count() as u64
 }
 

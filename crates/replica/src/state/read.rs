@@ -154,6 +154,10 @@ impl ReplicatedState {
         self.store.begin_digest()
     }
 
+    pub fn begin_partial_digest(&mut self, excluded_indexes: &[u32]) -> ScanId {
+        self.store.begin_partial_digest(excluded_indexes)
+    }
+
     pub fn poll_digest(&mut self, scan: ScanId) -> Option<u128> {
         self.store.poll_digest(scan)
     }

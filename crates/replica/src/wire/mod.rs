@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
+use crate::recovery::partial_digest_check::{PartialDigestQuery, PartialDigestReport};
 use crate::recovery::sample_check::SampleQuery;
 use crate::updates::deadlines::Timeouts;
 use crate::updates::open_requests::RequestKind;
@@ -214,6 +215,9 @@ pub(crate) enum PeerMessage {
     /// Asks the receiver to confirm that it has stored the ID of the sender's log. Since wire version 7.
     RegisterLog(LogId),
     ConfirmLogRegistration(LogId),
+    /// Since wire version 7.
+    QueryPartialDigest(PartialDigestQuery),
+    ReportPartialDigest(PartialDigestReport),
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

@@ -19,7 +19,9 @@ impl Replicator {
             let genesis = self.view.membership.get_genesis_descriptor(self.view.region);
             genesis.list_replicas().contains(&self.view.replica) && self.held.is_acceptor(&genesis, false)
         };
-        !self.is_log_registered && self.origin.wire_version >= Replicator::REGISTRATION_WIRE_VERSION && !is_genesis_voter()
+        !self.is_log_registered
+            && self.origin.wire_version >= Replicator::REGISTRATION_WIRE_VERSION
+            && !is_genesis_voter()
     }
 
     /// An origin may have chosen its mirrors before it knew that one cannot mirror. It repeats an unanswered batch.

@@ -108,7 +108,7 @@ impl Keyspace {
             {
                 if word != entry.get_word() {
                     entry.set_word(word, observers.epoch);
-                    observers.version += 1;
+                    self.count_change(observers);
                     if is_observed {
                         self.notify_observers(&target.key, id, observers);
                     }
@@ -338,6 +338,7 @@ impl Keyspace {
             }
             None => (None, self.allocate_cell()),
         };
+        self.get_verified_cell(cell_index);
         let cell = &mut self.cells[cell_index];
         let (old_heap_bytes, old_close_timestamp) = (cell.value.get_heap_size(), cell.get_close_timestamp());
         let standings = self.definition.get_standings_limits().map(|limits| (limits, cell.value.count_members()));
@@ -346,7 +347,7 @@ impl Keyspace {
             if found_id.is_none() {
                 self.cold.cell_indexes.free_index(cell_index as usize);
             }
-            return;
+            return self.update_checksum(cell_index);
         }
         if let Some((limits, old_member_count)) = standings {
             cell.value.update_standings(limits, old_member_count);
@@ -354,6 +355,7 @@ impl Keyspace {
         cell.close_if_full(&self.definition.lattice_type);
         let close_timestamp = cell.get_close_timestamp();
         self.heap_bytes = self.heap_bytes + cell.value.get_heap_size() - old_heap_bytes;
+        self.update_checksum(cell_index);
         let id = match found_id {
             Some(id) => {
                 self.table.stamp_entry(id, observers.epoch);
@@ -365,13 +367,19 @@ impl Keyspace {
             self.update_closed_keys(id, old_close_timestamp, close_timestamp);
         }
         self.track_cold_change(target.key, cell_index, raise_cell);
-        observers.version += 1;
+        self.count_change(observers);
         self.notify_with_cell(&target.key, &self.cells[cell_index], self.cold.get_residency(cell_index), observers);
     }
 
     #[inline(always)]
-    fn report_change(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
+    fn count_change(&mut self, observers: &mut Observers) {
+        self.change_count += 1;
         observers.version += 1;
+    }
+
+    #[inline(always)]
+    fn report_change(&mut self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
+        self.count_change(observers);
         if self.is_observed(observers) {
             self.notify_observers(key, id, observers);
         }

@@ -1,6 +1,7 @@
 //! The keys of one keyspace, and how their values are stored.
 
 pub(crate) mod cell;
+mod checksums;
 mod cold_numbers;
 mod directory;
 mod join;
@@ -26,7 +27,7 @@ use crate::finality::outcome::can_fire_for_round;
 use crate::keyspace::cell::Cell;
 pub use crate::table::Target;
 use crate::table::table_id::TableId;
-use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab};
+use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab, SparseArray};
 
 static ABSENT_CELL: Cell = Cell::new(Value::Bottom);
 
@@ -82,6 +83,10 @@ pub struct Keyspace {
     pub layout: Layout,
     pub table: KeyTable,
     pub cells: Slab<Cell>,
+    /// By cell index. See `get_verified_cell`.
+    pub checksums: SparseArray<u32>,
+    /// The part of `Observers::version` that the changes to the values of these keys have added.
+    pub change_count: u64,
     /// The heap size of the values in `cells`.
     pub heap_bytes: usize,
     /// The closed keys whose finality has not been processed, by close timestamp.
@@ -130,6 +135,8 @@ impl Keyspace {
             layout,
             table: KeyTable::default(),
             cells: Slab::default(),
+            checksums: SparseArray::default(),
+            change_count: 0,
             heap_bytes: 0,
             closed_keys: BTreeSet::new(),
             cold: ColdKeys::default(),
@@ -179,7 +186,7 @@ impl Keyspace {
     #[inline(always)]
     pub fn read_entry(&self, entry: Entry<'_>) -> Cow<'_, Cell> {
         Cow::Owned(Cell::new(match self.layout {
-            Layout::Cell => return Cow::Borrowed(&self.cells[get_cell_index(entry)]),
+            Layout::Cell => return Cow::Borrowed(self.get_verified_cell(get_cell_index(entry))),
             Layout::Counter => Max::new(inline_counter::get_total(entry.value) as i64).into(),
             Layout::Max => Max::new(get_inline_number(entry.value)).into(),
             Layout::Min => Min::new(get_inline_number(entry.value)).into(),
@@ -216,6 +223,10 @@ impl Keyspace {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.table.get_memory_bytes() + self.cells.get_memory_bytes() + self.heap_bytes + self.cold.get_memory_bytes()
+        self.table.get_memory_bytes()
+            + self.cells.get_memory_bytes()
+            + self.checksums.get_memory_bytes()
+            + self.heap_bytes
+            + self.cold.get_memory_bytes()
     }
 }

@@ -94,7 +94,9 @@ impl Keyspace {
         self.cold.set_residency(cell_index, residency);
         self.cold.selected.remove(&cell_index);
         self.heap_bytes += cell.value.get_heap_size();
+        self.get_verified_cell(cell_index);
         let old_cell = std::mem::replace(&mut self.cells[cell_index], cell);
+        self.update_checksum(cell_index);
         self.heap_bytes -= old_cell.value.get_heap_size();
         self.update_closed_keys(id, old_cell.get_close_timestamp(), close_timestamp);
         old_cell
@@ -189,7 +191,9 @@ impl Keyspace {
         let cell_index = get_cell_index(self.table.get_entry(id));
         self.cold.set_residency(cell_index, Residency::Stub(summary));
         self.heap_bytes += remainder.get_heap_size();
+        self.get_verified_cell(cell_index);
         let value = std::mem::replace(&mut self.cells[cell_index].value, remainder);
+        self.update_checksum(cell_index);
         self.heap_bytes -= value.get_heap_size();
         value
     }
@@ -205,6 +209,8 @@ impl Keyspace {
             let index = self.cold.cell_indexes.lower_index(old_index as usize) as u32;
             *index_bytes = index.to_le_bytes();
             self.cells[index] = std::mem::take(&mut self.cells[old_index]);
+            let checksum = self.checksums.replace_element(old_index, 0);
+            self.checksums.replace_element(index, checksum);
             if let residency @ (Residency::Stored | Residency::Stub(_) | Residency::Unknown) =
                 self.cold.get_residency(old_index)
             {
@@ -222,6 +228,7 @@ impl Keyspace {
             *budget -= 1;
         }
         self.cold.residencies.truncate_elements(self.cells.get_length());
+        self.checksums.truncate_elements(self.cells.get_length());
         is_finished && *budget > 0
     }
 }

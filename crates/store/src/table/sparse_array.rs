@@ -42,6 +42,19 @@ impl<T: Copy + Default> SparseArray<T> {
         chunk[offset] = element;
     }
 
+    /// Returns the old element. Unlike `set_element`, it allocates nothing for an unchanged one.
+    #[inline(always)]
+    pub fn replace_element(&mut self, index: u32, element: T) -> T
+    where
+        T: PartialEq,
+    {
+        let old_element = self.get_element(index);
+        if old_element != element {
+            self.set_element(index, element);
+        }
+        old_element
+    }
+
     /// Resets the elements from `length` on, and frees the chunks that have no other.
     pub fn truncate_elements(&mut self, length: usize) {
         self.chunks.truncate(length.div_ceil(Self::CHUNK_LENGTH));

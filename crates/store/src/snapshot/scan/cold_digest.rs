@@ -82,12 +82,13 @@ pub struct ColdDigest {
 }
 
 impl ColdDigest {
-    pub fn new(schema: &Schema, keyspaces: &Keyspaces) -> ColdDigest {
+    pub fn new(schema: &Schema, keyspaces: &Keyspaces, excluded_indexes: &[u32]) -> ColdDigest {
         let key_count: u64 = keyspaces.iter_resident().map(|keyspace| keyspace.table.get_key_count()).sum();
         let keys_per_job = MIN_KEYS_PER_JOB.max(key_count as usize / JOB_DIVISOR);
         let mut digest =
             ColdDigest { keyspaces: BTreeMap::new(), new_keys: Vec::new(), tasks: Vec::new(), keys_per_job, sum: 0 };
-        for keyspace in keyspaces.iter_with_cold_files() {
+        for keyspace in keyspaces.iter_with_cold_files().filter(|keyspace| !excluded_indexes.contains(&keyspace.index))
+        {
             let series = Arc::new((Series::new(keyspace), KeyHasher::new(schema, keyspace)));
             digest
                 .keyspaces

@@ -66,6 +66,7 @@ impl KeyHasher {
 pub struct DigestSink {
     pub cold: ColdDigest,
     sum: u128,
+    excluded_indexes: Vec<u32>,
     /// The hash of the name of each keyspace, catalog included, and of each group.
     keyspace_seeds: Vec<u64>,
     group_seeds: Vec<u64>,
@@ -76,12 +77,13 @@ pub struct DigestSink {
 }
 
 impl DigestSink {
-    pub fn new(schema: &Schema, keyspaces: &Keyspaces, proposal_hash: u128) -> DigestSink {
+    pub fn new(schema: &Schema, keyspaces: &Keyspaces, proposal_hash: u128, excluded_indexes: &[u32]) -> DigestSink {
         let keyspace_seeds = schema.get_keyspaces().iter().map(|keyspace| xxh3_64(keyspace.name.as_bytes()));
         let group_seeds = schema.get_groups().iter().map(|group| compute_group_seed(schema, group));
         DigestSink {
-            cold: ColdDigest::new(schema, keyspaces),
+            cold: ColdDigest::new(schema, keyspaces, excluded_indexes),
             sum: proposal_hash,
+            excluded_indexes: excluded_indexes.to_vec(),
             keyspace_seeds: [0].into_iter().chain(keyspace_seeds).collect(),
             group_seeds: group_seeds.collect(),
             large_values: Vec::new(),
@@ -107,7 +109,11 @@ impl DigestSink {
 
 impl Sink for DigestSink {
     fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
-        keyspace.index != CATALOG_INDEX
+        keyspace.index != CATALOG_INDEX && !self.excluded_indexes.contains(&keyspace.index)
+    }
+
+    fn includes_acknowledgements(&self, keyspace: &Keyspace) -> bool {
+        !self.excluded_indexes.contains(&keyspace.index)
     }
 
     #[inline(always)]

@@ -98,7 +98,8 @@ impl Walk {
 }
 
 #[inline(always)]
-fn put_cell_entry(sink: &mut impl Sink, keyspace: &Keyspace, entry: Entry<'_>, cell: &Cell) -> usize {
+fn put_cell_entry(sink: &mut impl Sink, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
+    let cell = keyspace.get_verified_cell(get_cell_index(entry));
     match keyspace.get_residency(entry) {
         Residency::Unstored => sink.put_cell(keyspace, entry.name, cell),
         residency => sink.put_cold_cell(keyspace, entry.name, cell, residency),
@@ -127,13 +128,13 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
             plan.advance_level(|range| queue.push_range(range));
         }
         queue.issue_prefetches();
-        for &(id, entry, cell) in &group {
+        for &(id, entry, _) in &group {
             if *budget == 0 {
                 walk.cursor = id;
                 return false;
             }
             sink.set_epoch(entry.epoch);
-            *budget = budget.saturating_sub(put_cell_entry(sink, keyspace, entry, cell));
+            *budget = budget.saturating_sub(put_cell_entry(sink, keyspace, entry));
         }
         *budget = budget.saturating_sub(GROUP_LENGTH - group_budget);
         if is_last_group {
@@ -212,7 +213,7 @@ impl<S: Sink> Scan<S> {
         {
             self.sink.set_epoch(entry.epoch);
             match keyspace.layout {
-                Layout::Cell => put_cell_entry(&mut self.sink, keyspace, entry, &keyspace.cells[get_cell_index(entry)]),
+                Layout::Cell => put_cell_entry(&mut self.sink, keyspace, entry),
                 _ => self.sink.put_inline_entry(keyspace, entry),
             };
         }
@@ -380,8 +381,22 @@ impl Store {
     /// Starts a point-in-time digest of the keys, values and feed acknowledgements of all user keyspaces. Stores that
     /// have applied the same batches and schema changes have equal digests, whatever the order and the route.
     pub fn begin_digest(&mut self) -> ScanId {
-        let scan = self.create_scan(0, DigestSink::new(&self.schema, &self.keyspaces, self.hash_proposals()));
+        self.begin_digest_scan(self.hash_proposals(), &[])
+    }
+
+    /// Like `begin_digest`, without the proposals, and without the keys and acknowledgements of `excluded_indexes`.
+    pub fn begin_partial_digest(&mut self, excluded_indexes: &[u32]) -> ScanId {
+        self.begin_digest_scan(0, excluded_indexes)
+    }
+
+    fn begin_digest_scan(&mut self, proposal_hash: u128, excluded_indexes: &[u32]) -> ScanId {
+        let scan = self.create_scan(0, DigestSink::new(&self.schema, &self.keyspaces, proposal_hash, excluded_indexes));
         self.observers.scans.digests.push_mut(scan).id
+    }
+
+    /// Returns the index of each keyspace in memory, and what the changes to its values have added to `get_version`.
+    pub fn list_change_counts(&self) -> Vec<(u32, u64)> {
+        self.keyspaces.iter_resident().map(|keyspace| (keyspace.index, keyspace.change_count)).collect()
     }
 
     /// Does at most about 300 microseconds of work. `Some` releases the scan.
