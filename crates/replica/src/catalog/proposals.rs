@@ -27,6 +27,15 @@ pub(crate) fn resolve_proposals(proposals: &[Vec<u8>]) -> CatalogChange {
     }
 }
 
+/// Whether the change after `version` may retire a keyspace. If not, the barrier of any retirement is for a later version, and
+/// so covers every update that is validated now.
+pub(crate) fn may_retire_next(store: &Store, version: u32) -> bool {
+    let is_retirement = |change: &SchemaChange| matches!(change, SchemaChange::RetireKeyspace { .. });
+    list_proposals(store, version + 1).iter().all(|value| {
+        matches!(postcard::from_bytes(value), Ok(CatalogChange::Schema(changes)) if changes.iter().any(is_retirement))
+    })
+}
+
 /// Yields the keyspace of each race that `changes` add.
 fn iter_race_keyspaces(changes: &[SchemaChange]) -> impl Iterator<Item = &String> {
     changes.windows(2).filter_map(|pair| match pair {

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
+use latchdb_stream::Descriptor;
 use rand_chacha::ChaCha8Rng;
 
 use crate::interface::RequestId;
@@ -295,7 +296,35 @@ impl PendingRemoval {
             self.check_copies(state)?;
         }
         self.check_durability(state)?;
-        if self.phase == Phase::Destroyed { self.check_survivors(state) } else { Ok(()) }
+        if self.phase == Phase::Destroyed {
+            self.check_survivors(state)?;
+            self.check_closes(state)?;
+        }
+        Ok(())
+    }
+
+    /// Closed keys accept a replay only after the lossy `Close`, on which every member votes.
+    fn check_closes(&self, state: &ReplicatedState) -> Result<(), String> {
+        let membership = state.get_membership();
+        let has_destroyed_pair = |descriptor: &Descriptor| {
+            let removed = descriptor.list_known_holders().filter(|holder| !membership.is_member(holder.replica));
+            let removed = Vec::from_iter(removed.map(|holder| holder.replica));
+            removed.len() >= 2 && removed.iter().any(|replica| self.replicas.contains(replica))
+        };
+        let mut streams = membership.list_regions().flat_map(|region| state.get_table().list_open_streams(region));
+        if !streams.any(|open| has_destroyed_pair(&open.descriptor)) {
+            return Ok(());
+        }
+        let missing =
+            Vec::from_iter(self.collector.list_missing_peers(state).into_iter().map(|id| state.get_member_name(id)));
+        Err(if missing.is_empty() {
+            "the streams of the destroyed replicas are not closed yet".to_owned()
+        } else {
+            format!(
+                "lost updates can be replayed only once every member has answered: start {}, or declare them destroyed too",
+                missing.join(", ")
+            )
+        })
     }
 
     /// A voter change needs seals, and a removal must succeed without them.

@@ -18,10 +18,13 @@ use latchdb_store::{CATALOG_KEYSPACE, LossWatermarks};
 use latchdb_stream::{BlockingStream, Close, Descriptor, Holder, Loss, Scope};
 
 use super::ReplicatedState;
+use crate::catalog::proposals::may_retire_next;
 use crate::recovery::disk_losses::Outages;
 
 /// Keys are reopened once the catalog has activated this version. Before that, an acceptance took effect without being final.
 const LOSS_WIRE_VERSION: u16 = 5;
+/// From this version on, a keyspace that is being retired accepts a replay.
+const RETIREMENT_REPLAY_WIRE_VERSION: u16 = 7;
 /// A peer repeats its report of an unclosed loss several times within this period.
 pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 
@@ -209,6 +212,8 @@ impl ReplicatedState {
             regional: self.get_membership().list_regions().map(|region| find_limit(Scope::Regional, region)).collect(),
             may_finish_seals: self.catalog.may_finish_seals(&self.store),
             may_finish_moves: self.catalog.may_finish_moves(&self.store),
+            may_finish_retirements: self.catalog.get_activated_wire_version() < RETIREMENT_REPLAY_WIRE_VERSION
+                || may_retire_next(&self.store, self.catalog.get_version()),
         })
     }
 

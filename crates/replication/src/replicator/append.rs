@@ -29,6 +29,8 @@ pub enum Refusal {
          output directory of `init` or `restore`. If it has lost every data directory, use `latchdb restore`"
     )]
     RegionNotStarted,
+    #[strum(to_string = "this region was added, and has not yet reached another region")]
+    RegionNotAdmitted,
     #[strum(to_string = "no replica in another failure group of this region is reachable")]
     NoMirror,
     #[strum(to_string = "no spanning member in another region is reachable")]
@@ -66,8 +68,14 @@ impl Replicator {
             // An update from before the start would belong to no history.
             self.find_local_refusal().or(Some(Refusal::RegionNotStarted))
         } else {
-            self.find_temporary_refusal()
+            // No other region would notice the loss of an update from before the admission.
+            self.find_temporary_refusal().or_else(|| (!self.is_region_admitted()).then_some(Refusal::RegionNotAdmitted))
         }
+    }
+
+    /// Whether the watermarks wait for any stream of this region. Those of an added region must first be admitted by another.
+    pub(super) fn is_region_admitted(&self) -> bool {
+        self.view.table.list_counted_streams(self.view.region, Scope::Global).next().is_some()
     }
 
     /// A draining replica refuses updates, but keeps its role and commits heartbeats.

@@ -1,7 +1,6 @@
 //! What this replica tells load balancers and operators about itself and its peers.
 
 use latchdb_command::{CommandError, ReasonCode, ReplicaId, Timestamp};
-use latchdb_stream::Scope;
 
 use super::{Refusal, Replicator};
 use crate::clock::{MILLISECOND, Micros};
@@ -61,6 +60,7 @@ impl Refusal {
             Refusal::CatchingUp | Refusal::Unregistered => ReasonCode::CatchingUp,
             Refusal::RegionNotStarted => ReasonCode::RegionNotStarted,
             Refusal::NoMirror | Refusal::NoSpanningMirror => ReasonCode::NoMirror,
+            Refusal::RegionNotAdmitted => ReasonCode::NotAdmitted,
             Refusal::NoOrigin => ReasonCode::NoOrigin,
             Refusal::SingleFailureGroup => ReasonCode::SingleFailureGroup,
             Refusal::MinorityBacklog => ReasonCode::MinorityBacklog,
@@ -102,9 +102,7 @@ impl Replicator {
                 ServiceLevel::Unavailable
             }
             // The members of an added region catch up with each other, even if none has copied anything yet.
-            _ if self.view.table.list_counted_streams(self.view.region, Scope::Global).next().is_none() => {
-                ServiceLevel::Unavailable
-            }
+            _ if !self.is_region_admitted() => ServiceLevel::Unavailable,
             Some(Impairment::Refusing(Refusal::Draining)) => ServiceLevel::Unavailable,
             Some(Impairment::Refusing(_)) => ServiceLevel::QueriesOnly,
             Some(_) => ServiceLevel::Degraded,

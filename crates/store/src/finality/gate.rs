@@ -29,6 +29,8 @@ pub struct LossWatermarks {
     pub may_finish_seals: bool,
     /// The same for a `FinishMove`.
     pub may_finish_moves: bool,
+    /// The same for a `RetireKeyspace`.
+    pub may_finish_retirements: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -233,6 +235,11 @@ impl FinalityGate {
         keyspace.definition.moved_to.is_some()
             && !keyspace.lacks_keys
             && self.loss.as_ref().is_some_and(|watermarks| !watermarks.may_finish_moves)
+    }
+
+    /// Whether the keyspaces that are being retired accept updates, because their events are counted again after a loss.
+    pub fn are_retirements_suspended(&self) -> bool {
+        self.loss.as_ref().is_some_and(|watermarks| !watermarks.may_finish_retirements)
     }
 
     fn is_reopened_by_loss(&self, keyspace: &Keyspace, cell: &Cell) -> bool {

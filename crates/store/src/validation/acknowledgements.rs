@@ -94,7 +94,7 @@ impl Preparation<'_> {
                 "is closed, so no imported row can fire its event",
             ));
         }
-        check_keyspace_writable(update, keyspace)?;
+        check_keyspace_writable(self.store, update, keyspace)?;
         // The rows can wait for the admission too, or be refused without it.
         if (keyspace.definition.is_sealable || self.store.has_open_race(keyspace)) && !self.is_admitted(keyspace) {
             return Err(ValidationOutcome::Deferred);

@@ -6,6 +6,7 @@ use latchdb_schema::SealState;
 
 use super::outcome::{ValidationOutcome, refuse_update, reject_update};
 use super::{MemoryPressure, Preparation};
+use crate::Store;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Target};
 
@@ -66,7 +67,7 @@ impl Preparation<'_> {
         if keyspace.is_final(cell) {
             return Err(reject_late_update(update, keyspace, cell));
         }
-        check_keyspace_writable(update, keyspace)?;
+        check_keyspace_writable(self.store, update, keyspace)?;
         // The seal can wait for hours, and a whole keyspace's updates must not be deferred meanwhile.
         if keyspace.definition.seal_state == SealState::Sealing
             && !(context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
@@ -169,12 +170,16 @@ impl Preparation<'_> {
 }
 
 #[inline]
-pub(super) fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
+pub(super) fn check_keyspace_writable(
+    store: &Store,
+    update: &Update<'_>,
+    keyspace: &Keyspace,
+) -> Result<(), ValidationOutcome> {
     if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
         let message = "key can no longer change: its home region was declared destroyed";
         return Err(refuse_update(ReasonCode::KeyspaceUnavailable, message));
     }
-    if keyspace.definition.is_retiring {
+    if keyspace.definition.is_retiring && !store.gate.are_retirements_suspended() {
         return Err(refuse_update(ReasonCode::KeyspaceUnavailable, "key is in a keyspace that is being retired"));
     }
     if keyspace.is_seal_requested && !matches!(update.operation, Operation::Rule(_)) {

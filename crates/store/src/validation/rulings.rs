@@ -34,7 +34,7 @@ impl Preparation<'_> {
         let lowest_timestamp = decisions.find_ruling_timestamp(keyspace, target.key.name, &cell);
         let exception = match lowest_timestamp {
             None => {
-                check_keyspace_writable(update, keyspace)?;
+                check_keyspace_writable(self.store, update, keyspace)?;
                 if self.is_growth_refused(keyspace) && ruling.as_bytes().len() > MAX_SMALL_RULING_BYTES {
                     return Err(self.reject_growth());
                 }

@@ -28,7 +28,13 @@ fn create_replica(is_restored: bool) -> Replica {
         replica.suspend_finality(1, watermarks);
     } else {
         let regional = vec![LIMIT; 3];
-        let watermarks = LossWatermarks { global: LIMIT, regional, may_finish_seals: false, may_finish_moves: false };
+        let watermarks = LossWatermarks {
+            global: LIMIT,
+            regional,
+            may_finish_seals: false,
+            may_finish_moves: false,
+            may_finish_retirements: false,
+        };
         replica.set_loss_watermarks(Some(watermarks));
     }
     replica

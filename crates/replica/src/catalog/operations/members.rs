@@ -7,6 +7,7 @@ use latchdb_command::{CommandError, ErrorCode, SPANNING_REGION_NAME};
 use latchdb_replication::VoterChange;
 use latchdb_stream::Scope;
 
+use super::keyspace_seal::is_finality_held;
 use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Step};
 use crate::catalog::spanning_members::check_spanning_members;
@@ -177,9 +178,16 @@ impl CatalogOperation {
                 keyspace.name
             )));
         }
+        let code = if catalog.is_draining(member) { ErrorCode::Unknown } else { ErrorCode::Refused };
+        // An addition may have released the catalog, and the losses of a drained region hold nothing back.
+        if is_finality_held(state) {
+            let message = format!(
+                "cannot drain region {name:?} while updates may be lost: replay them, and run `replica accept-loss` first"
+            );
+            return Ok(Step::Wait(CommandError::new(code, message)));
+        }
         if let Some(names) = self.task.poll_barrier(state, outbox, None) {
             let message = format!("cannot drain region {name:?} without these replicas: {names}. Start or remove them");
-            let code = if catalog.is_draining(member) { ErrorCode::Unknown } else { ErrorCode::Refused };
             return Ok(Step::Wait(CommandError::new(code, message)));
         }
         if !catalog.is_draining(member) {
