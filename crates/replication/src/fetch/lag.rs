@@ -34,6 +34,8 @@ pub(crate) struct LagRule<'a> {
     replay_limit: u64,
     /// The largest backlog of one region that is replayed although a snapshot is available.
     adoption_limit: u64,
+    /// The regions that are replayed whatever their backlog, as long as a peer has their batches.
+    pub replayed_regions: RegionSet,
 }
 
 impl<'a> LagRule<'a> {
@@ -58,6 +60,7 @@ impl<'a> LagRule<'a> {
             fetch_limit,
             replay_limit: threshold.saturating_mul(QUEUED_REPLAY_FACTOR * region_count),
             adoption_limit: if is_serving { fetch_limit / ADOPTION_DIVISOR } else { 0 },
+            replayed_regions: RegionSet::EMPTY,
         }
     }
 
@@ -91,7 +94,8 @@ impl<'a> LagRule<'a> {
     pub fn find_adoptable_regions(&self, snapshot_bytes: &[u64]) -> RegionSet {
         let is_adoptable =
             |&(region, backlog): &(RegionId, u64)| backlog > self.adoption_limit + self.get_queued_bytes(region);
-        self.list_backlogs(snapshot_bytes).filter(is_adoptable).map(|(region, _)| region).collect()
+        let regions = self.list_backlogs(snapshot_bytes).filter(is_adoptable).map(|(region, _)| region);
+        regions.collect::<RegionSet>().difference(self.replayed_regions)
     }
 
     /// Returns the largest set of regions outside `excluded` that needs a state delta and that one of `peers` could
@@ -102,7 +106,7 @@ impl<'a> LagRule<'a> {
         evicted: RegionSet,
         excluded: RegionSet,
     ) -> RegionSet {
-        let evicted = evicted.difference(excluded);
+        let (evicted, excluded) = (evicted.difference(excluded), excluded.union(self.replayed_regions));
         let sets = peers.filter_map(|peer_bytes| {
             let replaceable = self.find_regions_behind(peer_bytes, 0).intersection(evicted);
             let required = self.find_costly_regions(peer_bytes, excluded).union(replaceable);

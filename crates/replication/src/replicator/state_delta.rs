@@ -12,7 +12,13 @@ use crate::fetch::lag::{LagRule, StateDeltaCost};
 impl Replicator {
     fn build_lag_rule(&self, cost: StateDeltaCost) -> LagRule<'_> {
         let (applied_bytes, queued_bytes) = (self.view.table.get_region_bytes(), self.inbox.get_region_bytes());
-        LagRule::new(&self.view.settings, applied_bytes, queued_bytes, cost, self.is_serving())
+        let (view, mut rule) =
+            (&self.view, LagRule::new(&self.view.settings, applied_bytes, queued_bytes, cost, self.is_serving()));
+        // `MinorityCopier` needs the batches: the counters of two sides of a partition cannot be joined from their sums.
+        if !view.membership.is_strict_majority(view.region, |member| view.is_live(member)) {
+            rule.replayed_regions.insert(view.region);
+        }
+        rule
     }
 
     /// Returns regions outside `excluded` in which this replica is so far behind that it needs a state delta.
