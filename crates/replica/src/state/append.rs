@@ -61,6 +61,7 @@ struct AppliedStreams<'a> {
     replicator: &'a Replicator,
     bulk: &'a BulkQueue,
     region: RegionId,
+    is_restored: bool,
 }
 
 impl StreamSuccession for AppliedStreams<'_> {
@@ -78,6 +79,15 @@ impl StreamSuccession for AppliedStreams<'_> {
 
     fn has_queued_section(&self, timestamp: Timestamp) -> bool {
         self.bulk.list_oldest_batches().any(|batch| batch.timestamp <= timestamp)
+    }
+
+    fn is_region_closed(&self, region: RegionId) -> bool {
+        self.replicator.get_membership().get_region_members(region).is_empty()
+            && self.replicator.get_table().list_open_streams(region).next().is_none()
+    }
+
+    fn is_restored(&self) -> bool {
+        self.is_restored
     }
 }
 
@@ -201,7 +211,12 @@ impl ReplicatedState {
         let context = OriginContext {
             region: self.region,
             stream: self.replicator.get_own_stream().expect("a replica with an append time has a stream"),
-            streams: &AppliedStreams { replicator: &self.replicator, bulk: &self.bulk, region: self.region },
+            streams: &AppliedStreams {
+                replicator: &self.replicator,
+                bulk: &self.bulk,
+                region: self.region,
+                is_restored: self.catalog.is_restored(),
+            },
             replica_regions: self.replicator.get_membership().get_member_regions(),
             is_admitted_globally: self.replicator.is_admitted(Scope::Global),
             is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),

@@ -32,6 +32,14 @@ pub trait StreamSuccession {
     fn has_queued_section(&self, _timestamp: Timestamp) -> bool {
         false
     }
+    /// Whether `region`, which is another, has no members and no open stream, so that it logs no further dot.
+    fn is_region_closed(&self, _region: RegionId) -> bool {
+        false
+    }
+    /// Whether the cluster was restored, so that the issuer of an unknown writer may be a replica of another topology.
+    fn is_restored(&self) -> bool {
+        false
+    }
 }
 
 /// A region with this genesis stream, in which no stream has closed.
@@ -98,6 +106,19 @@ fn reject_reused_dot(dot: Dot) -> ValidationOutcome {
 
 fn reject_foreign_dot(dot: Dot) -> ValidationOutcome {
     reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
+}
+
+/// No stream can log `dot` any more, so the window of its `writer` is final.
+fn reject_dot_of_closed_region(dot: Dot, writer: &Writer, keyspace: &Keyspace) -> ValidationOutcome {
+    match writer.window.find_dot(dot.sequence) {
+        DotState::Applied { .. } => reject_dot(ErrorCode::Duplicate, dot, "has counted: this attempt did nothing"),
+        // The home region of the source of a move has logged its increments under an alias.
+        DotState::Unused { .. } if !keyspace.may_have_copied_increments(writer.issued_at) => {
+            let problem = "has not counted, and its region is gone: send this increment again with a new WRITER";
+            reject_dot(ErrorCode::Expired, dot, problem)
+        }
+        _ => reject_forgotten_dot(dot),
+    }
 }
 
 fn reject_unjudged_dot() -> ValidationOutcome {
@@ -182,7 +203,7 @@ impl<'a> DotValidator<'a> {
         let registration = match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
             Some((stream, cache)) => self.check_ownership(dot, stream, cache).map(|()| None)?,
             None => {
-                let foreign_writer = self.find_foreign_writer(dot, has_home_region)?;
+                let foreign_writer = self.find_foreign_writer(dot, keyspace)?;
                 let issued_at = foreign_writer.issued_at;
                 if !table.is_complete_since(logged_dot.writer_id, issued_at) {
                     return Err(reject_forgotten_dot(dot));
@@ -286,8 +307,10 @@ impl<'a> DotValidator<'a> {
 
     /// Returns the writer of `dot`, which is not registered in this region, if it may get an alias.
     #[cold]
-    fn find_foreign_writer(&self, dot: Dot, has_home_region: bool) -> Result<&'a Writer, ValidationOutcome> {
-        let own_region = self.context.region;
+    fn find_foreign_writer(&self, dot: Dot, keyspace: &Keyspace) -> Result<&'a Writer, ValidationOutcome> {
+        let (own_region, streams) = (self.context.region, self.context.streams);
+        let has_home_region = keyspace.home_region.is_some();
+        let can_decide = |region| region != own_region && !streams.is_restored() && !streams.is_region_closed(region);
         let find_in_region = |region: RegionId| {
             let writer = self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id)?;
             (region != own_region && writer.stream.get().is_some()).then_some((region, writer))
@@ -298,11 +321,15 @@ impl<'a> DotValidator<'a> {
             Some((_, writer)) if has_home_region => Ok(writer),
             // The client cannot know to which region a restore has moved its writer.
             Some((region, writer)) if writer.issued_at == 0 => Err(ValidationOutcome::Forward(region)),
+            Some((region, writer))
+                if streams.is_region_closed(region)
+                    && writer.stream.get().and_then(|stream| streams.find_open_stream(stream)).is_none() =>
+            {
+                Err(reject_dot_of_closed_region(dot, writer, keyspace))
+            }
             Some(_) => Err(reject_foreign_dot(dot)),
             None if self.writers.has_legacy_dot(dot) => Err(reject_duplicate_dot(dot)),
-            None if !has_home_region && issuer_region.is_some_and(|&region| region != own_region) => {
-                Err(reject_foreign_dot(dot))
-            }
+            None if !has_home_region && issuer_region.copied().is_some_and(can_decide) => Err(reject_foreign_dot(dot)),
             None => Err(ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })),
         }
     }
