@@ -13,15 +13,18 @@ impl Replicator {
         self.is_log_registered = is_registered;
     }
 
-    /// The voters on the genesis stream are exempt, because their region starts only once they have reached each other.
+    /// The first process of an initial member needs only to have reached a majority, so that a region starts without delay.
     pub(super) fn is_awaiting_registration(&self) -> bool {
-        let is_genesis_voter = || {
-            let genesis = self.view.membership.get_genesis_descriptor(self.view.region);
-            genesis.list_replicas().contains(&self.view.replica) && self.held.is_acceptor(&genesis, false)
-        };
+        let has_permit =
+            || self.held.is_acceptor(&self.view.membership.get_genesis_descriptor(self.view.region), false);
         !self.is_log_registered
             && self.origin.wire_version >= Replicator::REGISTRATION_WIRE_VERSION
-            && !is_genesis_voter()
+            && !(self.has_reached_majority && has_permit())
+    }
+
+    /// Origins keep their mirrors, so the short registration after an ordinary start must not change their choice.
+    pub(super) fn is_registration_overdue(&self) -> bool {
+        self.is_awaiting_registration() && self.has_probed_peers()
     }
 
     /// An origin may have chosen its mirrors before it knew that one cannot mirror. It repeats an unanswered batch.
