@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{Answer, ClusterId, Dot, FinalValue, Operation, Path, Query, RegionSet, WriterId};
+use latchdb_command::{Answer, ClusterId, Dot, ErrorCode, FinalValue, Operation, Path, Query, RegionSet, WriterId};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
@@ -60,7 +60,12 @@ fn restore_and_add_isolated_region(script: &mut Script) {
     script.cluster.add_nodes(replicas, &join_catalog);
     script.cut(&RESTORED_NODES, &ADDED_NODES);
     start_nodes(script, &ADDED_NODES);
-    script.wait_until(|script| script.run_update(ADDED_NODES[0], "best:ada", Operation::Max(1)).is_none());
+    script.wait_until(|script| {
+        script
+            .get_status(ADDED_NODES[0])
+            .refusal_reason
+            .is_some_and(|reason| reason.contains("not yet reached another region"))
+    });
 }
 
 /// Connects the added region to one restored region after the other. `key` must be pending until it is `expected`.
@@ -115,7 +120,7 @@ fn old_event_is_withheld_at_a_replica_that_lacks_the_restored_acknowledgements()
             "keyspaces.best = { type = 'max', triggers.scored = { at_least = 1, groups = ['late'] } }".to_owned();
         script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: Some(false) }).unwrap();
         restore_and_add_isolated_region(script);
-        assert_eq!(script.run_update(ADDED_NODES[0], "best:ada", Operation::Max(2)), None);
+        assert_eq!(script.run_update(ADDED_NODES[0], "best:ada", Operation::Max(2)), Some(ErrorCode::Refused));
         let query =
             Query::Feed { trigger: "scored", group: "late", shard_index: 0, shard_count: 1, cursor: b"", count: 9 };
         let count_events = |script: &mut Script| match script.run_query(ADDED_NODES[0], &query) {
@@ -124,6 +129,7 @@ fn old_event_is_withheld_at_a_replica_that_lacks_the_restored_acknowledgements()
         };
         assert_eq!(count_events(script), None);
         script.heal(&RESTORED_NODES, &ADDED_NODES);
+        script.wait_until(|script| script.run_update(ADDED_NODES[0], "best:ada", Operation::Max(2)).is_none());
         script.wait_until(|script| count_events(script) == Some(0));
     });
 }

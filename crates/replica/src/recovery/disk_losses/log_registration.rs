@@ -3,27 +3,19 @@
 //! Peers notice a loss by a changed log ID, so they must have stored an earlier one. A *registered* member has had a log
 //! whose ID is in the `peer_logs` of two failure groups, of which at least one is a witness of any removal. Peers that form
 //! a majority with it suffice too, so that a region of three works with one member down.
-
-use std::sync::Arc;
+//!
+//! A later process relies on its own `peer_logs` instead: the peers in it have answered its predecessor's probes.
 
 use latchdb_command::ReplicaId;
-use latchdb_disk::DataDirectory;
-use latchdb_replication::{MemberPoll, Replicator};
-use latchdb_store::ColdJob;
+use latchdb_replication::MemberPoll;
 use latchdb_stream::{LogId, Membership};
 
-use super::{REQUEST_INTERVAL, get_own_log_id};
+use super::{PeerLog, REQUEST_INTERVAL, get_own_log_id};
 use crate::outbox::Outbox;
-use crate::persistence::stored_value::StoredValue;
 use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
-/// The dot keeps it out of the manifest. Without it, the member registers again.
-const REGISTRATION_FILE: &str = "log_id.registered";
-
 pub(crate) struct LogRegistration {
-    file: StoredValue<bool>,
-    is_registered: bool,
     /// The peers that have stored the ID of this process's log.
     poll: MemberPoll,
 }
@@ -41,16 +33,21 @@ pub(super) fn can_register_at_group(membership: &Membership, peer: ReplicaId, su
     membership.is_majority_of_members(membership.get_region(peer), is_included)
 }
 
-impl LogRegistration {
-    /// Reads `REGISTRATION_FILE` with blocking I/O.
-    pub(super) fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<LogRegistration> {
-        let (file, is_registered) = StoredValue::load(directory, REGISTRATION_FILE)?;
-        state.set_log_registered(is_registered);
-        Ok(LogRegistration { file, is_registered, poll: MemberPoll::default() })
-    }
+/// Whether this member is registered if `peers` have stored its log ID.
+fn are_peers_sufficient(state: &ReplicatedState, peers: &[ReplicaId]) -> bool {
+    let membership = state.get_membership();
+    let first_peer = peers.iter().copied().find(|&peer| membership.is_member(peer));
+    first_peer.is_some_and(|peer| membership.spans_failure_groups(peer, |member| peers.contains(&member)))
+        || membership
+            .is_majority_of_members(state.get_region(), |member| member == state.get_id() || peers.contains(&member))
+}
 
-    pub(super) fn take_job(&mut self) -> Option<ColdJob> {
-        self.file.take_job()
+impl LogRegistration {
+    /// `stored_logs` are those in the `peer_logs` of the previous process.
+    pub(super) fn new(state: &mut ReplicatedState, stored_logs: &[PeerLog]) -> LogRegistration {
+        let peers = stored_logs.iter().map(|&(peer, _)| peer).filter(|&peer| state.get_membership().is_known(peer));
+        state.set_log_registered(are_peers_sufficient(state, &Vec::from_iter(peers)));
+        LogRegistration { poll: MemberPoll::default() }
     }
 
     pub fn handle_confirmation(&mut self, state: &ReplicatedState, peer: ReplicaId, log_id: LogId) {
@@ -60,31 +57,16 @@ impl LogRegistration {
     }
 
     pub(super) fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        if !self.is_registered {
-            self.is_registered = if state.get_wire_version() < Replicator::REGISTRATION_WIRE_VERSION {
-                // A replica that has caught up knows that the version is not active, and must not pause at its activation.
-                state.get_replicator().is_caught_up()
-            } else {
-                self.poll_peers(state, outbox)
-            };
-            state.set_log_registered(self.is_registered);
+        if !state.get_replicator().should_request_registration() {
+            return;
         }
-        self.file.store_value(state.get_time(), self.is_registered);
-    }
-
-    /// Returns whether enough peers have stored the ID of this log.
-    fn poll_peers(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
-        let (membership, own_id) = (state.get_membership(), state.get_id());
-        if self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
-            let mut peers = state.get_replicator().list_connected_peers();
-            peers.retain(|&peer| state.is_local(peer) && !self.poll.has_reply(peer));
-            if !peers.is_empty() {
-                outbox.multicast_message(state, peers, &PeerMessage::RegisterLog(get_own_log_id(state)));
-            }
+        if are_peers_sufficient(state, &Vec::from_iter(self.poll.get_replies().keys().copied())) {
+            return state.set_log_registered(true);
         }
-        let has_stored = |peer| self.poll.has_reply(peer);
-        let first_peer = self.poll.get_replies().keys().copied().find(|&peer| membership.is_member(peer));
-        first_peer.is_some_and(|peer| membership.spans_failure_groups(peer, has_stored))
-            || membership.is_majority_of_members(state.get_region(), |member| member == own_id || has_stored(member))
+        let mut peers = state.get_replicator().list_connected_peers();
+        peers.retain(|&peer| state.is_local(peer) && !self.poll.has_reply(peer));
+        if !peers.is_empty() && self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
+            outbox.multicast_message(state, peers, &PeerMessage::RegisterLog(get_own_log_id(state)));
+        }
     }
 }

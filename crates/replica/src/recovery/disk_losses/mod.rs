@@ -121,8 +121,8 @@ impl DiskLossTracker {
     /// Reads `PEER_LOGS_FILE` with blocking I/O.
     pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<DiskLossTracker> {
         let file_version = VersionTracker::load(directory.clone())?;
-        let registration = LogRegistration::load(directory.clone(), state)?;
         let (file, mut contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
+        let registration = LogRegistration::new(state, &contents.log_ids);
         let copies = contents.copies.filter(|&(log_id, _)| log_id == get_own_log_id(state));
         let history = state.get_log_history_mut();
         history.copies = copies.map(|(_, copies)| copies).unwrap_or_default();
@@ -160,7 +160,7 @@ impl DiskLossTracker {
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
-        self.file.take_job().or_else(|| self.file_version.take_job()).or_else(|| self.registration.take_job())
+        self.file.take_job().or_else(|| self.file_version.take_job())
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
