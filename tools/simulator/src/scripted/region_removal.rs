@@ -109,9 +109,8 @@ fn no_replica_is_safe_to_restart_while_a_close_needs_every_member() {
         stop_nodes(script, &[8]);
         script.run_for(3 * SECOND);
         let names = Vec::from_iter((3..6).map(|node| script.cluster.get_definition(node).name.clone()));
-        script.wait_until(|script| {
-            script.run_admin_request(0, AdminRequest::DeclareDestroyed { names: names.clone() }).is_ok()
-        });
+        let error = script.run_admin_request(0, AdminRequest::DeclareDestroyed { names }).unwrap_err();
+        assert!(error.message.contains("start n8"), "{error}");
         script.run_for(5 * SECOND);
         let blocker = script.get_status(1).restart_blocker;
         assert!(blocker.as_ref().is_some_and(|reason| reason.contains("needs every member")), "{blocker:?}");
