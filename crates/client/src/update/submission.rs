@@ -3,6 +3,7 @@
 //! Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused and
 //! none is in flight. And it is sent only to the region of its writer.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -431,9 +432,23 @@ fn list_independent_offsets(updates: &PackedUpdates) -> Vec<usize> {
     independent.map(|(offset, _)| offset).collect()
 }
 
+/// Whether the updates of one keyspace can go to several origins. A replica orders the race finishers among them, but a hedge
+/// would let a second replica give them other ranks. Only updates with a path can share a keyspace with increments.
+fn may_divide_race(updates: &PackedUpdates) -> bool {
+    let mut writers_by_keyspace = BTreeMap::new();
+    updates.iter().any(|update| {
+        let writer_id = match update.operation {
+            Operation::Increment { dot, .. } => Some(dot.writer_id),
+            _ if update.path.is_root() => return false,
+            _ => None,
+        };
+        *writers_by_keyspace.entry(get_keyspace(update.key)).or_insert(writer_id) != writer_id
+    })
+}
+
 fn select_independent_part(updates: &PackedUpdates, tokens: &UpdateTokens) -> IndependentPart {
     let offsets = list_independent_offsets(updates);
-    if may_have_late_fill(updates) {
+    if may_have_late_fill(updates) || may_divide_race(updates) {
         IndependentPart::Forbidden
     } else if offsets.len() == updates.get_count() as usize {
         IndependentPart::Whole
