@@ -11,4 +11,5 @@ other keyspaces, but let other writers' finishers pass them there.
 
 **Tests.** `wrong/blocked_writer_loses_second_race`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/blocked_writer_loses_second_race`.

@@ -12,4 +12,5 @@ admission has changed. The queue orders parts of one turn by their requests.
 
 **Tests.** `wrong/deferred_finisher_is_overtaken_in_pipeline`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/deferred_finisher_is_overtaken_in_pipeline`.

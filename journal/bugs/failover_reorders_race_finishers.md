@@ -18,4 +18,5 @@ its latency. The connection's later updates wait with it. `BATCH` and HTTP reque
 
 **Tests.** `races/failover_reorders_race_finishers` and `updates_to_a_race_wait_together_for_the_earlier_ones_and_report_the_delay`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md). The script now sends each finisher with the token of the previous one.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/failover_reorders_race_finishers`.

@@ -15,4 +15,5 @@ while an earlier request of it has a `FEEDACK`.
 
 **Tests.** `wrong/finisher_after_feedack_is_overtaken`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/finisher_after_feedack_is_overtaken`.

@@ -12,4 +12,6 @@ recognize could still be overtaken. Ordering all increments [commits them one by
 
 **Tests.** `races/lagging_origin_reorders_race_finishers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md). The script now sends each finisher with the token of the previous one, and holds.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/lagging_origin_reorders_race_finishers`. The origin awaits the session's token before it looks for finishers, so it sees the earlier increment. In some runs, the partition had also moved
+the writer of eu-2 to eu-3, and its increment was refused. It is now relayed through a mirror of that owner, as between spanning members.

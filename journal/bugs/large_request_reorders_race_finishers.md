@@ -13,4 +13,5 @@ first portion were still forwarded or blocked.
 
 **Tests.** `wrong/large_request_reorders_race_finishers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/large_request_reorders_race_finishers`.

@@ -17,4 +17,5 @@ map lacks.
 The first fix treated every increment after a key's first as a finisher. A second tester showed that 8,000 increments of one
 existing member then took 23 s.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/map_finisher_is_overtaken_in_pipeline`.

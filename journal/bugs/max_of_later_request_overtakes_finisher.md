@@ -14,4 +14,5 @@ increment, or none.
 
 **Tests.** `wrong/max_of_later_request_overtakes_finisher`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/max_of_later_request_overtakes_finisher`.

@@ -14,4 +14,5 @@ that is no increment is the local stream, or the home region.
 
 **Tests.** `wrong/max_overtakes_counter_finisher`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/max_overtakes_counter_finisher`.

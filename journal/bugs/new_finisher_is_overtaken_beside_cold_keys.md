@@ -13,4 +13,5 @@ race [changed a winner](race_hold_changes_winner.md). What is left to try is a h
 
 **Tests.** `races/new_finisher_is_overtaken_beside_cold_keys`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md). The script now sends each finisher with the token of the previous one, and holds.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/new_finisher_is_overtaken_beside_cold_keys`. An update that waits for a load now blocks the later finishers of its request.

@@ -17,4 +17,5 @@ keyspace behind its requests in flight once it uses several writers.
 **Tests.** `wrong/old_writer_loses_race_in_pipeline`, `only_a_finisher_waits_for_increments_on_another_route` and
 `increments_in_a_race_wait_together_for_those_of_other_writers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md). `races/old_writer_loses_race` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/old_writer_loses_race_in_pipeline`.

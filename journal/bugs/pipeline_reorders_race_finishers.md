@@ -18,4 +18,5 @@ The order could still differ in a [failover](failover_reorders_race_finishers.md
 
 **Tests.** `wrong/pipeline_reorders_race_finishers` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md), and this fix deleted. `races/finisher_on_other_route_ignores_token` replaces the script.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/pipeline_reorders_race_finishers`.

@@ -21,4 +21,5 @@ A later run got 1,748 `OK`, 251 `REFUSED` and one `UNKNOWN` in 7.07 s. The scrip
 
 **Tests.** `races/race_finishers_of_two_writers_are_refused`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md). No finisher waits for another, and the unchanged script holds.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/race_finishers_of_two_writers_are_refused`. The finishers of several owners now share their commits, and get provisional claims.

@@ -16,4 +16,5 @@ Ending the hold once the earlier request only waits for seals was not built: a r
 
 **Tests.** `races/race_hold_changes_winner` and `increments_in_a_race_wait_together_for_those_of_other_writers`.
 
-**Later,** the promise of pipeline order [was withdrawn](../race-order.md). No update is held because of a race.
+**Later,** release 0.4.0 withdrew the promise of pipeline order, and deleted its code. The promise [has returned](../race-order.md) with another design, and the original
+script holds as `races/race_hold_changes_winner`. A connection holds race updates again, but not behind those that wait for seals: its replica reports when the others have their outcomes.

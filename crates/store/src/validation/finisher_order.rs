@@ -296,7 +296,7 @@ impl<'a> Preparation<'a> {
         for race_index in race_indexes {
             let race = &mut races[race_index];
             race.routes = race.routes.add_route(route, has_ranks);
-            self.finishers.has_finisher |= route.accepts_ranks();
+            self.finishers.has_finisher |= has_ranks && route.accepts_ranks();
             if route == Route::Local && Some(race.claim_count) < race.trigger.winner_count {
                 race.claim_count += 1;
                 self.finishers.claim_count += 1;
