@@ -224,6 +224,7 @@ impl ReplicatedState {
             is_counted_regionally: self.replicator.is_counted(Scope::Regional),
             is_token_applied: &|_, _| true,
             may_lack_race: None,
+            may_lack_proposal: !self.replicator.is_admitted(Scope::Regional),
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,

@@ -125,6 +125,7 @@ fn prepare_payload(
         is_counted_regionally: true,
         is_token_applied: &|_, _| true,
         may_lack_race: None,
+        may_lack_proposal: false,
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,

@@ -37,6 +37,8 @@ pub struct OriginContext<'a> {
     pub is_token_applied: &'a dyn Fn(u32, Option<RegionId>) -> bool,
     /// Whether the token of the update at an index may cover a race of the named keyspace that this store's schema lacks.
     pub may_lack_race: Option<&'a RaceTest<'a>>,
+    /// Whether the home region of the origin may have decided a catalog change of which it lacks even the proposal.
+    pub may_lack_proposal: bool,
     pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,

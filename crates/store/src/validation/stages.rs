@@ -101,7 +101,9 @@ impl<'a> Preparation<'a> {
                 let message = "key may finish a new race, and this replica is behind the session token: retry, or try another replica";
                 return Err(refuse_update(ReasonCode::Lagging, message));
             }
-            if self.store.keyspaces.proposed_races.contains(&keyspace.definition.name)
+            // A race is added to a spanning keyspace once every admitted spanning stream has its proposal.
+            if (self.context.may_lack_proposal
+                || self.store.keyspaces.proposed_races.contains(&keyspace.definition.name))
                 && keyspace.definition.is_spanning()
             {
                 return Err(ValidationOutcome::Deferred);
