@@ -21,7 +21,7 @@ def rotate_quests(cluster, run_schema_command, tmp_path):
         if witness_index is not None:
             options.append(f"--witness-address={cluster.list_addresses()[witness_index]}")
         run_schema_command("rotate", str(tmp_path / "quests.toml"), *options)
-        return re.findall(r"\[keyspaces\.quests_2025-01-(\d+)\]", run_schema_command("show"))
+        return sorted(re.findall(r"\[keyspaces\.quests_2025-01-(\d+)\]", run_schema_command("show")))
 
     return run_rotation
 
@@ -34,15 +34,15 @@ def test_period_is_retired_only_after_its_grace_period_and_payouts(client, webho
         rotate_quests("12T23:59")
     with pytest.raises(RuntimeError, match='"quests_2025-01-09" is not retired yet'):
         rotate_quests("12T23:59", "--allow-gap")
-    assert rotate_quests("12T23:59", "--dry-run") == ["09", "10", "12", "13"]
+    assert rotate_quests("12T23:59", "--dry-run") == ["09", "10", "11", "12", "13"]
 
     connector = start_connector(build_webhook_sink(webhook.url, "quest_*"))
     wait_until_handled(client, "quest_2025-01-09")
-    assert rotate_quests("13T00:00") == ["12", "13", "14"]
+    assert rotate_quests("13T00:00") == ["11", "12", "13", "14"]
     client.submit_updates(latchdb.Tally("quests_2025-01-14:ada", event_id) for event_id in "123")
     wait_until_handled(client, "quest_2025-01-14")
     assert webhook.list_keys() == ["quests_2025-01-09:ada", "quests_2025-01-14:ada"]
-    wait_until(lambda: connector.get_metric("active_triggers") == 3, "the readers of retired triggers have stopped")
+    wait_until(lambda: connector.get_metric("active_triggers") == 4, "the readers of retired triggers have stopped")
 
 
 def test_retirement_needs_the_clocks_of_two_failure_groups(rotate_quests):
@@ -50,7 +50,7 @@ def test_retirement_needs_the_clocks_of_two_failure_groups(rotate_quests):
     for witness_index, message in [(None, "pass --witness-address"), (0, "expected another one")]:
         with pytest.raises(RuntimeError, match=message):
             rotate_quests("12T12:00", "--allow-gap", witness_index=witness_index)
-    assert rotate_quests("12T12:00", "--dry-run") == ["09", "10", "12", "13"]
+    assert rotate_quests("12T12:00", "--dry-run") == ["09", "10", "11", "12", "13"]
 
 
 def test_future_time_retires_no_period_early(rotate_quests, run_schema_command):

@@ -20,7 +20,7 @@ const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 pub struct CompletenessArguments {
     /// If acknowledged updates may be missing, continue instead of failing. A backup or an export is then marked as incomplete.
     #[arg(long)]
-    allow_incomplete: bool,
+    pub allow_incomplete: bool,
     /// Require only the keyspaces with survives = "region" to be complete, as they can be while a region is unreachable.
     #[arg(long, conflicts_with = "allow_incomplete")]
     spanning_keyspaces: bool,

@@ -31,8 +31,11 @@ mod s3_object;
 mod schema;
 mod schema_change;
 mod serve;
+mod shard_option;
+mod shard_schemas;
 mod shards;
 mod status;
+mod survival_default;
 mod table;
 mod token;
 

@@ -1,13 +1,13 @@
-//! Finds the shard of each replica that a `latchdb replica` action names.
+//! Finds the shard of each replica that a `latchdb replica` action names, and validates the action for all those shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use latchdb_command::admin::{MemberDefinition, MemberStatus};
 use latchdb_command::shards::ShardMap;
 use latchdb_server::Topology;
 
-use crate::shards::{ShardResults, Shards};
+use crate::shards::{ShardResults, Shards, format_shards};
 
 fn fetch_members(shards: &Shards<'_>) -> ShardResults<Vec<MemberStatus>> {
     shards.run_on_all(|_, connection| Ok(connection.get_status()?.members))
@@ -71,4 +71,33 @@ pub fn divide_topology(
         parts.entry(index).or_insert_with(|| topology.clone()).replicas.push(replica);
     }
     Ok(parts)
+}
+
+/// Fails if the addition of `parts` creates a region that lacks a shard. It may complete a region that some shard has.
+pub fn check_new_regions(shards: &Shards<'_>, parts: &BTreeMap<usize, Topology>) -> anyhow::Result<()> {
+    let list_regions = |part: &Topology| {
+        BTreeSet::from_iter(
+            part.replicas.iter().filter(|replica| !replica.is_spanning).map(|replica| replica.region.clone()),
+        )
+    };
+    for region in BTreeSet::from_iter(parts.values().flat_map(list_regions)) {
+        let (added, lacking): (Vec<_>, Vec<_>) = (shards.list_indexes())
+            .partition(|index| parts.get(index).is_some_and(|part| list_regions(part).contains(&region)));
+        let has_region = |indexes: &[usize]| {
+            let results = shards.run_on_shards(indexes.iter().copied(), |_, connection| {
+                Ok(connection.get_status()?.members.iter().any(|member| member.region == region))
+            });
+            if results.values.iter().any(|&(_, has_region)| has_region) {
+                Ok(true)
+            } else {
+                results.require_success().map(|_| false)
+            }
+        };
+        ensure!(
+            lacking.is_empty() || has_region(&added)? || has_region(&lacking)?,
+            "the new region {region:?} has no replica of {}: expected 3 failure groups for each shard",
+            format_shards(&lacking)
+        );
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_client::{CommandError, ErrorCode};
 use latchdb_command::SPANNING_REGION_NAME;
-use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, MemberStatus, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberStatus, Status};
 use latchdb_server::{ClusterDirectory, JoinOptions, ListenConfig, Topology, TopologyReplica};
 
 use crate::bootstrap::print_start_steps;
@@ -18,7 +18,7 @@ use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
 use crate::loss_scope::select_accepting_shards;
-use crate::member_shards::{divide_names, divide_topology};
+use crate::member_shards::{check_new_regions, divide_names, divide_topology};
 use crate::shards::{Shards, format_shards};
 
 /// A replica probes every member of a healthy region within this time, so the first status is normally fresh enough.
@@ -130,8 +130,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let shards = Shards::discover(&arguments.connection)?;
     let connection = shards.get_connection(shards.get_addressed_index())?;
     match arguments.action {
-        Action::Add(addition) => drop(change_topology(&shards, &addition, None, add_replicas)?),
-        Action::SetAddress(change) => drop(change_topology(&shards, &change, None, set_addresses)?),
+        Action::Add(addition) => drop(change_topology(&shards, &addition, None, build_addition_request, add_replicas)?),
+        Action::SetAddress(change) => {
+            drop(change_topology(&shards, &change, None, build_address_request, set_addresses)?)
+        }
         Action::RemoveRegion { region, removal, yes } => {
             if !yes {
                 let warning = format!(
@@ -178,7 +180,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 // This rejects an unknown name before any addition, and finishes the removal of an interrupted command.
                 _ => remove_members(&shards, &names, build_removal_request, None)?[0],
             };
-            for replica in change_topology(&shards, &addition, Some(index), add_replicas)? {
+            for replica in change_topology(&shards, &addition, Some(index), build_addition_request, add_replicas)? {
                 wait_until_ready(&arguments.connection, &replica, Duration::from_secs(start_timeout_seconds))?;
             }
             remove_members(&shards, &names, build_removal_request, Some(&addition.cluster_directory))?;
@@ -219,6 +221,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("Every known loss is accepted{scope}, so final answers resume.");
         }
         Action::ActivateVersion { wire_version: version, dry_run: is_dry_run } => {
+            if !is_dry_run && shards.list_selected().len() > 1 {
+                let check = AdminRequest::ActivateWireVersion { version, is_dry_run: true };
+                let checks = shards.run_on_all(|_, connection| Ok(connection.retry_request(&check)?));
+                checks.require_success().context("nothing was changed")?;
+            }
             let request = AdminRequest::ActivateWireVersion { version, is_dry_run };
             shards.run_on_all(|_, connection| apply_change(connection, &request)).require_success()?;
         }
@@ -370,11 +377,21 @@ fn wait_for_recorded_changes(connection: &Connection, directory: &ClusterDirecto
     retry_until_timeout(connection.get_timeout(), attempt)?
 }
 
-/// Runs `apply` on each shard that the topology file concerns, and returns the replicas of that file.
+fn build_addition_request(topology: &Topology) -> AdminRequest {
+    AdminRequest::AddReplicas { replicas: topology.replicas.iter().map(TopologyReplica::to_member).collect() }
+}
+
+fn build_address_request(topology: &Topology) -> AdminRequest {
+    AdminRequest::SetAddresses { replicas: topology.replicas.iter().map(TopologyReplica::to_member).collect() }
+}
+
+/// Runs `apply` on each shard that the topology file concerns, once all accept their result of `build_request`. Returns the
+/// replicas of that file.
 fn change_topology(
     shards: &Shards<'_>,
     change: &TopologyChange,
     default_index: Option<usize>,
+    build_request: fn(&Topology) -> AdminRequest,
     apply: fn(&Connection, &Topology, &Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<TopologyReplica>> {
     let (topology, path) = (Topology::load(&InputFile::open(&change.topology)?.path)?, &change.cluster_directory);
@@ -385,6 +402,9 @@ fn change_topology(
             plan_members(connection, &parts[&index], path).map(drop)
         });
         plans.require_success().context("nothing was changed")?;
+    }
+    if parts.values().any(|part| matches!(build_request(part), AdminRequest::AddReplicas { .. })) {
+        check_new_regions(shards, &parts).context("nothing was changed")?;
     }
     shards
         .run_on_shards(parts.keys().copied(), |index, connection| apply(connection, &parts[&index], path))
@@ -411,17 +431,16 @@ fn apply_topology(
     connection: &Connection,
     topology: &Topology,
     path: &Path,
-    build_request: fn(Vec<MemberDefinition>) -> AdminRequest,
+    build_request: fn(&Topology) -> AdminRequest,
 ) -> anyhow::Result<(ClusterDirectory, File)> {
     let (members, directory, lock) = plan_members(connection, topology, path)?;
-    apply_change(connection, &build_request(topology.replicas.iter().map(TopologyReplica::to_member).collect()))?;
+    apply_change(connection, &build_request(topology))?;
     directory.record_members(&members)?;
     Ok((directory, lock))
 }
 
 fn set_addresses(connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
-    let (directory, _lock) =
-        apply_topology(connection, topology, path, |replicas| AdminRequest::SetAddresses { replicas })?;
+    let (directory, _lock) = apply_topology(connection, topology, path, build_address_request)?;
     for replica in &topology.replicas {
         let ListenConfig { resp, http, peer } = replica.get_listen_config()?;
         println!("Before you restart {}:", replica.name);
@@ -437,8 +456,7 @@ fn set_addresses(connection: &Connection, topology: &Topology, path: &Path) -> a
 }
 
 fn add_replicas(connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
-    let (directory, _lock) =
-        apply_topology(connection, topology, path, |replicas| AdminRequest::AddReplicas { replicas })?;
+    let (directory, _lock) = apply_topology(connection, topology, path, build_addition_request)?;
     let (catalog, initial_members) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
         let options = JoinOptions {

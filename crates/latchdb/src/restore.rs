@@ -8,7 +8,7 @@ use latchdb_server::{Backup, BackupSnapshot, InitOptions};
 use crate::download::CompletenessArguments;
 use crate::init::{DeploymentArguments, create_deployment};
 use crate::input_file::InputFile;
-use crate::schema_change::require_equal_schemas;
+use crate::shard_schemas::require_equal_schemas;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,6 +36,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         backup.fill_missing_shards(Backup::open(&fallback.path)?)?;
     }
     arguments.completeness.check_snapshots(&backup)?;
+    backup.begin_partial_moves()?;
     let mut schemas = Vec::new();
     for BackupSnapshot { header, .. } in backup.iter_snapshots() {
         schemas.push((

@@ -13,7 +13,8 @@ use crate::connection::ConnectionArguments;
 use crate::input_file::InputFile;
 use crate::replay_order::check_no_replay_is_pending;
 use crate::rotation;
-use crate::schema_change::{change_schema, require_equal_schemas};
+use crate::schema_change::{ChangeReport, change_schema, copy_missing_keyspace};
+use crate::shard_schemas::{ShardSchema, fetch_shard_schemas, require_equal_schemas};
 use crate::shards::Shards;
 
 #[derive(Args)]
@@ -130,12 +131,44 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     let shards = Shards::discover(&arguments.connection)?;
-    change_schema(&shards, shards.list_selected(), &request, |report| match report.changes[..] {
+    change_schema(&shards, select_pending_shards(&shards, &request)?, &request, print_report)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_report(report: &ChangeReport) {
+    match report.changes[..] {
         [] if report.is_partial => println!("The change is complete."),
         [] => println!("No changes."),
         _ => println!("{}", report.changes.join("\n")),
-    })?;
-    Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Returns the shards that get `request`. If an interrupted addition has left some without its keyspace, a seal or a move
+/// first adds it there, and a retirement skips them.
+fn select_pending_shards(shards: &Shards<'_>, request: &AdminRequest) -> anyhow::Result<Vec<usize>> {
+    let mut pending = shards.list_selected();
+    match request {
+        _ if pending.len() == 1 => {}
+        AdminRequest::SealKeyspace { keyspace } | AdminRequest::MoveKeyspace { source: keyspace, .. } => {
+            copy_missing_keyspace(shards, &fetch_shard_schemas(shards).values, keyspace, false, print_report)?;
+        }
+        AdminRequest::RetireKeyspace { keyspace, .. } => {
+            let schemas = fetch_shard_schemas(shards).values;
+            if schemas.iter().any(|(_, schema)| schema.has_name(keyspace)) {
+                let is_unknown = |index| {
+                    let schema = shards
+                        .get_connection(index)
+                        .and_then(|connection| ShardSchema::fetch_confirmed(connection, keyspace));
+                    schema.is_ok_and(|schema| !schema.has_name(keyspace))
+                };
+                let lacking = schemas.iter().filter(|(index, schema)| !schema.has_name(keyspace) && is_unknown(*index));
+                let lacking = Vec::from_iter(lacking.map(|&(index, _)| index));
+                pending.retain(|index| !lacking.contains(index));
+            }
+        }
+        _ => {}
+    }
+    Ok(pending)
 }
 
 /// Prints the schema of the first shard that answers. Fails unless every shard has the same.

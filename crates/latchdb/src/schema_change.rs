@@ -4,22 +4,37 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use latchdb_command::admin::{AdminRequest, AdminResponse, FeedStatus};
 use latchdb_command::{CommandError, ErrorCode};
-use latchdb_schema::Schema;
 
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
-use crate::shards::{Shards, format_shards};
+use crate::shard_option::check_shard_option;
+use crate::shard_schemas::{ShardSchema, extract_keyspace, fetch_shard_schemas};
+use crate::shards::Shards;
+use crate::survival_default::{list_ordinary_shards, resolve_survival};
 
 /// This shard gets each addition and move before the others, so its catalog decides between contradictory requests.
-const ARBITER_INDEX: usize = 0;
+pub const ARBITER_INDEX: usize = 0;
+const INCOMPLETE_MESSAGE: &str = "the change is incomplete, so repeat the command";
 
 /// What one shard has replied.
 pub struct ChangeReport {
     pub changes: Vec<String>,
     /// Whether an earlier attempt, whose report is lost, may have made changes too.
     pub is_partial: bool,
+}
+
+/// A request, and its form for each shard that needs another.
+struct ShardRequests<'a> {
+    original: &'a AdminRequest,
+    resolved: BTreeMap<usize, AdminRequest>,
+}
+
+impl ShardRequests<'_> {
+    fn get_request(&self, index: usize) -> &AdminRequest {
+        self.resolved.get(&index).unwrap_or(self.original)
+    }
 }
 
 /// Sends `request` to the shards `pending`, and calls `print_report` for each success. Returns the number of changes.
@@ -29,64 +44,144 @@ pub fn change_schema(
     request: &AdminRequest,
     print_report: impl Fn(&ChangeReport) + Sync,
 ) -> anyhow::Result<usize> {
-    let has_several_shards = shards.list_selected().len() > 1;
-    let change_shard = |index, connection: &Connection| {
-        let report = match request {
-            AdminRequest::CancelMove { source } if has_several_shards => cancel_move(shards, index, source),
-            _ => send_change(connection, request),
-        };
-        report.inspect(&print_report).map(|report| report.changes.len())
+    let has_several_shards = shards.list_indexes().len() > 1;
+    let change_shards = |indexes: Vec<usize>, requests: &ShardRequests<'_>| {
+        shards.run_on_shards(indexes, |index, connection| {
+            let report = match requests.get_request(index) {
+                AdminRequest::CancelMove { source } if has_several_shards => cancel_move(shards, index, source),
+                request => send_change(connection, request),
+            };
+            report.inspect(&print_report).map(|report| report.changes.len())
+        })
     };
     let mut results = shards.collect_results([]);
+    let mut requests = ShardRequests { original: request, resolved: BTreeMap::new() };
     if has_several_shards && !pending.is_empty() {
         let is_move = matches!(request, AdminRequest::MoveKeyspace { .. } | AdminRequest::CancelMove { .. });
         let needs_every_shard =
             is_move || matches!(request, AdminRequest::RetireKeyspace { discard_events: false, .. });
         let needs_arbiter = is_move || matches!(request, AdminRequest::ApplySchema { .. });
-        let mut checks = shards.run_on_all(|_, connection| check_change(connection, request));
+        let (mut schemas, selected) = (fetch_shard_schemas(shards), shards.list_selected());
+        let ordinary_indexes = list_ordinary_shards(shards, &schemas.values);
+        if let Some(index) = shards.arguments.shard {
+            check_shard_option(shards, &schemas.values, index, request).context("nothing was changed")?;
+        }
+        requests.resolved = resolve_survival(shards, &schemas.values, &ordinary_indexes, request)?;
+        // A shard that `--shard` excludes may still know a reason against the change.
+        let reachable_indexes = schemas.values.iter().map(|&(index, _)| index);
+        let mut checks = shards.run_on_shards(
+            reachable_indexes.filter(|index| !is_move || selected.contains(index)),
+            |index, connection| check_change(connection, requests.get_request(index), selected.contains(&index)),
+        );
+        checks.errors.append(&mut schemas.errors);
+        checks.errors.retain(|(index, error)| selected.contains(index) || is_rejection(error));
         let is_blocking = |(index, error): &(usize, anyhow::Error)| {
             needs_every_shard || needs_arbiter && *index == ARBITER_INDEX || is_rejection(error)
         };
         if checks.errors.iter().any(is_blocking) {
-            return checks.require_success().map(|_| 0).context("nothing was changed");
+            // The arbiter accepts the request, so it is a repetition of the move that the arbiter has begun.
+            let outcome = match (request, schemas.values.first()) {
+                (AdminRequest::MoveKeyspace { source, destination, .. }, Some((ARBITER_INDEX, arbiter)))
+                    if arbiter.destination_names.contains(destination)
+                        && checks.values.contains(&(ARBITER_INDEX, ()))
+                        && cancel_rejected_move(shards, source, &checks.errors) =>
+                {
+                    describe_cancellation(source)
+                }
+                _ => "nothing was changed".to_owned(),
+            };
+            return checks.require_success().map(|_| 0).context(outcome);
         }
         results.errors.extend(checks.errors.extract_if(.., |(index, _)| pending.contains(index)));
         pending.retain(|index| checks.values.contains(&(*index, ())));
-        if let AdminRequest::MoveKeyspace { source, destination, schema } = request.clone() {
-            prepare_move(shards, &source.clone(), &AdminRequest::PrepareMove { source, destination, schema })?;
+        // A concurrent command may give the arbiter another `survives`.
+        let mut follow_arbiter = || {
+            if ordinary_indexes.len() == shards.list_indexes().len() {
+                return Ok(ShardRequests { original: request, resolved: BTreeMap::new() });
+            }
+            schemas.values[ARBITER_INDEX].1 = ShardSchema::fetch(shards.get_connection(ARBITER_INDEX)?)?;
+            let resolved = resolve_survival(shards, &schemas.values, &ordinary_indexes, request);
+            resolved.map(|resolved| ShardRequests { original: request, resolved }).context(INCOMPLETE_MESSAGE)
+        };
+        if let AdminRequest::MoveKeyspace { source, .. } = request {
+            let (arbiter, others) = selected.into_iter().partition(|&index| index == ARBITER_INDEX);
+            prepare_move(shards, arbiter, source, &requests)?;
+            requests = follow_arbiter()?;
+            prepare_move(shards, others, source, &requests)?;
         }
         if needs_arbiter && pending.first() == Some(&ARBITER_INDEX) {
-            let first = shards.run_on_shards([pending.remove(0)], change_shard);
+            let first = change_shards(vec![pending.remove(0)], &requests);
             // A concurrent `cancel-move` may have reached the other shards before they were prepared.
             if let AdminRequest::MoveKeyspace { source, .. } = request {
                 cancel_rejected_move(shards, source, &first.errors);
             }
             results.values = first.require_success().context("the request was sent to no other shard")?;
+            if !is_move {
+                requests = follow_arbiter()?;
+            }
         }
     }
-    results.append_results(shards.run_on_shards(pending, change_shard));
+    results.append_results(change_shards(pending, &requests));
     let is_partial = !results.values.is_empty() && !matches!(request, AdminRequest::PlanSchema { .. });
     match results.require_success() {
-        Err(error) if is_partial => Err(error.context("the change is incomplete, so repeat the command")),
+        Err(error) if is_partial => Err(error.context(INCOMPLETE_MESSAGE)),
         result => Ok(result?.iter().map(|(_, change_count)| change_count).sum()),
     }
 }
 
-/// Succeeds once no shard accepts updates to `source`, and each can finish the move. If one cannot, all cancel it.
-fn prepare_move(shards: &Shards<'_>, source: &str, request: &AdminRequest) -> anyhow::Result<()> {
-    let (arbiter, others): (Vec<_>, Vec<_>) =
-        shards.list_selected().into_iter().partition(|&index| index == ARBITER_INDEX);
-    for indexes in [arbiter, others] {
-        let results = shards.run_on_shards(indexes, |_, connection| Ok(connection.retry_request(request)?));
-        let is_cancelled = cancel_rejected_move(shards, source, &results.errors);
-        results.require_success().with_context(|| match is_cancelled {
-            true => format!("the move is cancelled, and keyspace {source:?} accepts updates again"),
-            false => format!(
-                "keyspace {source:?} may refuse updates until you repeat the command, or run `schema cancel-move`"
-            ),
-        })?;
+/// Returns the request that adds the new keyspaces of the file `schema`, or only lists the changes if `is_dry_run`.
+pub fn build_addition(schema: String, is_dry_run: bool) -> AdminRequest {
+    match is_dry_run {
+        true => AdminRequest::PlanSchema { schema, backfill: None },
+        false => AdminRequest::ApplySchema { schema, backfill: None },
     }
-    Ok(())
+}
+
+/// Gives the selected shards of `schemas` that lack the keyspace `name` the definition of the first that has it, unless one has
+/// retired it. Returns the number of changes.
+pub fn copy_missing_keyspace(
+    shards: &Shards<'_>,
+    schemas: &[(usize, ShardSchema)],
+    name: &str,
+    is_dry_run: bool,
+    print_report: impl Fn(&ChangeReport) + Sync,
+) -> anyhow::Result<usize> {
+    let lacking = schemas.iter().filter(|(_, schema)| !schema.has_name(name)).map(|&(index, _)| index);
+    let pending = Vec::from_iter(lacking.filter(|index| shards.list_selected().contains(index)));
+    if pending.is_empty() || schemas.iter().any(|(_, schema)| schema.retired_names.contains(name)) {
+        return Ok(0);
+    }
+    let Some((_, holder)) = schemas.iter().find(|(_, schema)| schema.find_keyspace(name).is_some()) else {
+        return Ok(0);
+    };
+    change_schema(shards, pending, &build_addition(extract_keyspace(&holder.text, name)?, is_dry_run), print_report)
+}
+
+/// Succeeds once none of the shards `indexes` accepts updates to `source`, and each can finish the move of `requests`. If one
+/// cannot, all cancel it.
+fn prepare_move(
+    shards: &Shards<'_>,
+    indexes: Vec<usize>,
+    source: &str,
+    requests: &ShardRequests<'_>,
+) -> anyhow::Result<()> {
+    let results = shards.run_on_shards(indexes, |index, connection| {
+        if let AdminRequest::MoveKeyspace { source, destination, schema } = requests.get_request(index).clone() {
+            connection.retry_request(&AdminRequest::PrepareMove { source, destination, schema })?;
+        }
+        Ok(())
+    });
+    let is_cancelled = cancel_rejected_move(shards, source, &results.errors);
+    results.require_success().map(drop).with_context(|| match is_cancelled {
+        true => describe_cancellation(source),
+        false => {
+            format!("keyspace {source:?} may refuse updates until you repeat the command, or run `schema cancel-move`")
+        }
+    })
+}
+
+fn describe_cancellation(source: &str) -> String {
+    format!("the move is cancelled, and keyspace {source:?} accepts updates again")
 }
 
 /// Cancels the unfinished move of `source` in the shard `index`, once the arbiter has cancelled that same move. The arbiter's
@@ -102,7 +197,8 @@ fn cancel_move(shards: &Shards<'_>, index: usize, source: &str) -> anyhow::Resul
     };
     let Some(destination) = destination else { return Ok(ChangeReport { changes: Vec::new(), is_partial: false }) };
     let request = AdminRequest::CancelNamedMove { source, destination };
-    if index != ARBITER_INDEX {
+    // With `--shard`, `check_shard_option` has found that the arbiter cannot finish this move.
+    if index != ARBITER_INDEX && shards.arguments.shard.is_none() {
         send_change(shards.get_connection(ARBITER_INDEX)?, &request).with_context(|| {
             format!("shard {ARBITER_INDEX} has not cancelled the move. If only this shard has it, pass --shard {index}")
         })?;
@@ -118,12 +214,12 @@ fn cancel_rejected_move(shards: &Shards<'_>, source: &str, errors: &[(usize, any
 }
 
 /// Whether a shard has answered with an error that a repetition would get too.
-fn is_rejection(error: &anyhow::Error) -> bool {
+pub fn is_rejection(error: &anyhow::Error) -> bool {
     error.downcast_ref::<CommandError>().is_some_and(|error| !error.code.is_transient())
 }
 
 /// Fails if the shard of `connection` is known to reject `request`. It changes nothing.
-fn check_change(connection: &Connection, request: &AdminRequest) -> anyhow::Result<()> {
+fn check_change(connection: &Connection, request: &AdminRequest, is_selected: bool) -> anyhow::Result<()> {
     if let AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } = request
         && connection.supports_shard_requests()?
     {
@@ -136,7 +232,7 @@ fn check_change(connection: &Connection, request: &AdminRequest) -> anyhow::Resu
         AdminRequest::MoveKeyspace { source, destination, schema } => {
             connection.retry_request(&AdminRequest::PlanMove { source, destination, schema })?;
         }
-        AdminRequest::RetireKeyspace { keyspace: name, discard_events: false } => {
+        AdminRequest::RetireKeyspace { keyspace: name, discard_events: false } if is_selected => {
             let schema = connection.fetch_schema()?;
             let Some(keyspace) = schema.find_keyspace(name.as_bytes()) else { return Ok(()) };
             for FeedStatus { trigger, group, event_count, .. } in connection.get_status()?.feed_backlogs {
@@ -170,28 +266,4 @@ fn send_change(connection: &Connection, request: &AdminRequest) -> anyhow::Resul
         Ok(AdminResponse::Done(changes)) => Ok(ChangeReport { changes, is_partial: is_outcome_unknown }),
         Ok(response) => Err(build_response_error(&response)),
     }
-}
-
-/// Fails with every definition, seal and unfinished move that only some of `schemas` have. Each is the text of one shard.
-pub fn require_equal_schemas(schemas: &[(usize, String)]) -> anyhow::Result<()> {
-    // The key is a description, and the details that the description omits.
-    let mut shards_by_property = BTreeMap::<(String, String), Vec<usize>>::new();
-    for (index, text) in schemas {
-        let definitions =
-            Schema::plan_genesis(text, false)?.into_iter().map(|change| (change.to_string(), format!("{change:?}")));
-        let is_state =
-            |line: &&str| line.starts_with("# destination") || line.starts_with('[') && line.contains("] # ");
-        let states = text.lines().filter(is_state).map(|line| (line.to_owned(), String::new()));
-        definitions.chain(states).for_each(|property| shards_by_property.entry(property).or_default().push(*index));
-    }
-    shards_by_property.retain(|_, indexes| indexes.len() < schemas.len());
-    if shards_by_property.is_empty() {
-        return Ok(());
-    }
-    let format_line =
-        |((description, _), indexes): (_, Vec<usize>)| format!("\n  only {}: {description}", format_shards(&indexes));
-    bail!(
-        "the shards have different schemas, so repeat the interrupted `latchdb schema` command:{}",
-        String::from_iter(shards_by_property.into_iter().map(format_line))
-    )
 }

@@ -2,6 +2,7 @@
 //!
 //! A cluster without shards counts as one shard, whose output and errors are passed on unchanged.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::thread;
 use std::time::Instant;
@@ -66,9 +67,13 @@ impl<'a> Shards<'a> {
         self.get_map().map_or(0, |map| map.find_shard(key))
     }
 
+    pub fn list_indexes(&self) -> Range<usize> {
+        0..self.connections.len()
+    }
+
     /// Returns the shard of `--shard`, or else all.
     pub fn list_selected(&self) -> Vec<usize> {
-        self.arguments.shard.map_or_else(|| (0..self.connections.len()).collect(), |index| vec![index])
+        self.arguments.shard.map_or_else(|| self.list_indexes().collect(), |index| vec![index])
     }
 
     pub fn get_connection(&self, index: usize) -> anyhow::Result<&Connection> {

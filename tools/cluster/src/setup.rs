@@ -166,11 +166,13 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
 
     let mut topology = options.parse_overrides()?;
     topology.replicas = replicas.iter().map(LocalReplica::to_topology_replica).collect();
+    let mut backup = options.backup_file.as_deref().map(Backup::open).transpose()?;
+    backup.as_mut().map(Backup::begin_partial_moves).transpose()?;
     let init_options = InitOptions {
         topology,
         schema: options.schema.clone(),
         is_secure: options.is_secure,
-        backup: options.backup_file.as_deref().map(Backup::open).transpose()?,
+        backup,
         shard_count: options.shard_count,
     };
     let deployment = initialize_cluster(&get_deployment_path(directory), init_options)?;

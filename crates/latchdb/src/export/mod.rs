@@ -1,6 +1,7 @@
 //! `latchdb export`: loads the snapshot of one shard at a time into memory, and writes its values as rows.
 
 mod flatten;
+mod split_move;
 mod writer;
 
 use std::fs::File;
@@ -16,6 +17,7 @@ use latchdb_server::Backup;
 use latchdb_store::Store;
 
 use self::flatten::visit_rows;
+use self::split_move::find_split_move;
 use self::writer::RowWriter;
 use crate::connection::ConnectionArguments;
 use crate::download::{CompletenessArguments, Download, create_progress_bar, download_backup};
@@ -101,7 +103,7 @@ fn visit_snapshots(
         let input = InputFile::open_backup(path)?;
         let backup = Backup::open(&input.path)?;
         completeness.check_backup(&backup)?;
-        return visit_backup(&backup, keyspaces, visit);
+        return visit_backup(&backup, arguments, visit);
     }
     let shards = Shards::discover(&arguments.connection)?;
     if let [index] = shards.list_selected()[..] {
@@ -115,17 +117,27 @@ fn visit_snapshots(
     let directory = tempfile::tempdir().context("cannot create a temporary directory: set TMPDIR")?;
     let path = directory.path().join("backup");
     download_backup(&shards, *completeness, &path)?;
-    visit_backup(&Backup::open(&path)?, keyspaces, visit)
+    visit_backup(&Backup::open(&path)?, arguments, visit)
 }
 
 fn visit_backup(
     backup: &Backup,
-    names: &[String],
+    Arguments { completeness, keyspaces: names, .. }: &Arguments,
     mut visit: impl FnMut(&Store, bool) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let mut is_any_incomplete = !backup.list_missing_shards().is_empty();
+    let mut schemas = Vec::new();
     for snapshot in backup.iter_snapshots() {
         is_any_incomplete |= is_incomplete(&snapshot.header, names)?;
+        schemas.push(snapshot.header.create_store()?.get_schema().clone());
+    }
+    if let Some(description) = find_split_move(&schemas, names) {
+        ensure!(
+            completeness.allow_incomplete,
+            "{description}: repeat `latchdb schema move`, select other keyspaces, or pass --allow-incomplete"
+        );
+        eprintln!("warning: {description}");
+        is_any_incomplete = true;
     }
     for snapshot in backup.iter_snapshots() {
         let mut chunks = snapshot.iter_chunks();

@@ -32,7 +32,7 @@ use self::rulings::Rulings;
 use self::upload::{Upload, UploadMode};
 use crate::connection::ConnectionArguments;
 use crate::row::{Format, RULING_STATE};
-use crate::schema_change::require_equal_schemas;
+use crate::shard_schemas::require_compatible_schemas;
 use crate::shards::Shards;
 
 #[derive(clap::Args)]
@@ -85,7 +85,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let is_failure_deferred = !schemas.values.is_empty() && !arguments.dry_run;
     let mut shard_errors = BTreeMap::from_iter(schemas.errors.extract_if(.., |_| is_failure_deferred));
     let schemas = schemas.require_success()?;
-    require_equal_schemas(&schemas)?;
+    require_compatible_schemas(&schemas)?;
     let (connection, schema) = (shards.get_connection(schemas[0].0)?, Schema::parse_formatted(&schemas[0].1)?);
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());

@@ -1,24 +1,26 @@
 //! `latchdb schema rotate`: creates the keyspaces of this period and the next, and retires those of past periods.
 
 mod clocks;
+mod inventory;
 mod period;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, TimeDelta, Utc};
 use latchdb_command::admin::AdminRequest;
-use latchdb_schema::Schema;
+use latchdb_command::{CommandError, ErrorCode};
 
 use self::clocks::select_earliest_time;
+use self::inventory::{PLACEHOLDER, list_missed_periods, list_periods, parse_name_templates};
 use self::period::{PeriodLength, YEARS};
-use crate::connection::ConnectionArguments;
+use crate::connection::{Connection, ConnectionArguments, retry_until_timeout};
 use crate::schema::read_schema_file;
-use crate::schema_change::change_schema;
+use crate::schema_change::{ChangeReport, build_addition, change_schema, copy_missing_keyspace};
+use crate::shard_schemas::{ShardSchema, fetch_shard_schemas};
 use crate::shards::Shards;
-
-const PLACEHOLDER: &str = "{period}";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,41 +46,24 @@ pub struct Arguments {
     dry_run: bool,
 }
 
-/// The text before and after the placeholder in a name.
-struct NameTemplate {
-    prefix: String,
-    suffix: String,
+fn print_report(report: &ChangeReport) {
+    report.changes.iter().for_each(|change| println!("{change}"));
 }
 
-/// Returns the templates of the keyspaces in `text`. Fails if a keyspace or trigger has no placeholder.
-fn parse_name_templates(text: &str) -> anyhow::Result<Vec<NameTemplate>> {
-    // It is valid in a name, and as long as the placeholder, so that an error has the right column.
-    const MARKER: &str = "-PERIOD-";
-    let schema = Schema::parse_formatted(&text.replace(PLACEHOLDER, MARKER))?;
-    let split_name = |name: &str| {
-        let (prefix, suffix) =
-            name.split_once(MARKER).filter(|(_, suffix)| !suffix.contains(MARKER)).with_context(|| {
-                format!("the name {:?} must contain {PLACEHOLDER} once", name.replace(MARKER, PLACEHOLDER))
-            })?;
-        anyhow::Ok(NameTemplate { prefix: prefix.to_owned(), suffix: suffix.to_owned() })
+/// Fails unless each shard reaches all its members. One that is cut off would acknowledge updates that a retirement deletes.
+fn require_reachable_members(shards: &Shards<'_>) -> anyhow::Result<()> {
+    let check_members = |connection: &Connection| {
+        let refuse = |reason| CommandError::new(ErrorCode::Refused, reason);
+        let mut members = connection.get_status().map_err(|error| refuse(format!("{error:#}")))?.members;
+        members.retain(|member| member.is_reachable != Some(true));
+        match Vec::from_iter(members.into_iter().map(|member| member.name)).join(", ") {
+            names if names.is_empty() => Ok(()),
+            names => Err(refuse(format!("these replicas are unreachable: {names}"))),
+        }
     };
-    schema.iter_named_triggers().try_for_each(|trigger| split_name(&trigger.name).map(drop))?;
-    schema.get_keyspaces().iter().map(|keyspace| split_name(&keyspace.name)).collect()
-}
-
-fn print_changes(shards: &Shards<'_>, indexes: Vec<usize>, request: &AdminRequest) -> anyhow::Result<usize> {
-    change_schema(shards, indexes, request, |report| report.changes.iter().for_each(|change| println!("{change}")))
-}
-
-/// Returns each keyspace of `schema` that one of `templates` names, with the first day of its period.
-fn list_periods(schema: &Schema, templates: &[NameTemplate], period: PeriodLength) -> Vec<(String, NaiveDate)> {
-    let parse_name = |name: &str, NameTemplate { prefix, suffix }: &NameTemplate| {
-        Some((name.to_owned(), period.parse_label(name.strip_prefix(prefix)?.strip_suffix(suffix)?)?))
-    };
-    let keyspaces = schema.get_keyspaces().iter();
-    keyspaces
-        .filter_map(|keyspace| templates.iter().find_map(|template| parse_name(&keyspace.name, template)))
-        .collect()
+    let results = shards
+        .run_on_all(|_, connection| Ok(retry_until_timeout(connection.get_timeout(), || check_members(connection))?));
+    results.require_success().map(drop)
 }
 
 pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -96,14 +81,15 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     let replica_time = select_earliest_time(&status, witness_status.as_ref().ok())?;
     let retirement_limit = now.min(Utc::now()).min(replica_time) - TimeDelta::hours(grace_hours.into());
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
+    let is_expired = |start_date| is_past_grace(period.compute_end_date(start_date));
 
-    let periods = shards.run_on_all(|_, connection| Ok(list_periods(&connection.fetch_schema()?, &templates, period)));
-    let mut keyspaces = Vec::new();
-    for keyspace in periods.values.iter().flat_map(|(_, keyspaces)| keyspaces) {
-        keyspaces.extend((!keyspaces.contains(keyspace)).then(|| keyspace.clone()));
-    }
+    let schemas = fetch_shard_schemas(&shards).values;
+    let periods = list_periods(&schemas, &templates, period);
+    let start_dates = BTreeSet::from_iter(periods.values().copied());
     // The last run was before the newest period. Either the timer has failed, or the clock has jumped ahead.
-    if let Some(newest_date) = keyspaces.iter().map(|&(_, start_date)| start_date).max() {
+    let has_keyspace = |name: &str| schemas.iter().any(|(_, schema)| schema.find_keyspace(name).is_some());
+    let counted_periods = periods.iter().filter(|&(name, &date)| date <= now.date_naive() || has_keyspace(name));
+    if let Some(newest_date) = counted_periods.map(|(_, &start_date)| start_date).max() {
         ensure!(
             allow_gap || now.date_naive() < period.compute_end_date(newest_date) || !is_past_grace(newest_date),
             "nothing was changed: the time is {now}, but the newest period is {}. Check the clock, and pass --allow-gap",
@@ -111,45 +97,59 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
         );
     }
 
-    let mut change_count = 0;
-    for date in [now.date_naive(), period.compute_end_date(now.date_naive())] {
+    let (mut change_count, mut failures) = (0, Vec::new());
+    let mut record_result = |result: anyhow::Result<usize>| match result {
+        Ok(count) => change_count += count,
+        Err(error) => failures.push(format!("{error:#}")),
+    };
+    // A period that exists keeps its definitions, so an edit of the file applies to the periods that are created later.
+    for name in periods.keys() {
+        let result = copy_missing_keyspace(&shards, &schemas, name, dry_run, print_report);
+        record_result(result.with_context(|| format!("cannot give every shard keyspace {name:?}")));
+    }
+    let indexes = Vec::from_iter(
+        shards.list_selected().into_iter().filter(|index| schemas.iter().any(|(found, _)| found == index)),
+    );
+    let missed_dates = list_missed_periods(&start_dates, period, now.min(replica_time).date_naive(), is_expired);
+    for date in [now.date_naive(), period.compute_end_date(now.date_naive())].into_iter().chain(missed_dates) {
         let label = period.format_label(date);
-        // A period that exists keeps its definitions, so an edit of the file applies to the periods that are created later.
-        let lacks_period = |keyspaces: &[(String, NaiveDate)]| {
-            keyspaces.iter().all(|&(_, start_date)| period.format_label(start_date) != label)
-        };
-        let indexes = periods.values.iter().filter(|(_, keyspaces)| lacks_period(keyspaces)).map(|&(index, _)| index);
-        let (schema, backfill) = (text.replace(PLACEHOLDER, &label), None);
-        let request = match dry_run {
-            true => AdminRequest::PlanSchema { schema, backfill },
-            false => AdminRequest::ApplySchema { schema, backfill },
-        };
-        change_count += print_changes(&shards, indexes.collect(), &request)
-            .with_context(|| format!("cannot create period {label}"))?;
+        if period.parse_label(&label).is_none_or(|start_date| !start_dates.contains(&start_date)) {
+            let request = build_addition(text.replace(PLACEHOLDER, &label), dry_run);
+            let result = change_schema(&shards, indexes.clone(), &request, print_report);
+            record_result(result.with_context(|| format!("cannot create period {label}")));
+        }
     }
 
-    // A failed shard may have unacknowledged events.
-    let (periods, mut failure_count) = (periods.require_success()?, 0);
-    for keyspace @ (name, _) in
-        keyspaces.iter().filter(|&&(_, start_date)| is_past_grace(period.compute_end_date(start_date)))
-    {
+    let retire_expired_keyspaces = || {
+        // A failed shard may have unacknowledged events.
+        let schemas = shards.run_on_all(|_, connection| ShardSchema::fetch(connection)).require_success()?;
+        let list_holders = |name: &str| {
+            Vec::from_iter(
+                schemas.iter().filter(|(_, schema)| schema.find_keyspace(name).is_some()).map(|&(index, _)| index),
+            )
+        };
+        let mut expired = list_periods(&schemas, &templates, period);
+        expired.retain(|name, start_date| is_expired(*start_date) && !list_holders(name).is_empty());
+        let Some(first_name) = expired.keys().next() else { return Ok(0) };
         if let Err(error) = &witness_status {
-            anyhow::bail!("the new periods exist, but keyspace {name:?} is not retired: {error:#}");
+            bail!("keyspace {first_name:?} is not retired: {error:#}");
         }
-        change_count += 1;
-        let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
-        let indexes = periods.iter().filter(|(_, keyspaces)| keyspaces.contains(keyspace)).map(|&(index, _)| index);
-        if dry_run {
-            println!("would have retired keyspace {name}, if its events are acknowledged");
-        } else if let Err(error) = print_changes(&shards, indexes.collect(), &request) {
-            eprintln!("warning: keyspace {name:?} is not retired yet: {error:#}");
-            failure_count += 1;
+        require_reachable_members(&shards).with_context(|| format!("keyspace {first_name:?} is not retired"))?;
+        let mut failure_count = 0;
+        for name in expired.keys() {
+            let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
+            if dry_run {
+                println!("would have retired keyspace {name}, if its events are acknowledged");
+            } else if let Err(error) = change_schema(&shards, list_holders(name), &request, print_report) {
+                eprintln!("warning: keyspace {name:?} is not retired yet: {error:#}");
+                failure_count += 1;
+            }
         }
-    }
-    ensure!(
-        failure_count == 0,
-        "the new periods exist, but {failure_count} expired keyspaces remain: repeat the command"
-    );
+        ensure!(failure_count == 0, "{failure_count} expired keyspaces remain");
+        Ok(expired.len())
+    };
+    record_result(retire_expired_keyspaces());
+    ensure!(failures.is_empty(), "the rotation is incomplete, so repeat the command:\n{}", failures.join("\n"));
     if change_count == 0 {
         println!("No changes.");
     }

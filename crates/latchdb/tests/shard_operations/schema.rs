@@ -93,11 +93,58 @@ async fn retires_and_moves_on_no_shard_unless_all_allow_it() {
     );
 
     // This is the state after a later interruption.
-    cluster.run_command("schema move best top --schema moved.toml --yes --shard 0").unwrap();
+    let error = cluster.run_command("schema move best top --schema moved.toml --yes --shard 0").unwrap_err();
+    assert_contains(&error, "run the command without --shard");
+    let schema = "keyspaces.top.type = 'max'".to_owned();
+    let inner = Box::new(AdminRequest::MoveKeyspace { source: "best".into(), destination: "top".into(), schema });
+    let request = AdminRequest::InShard { shard: 0, inner };
+    wait_until("shard 0 has finished", async || client.send_admin_request(request.clone()).await).await;
     assert_contains(&cluster.run_command("schema cancel-move best").unwrap_err(), "sent to no other shard");
     cluster.run_command("schema move best top --schema moved.toml --yes").unwrap();
     for key in keys.map(|key| key.replace("best", "top")) {
         assert!(cluster.find_connection(&key).is_at_least(&key, 7).await);
     }
     cluster.run_command("schema show").unwrap();
+}
+
+/// Release 0.4.0 could leave each of these states.
+#[tokio::test(flavor = "multi_thread")]
+async fn reunites_shards_with_different_schemas() {
+    let cluster = ShardedCluster::start(&["eu"], 2, SCHEMA).await;
+    let send_request = async |shard: usize, mut request: AdminRequest| {
+        if request.needs_shard_index() {
+            request = AdminRequest::InShard { shard, inner: Box::new(request) };
+        }
+        let client = cluster.connect_pinned_client(&format!("eu-s{shard}-1")).await.unwrap();
+        wait_until("the shard has changed", async || client.send_admin_request(request.clone()).await).await;
+    };
+    for (shard, schema) in [
+        (0, "keyspaces = { rival.type = 'tally(5)', season.type = 'max' }"),
+        (1, "keyspaces = { rival.type = 'tally(6)', stray.type = 'max' }"),
+    ] {
+        send_request(shard, AdminRequest::ApplySchema { schema: schema.to_owned(), backfill: None }).await;
+    }
+    for command in ["seal season", "retire stray", "retire rival"] {
+        cluster.run_command(&format!("schema {command} --yes")).unwrap();
+    }
+    assert_contains(&cluster.run_command("schema show").unwrap(), "[keyspaces.season] # sealed");
+
+    let keys = [0, 1].map(|shard| cluster.find_key("best:{#}", shard));
+    for key in &keys {
+        cluster.write_update(&format!("MAX {key} 7")).await;
+    }
+    let [source, destination, schema] = ["best", "top", "keyspaces.top.type = 'max'"].map(str::to_owned);
+    let preparation =
+        AdminRequest::PrepareMove { source: source.clone(), destination: destination.clone(), schema: schema.clone() };
+    send_request(1, preparation).await;
+    cluster.run_command("schema cancel-move best --shard 1").unwrap();
+    send_request(0, AdminRequest::MoveKeyspace { source, destination, schema }).await;
+    assert_contains(&cluster.run_command("export --keyspace best").unwrap_err(), "its keys have two names");
+    cluster.write_file("united.toml", "keyspaces.united.type = 'max'");
+    cluster.run_command("schema move top united --schema united.toml --yes --shard 0").unwrap();
+    cluster.run_command("schema move best united --schema united.toml --yes --shard 1").unwrap();
+    cluster.run_command("schema show").unwrap();
+    for key in keys.map(|key| key.replace("best", "united")) {
+        assert!(cluster.find_connection(&key).is_at_least(&key, 7).await);
+    }
 }

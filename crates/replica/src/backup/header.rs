@@ -146,6 +146,41 @@ impl BackupHeader {
         Ok(store)
     }
 
+    /// Returns the changes that have begun each move which is not cancelled, oldest first.
+    pub fn list_moves(&self) -> Result<Vec<Vec<SchemaChange>>, StartError> {
+        let store = self.create_store()?;
+        let moves = self.catalog.iter().filter_map(|change| {
+            let CatalogChange::Schema(changes) = change else { return None };
+            let SchemaChange::BeginMove { source, destination, .. } = changes.first()? else { return None };
+            (store.get_schema().find_keyspace(source.as_bytes())?.moved_to.as_ref() == Some(destination))
+                .then(|| changes.clone())
+        });
+        Ok(moves.collect())
+    }
+
+    /// Begins the first of `moves` that this shard lacks and could begin. They come from `list_moves` of other shards. The
+    /// restored shard could not begin it before `accept-loss`, since only `list_suspension_limits` keeps its final keys final.
+    pub fn begin_missing_move(&mut self, moves: &[Vec<SchemaChange>]) -> Result<(), StartError> {
+        let store = self.create_store()?;
+        let schema = store.get_schema();
+        if store.find_unfinished_move().is_some() {
+            return Ok(());
+        }
+        let can_begin = |changes: &&Vec<SchemaChange>| {
+            let Some(SchemaChange::BeginMove { source, destination, .. }) = changes.first() else { return false };
+            let (Some(source), None) =
+                (schema.find_keyspace(source.as_bytes()), schema.find_keyspace(destination.as_bytes()))
+            else {
+                return false;
+            };
+            let mut planned = schema.clone();
+            schema.iter_triggers(source).flat_map(|trigger| schema.iter_groups(trigger)).all(|group| group.is_active)
+                && changes.iter().all(|change| planned.apply_change(change).is_ok())
+        };
+        self.catalog.extend(moves.iter().find(can_begin).cloned().map(CatalogChange::Schema));
+        Ok(())
+    }
+
     /// Makes those keys final that were final at the source, and gives the winners of races their positions.
     pub fn apply_finality(&self, store: &mut Store) {
         store.suspend_finality(self.catalog.len() as u32 + 1, self.watermarks.clone());

@@ -134,6 +134,18 @@ impl Backup {
         (0..self.snapshots.len()).filter(|&index| self.snapshots[index].is_none()).collect()
     }
 
+    /// Prepares a restore: a move that only some shards had begun at their snapshots begins in the others too.
+    pub fn begin_partial_moves(&mut self) -> Result<(), ServerError> {
+        let mut moves = Vec::new();
+        for snapshot in self.iter_snapshots() {
+            moves.extend(snapshot.header.list_moves()?);
+        }
+        for snapshot in self.snapshots.iter_mut().flatten() {
+            snapshot.header.begin_missing_move(&moves)?;
+        }
+        Ok(())
+    }
+
     /// Takes each missing shard from `fallback`, which must be a backup of the same cluster.
     pub fn fill_missing_shards(&mut self, fallback: Backup) -> Result<(), ServerError> {
         if fallback.map != self.map {

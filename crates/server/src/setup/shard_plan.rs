@@ -1,8 +1,10 @@
 //! Decides the identity, the members and the initial data of each shard of a new cluster, before any file is written.
 
-use latchdb_command::ClusterId;
+use std::collections::BTreeSet;
+
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::shards::{SLOT_COUNT, ShardAssignment, ShardDefinition, ShardMap, validate_shard_count};
+use latchdb_command::{ClusterId, SPANNING_REGION_NAME};
 use latchdb_replica::{Genesis, encode_initial_catalog, validate_genesis};
 
 use super::restore::validate_division;
@@ -69,7 +71,27 @@ pub(super) fn plan_shards<'a>(
         1 => error,
         _ => ServerError::InvalidConfiguration(format!("shard {index} of {shard_count}: {error}")),
     };
-    (0..shard_count).map(|index| plan_shard(index).map_err(|error| name_shard(index, error))).collect()
+    let plans = (0..shard_count).map(|index| plan_shard(index).map_err(|error| name_shard(index, error)));
+    let plans = plans.collect::<Result<Vec<_>, _>>()?;
+    check_regions(&plans, backup.is_some()).map(|()| plans)
+}
+
+/// Fails if a region lacks a shard. So do the spanning members, which decide the default of `survives`, unless `is_restore`.
+fn check_regions(plans: &[ShardPlan<'_>], is_restore: bool) -> Result<(), ServerError> {
+    let regions = BTreeSet::from_iter(plans.iter().flat_map(|plan| &plan.genesis.members).map(|member| &member.region));
+    for region in regions {
+        let lacks_region = |plan: &ShardPlan<'_>| plan.genesis.members.iter().all(|member| member.region != *region);
+        let Some(index) = plans.iter().position(lacks_region) else { continue };
+        let message = match region.as_str() {
+            SPANNING_REGION_NAME if is_restore => continue,
+            SPANNING_REGION_NAME => {
+                format!("shard {index} has no replica with spanning = true: expected some in every shard, or in none")
+            }
+            _ => format!("region {region:?} has no replica of shard {index}: expected 3 failure groups for each shard"),
+        };
+        return Err(ServerError::InvalidConfiguration(message));
+    }
+    Ok(())
 }
 
 /// Divides adjacent ranges of `old_sizes` slots into `shard_count` ranges, such that the largest is as small as possible.

@@ -1,0 +1,136 @@
+//! Reads the schema of each shard, and compares them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::bail;
+use latchdb_command::SPANNING_REGION_NAME;
+use latchdb_command::admin::AdminRequest;
+use latchdb_schema::{Keyspace, KeyspaceDefinition, Schema, SchemaChange};
+
+use crate::connection::Connection;
+use crate::shards::{ShardResults, Shards, format_shards};
+
+const RETIRED_PREFIX: &str = "# retired: ";
+const DESTINATION_PREFIX: &str = "# destination of an unfinished move: ";
+
+/// The reply of one shard to `GetSchema`.
+pub struct ShardSchema {
+    pub text: String,
+    /// It omits `retired_names` and `destination_names`.
+    pub schema: Schema,
+    pub retired_names: BTreeSet<String>,
+    /// The destinations of unfinished moves.
+    pub destination_names: BTreeSet<String>,
+}
+
+impl ShardSchema {
+    pub fn fetch(connection: &Connection) -> anyhow::Result<ShardSchema> {
+        let text = connection.fetch_schema_text()?;
+        let [retired_names, destination_names] = [RETIRED_PREFIX, DESTINATION_PREFIX]
+            .map(|prefix| text.lines().filter_map(|line| line.strip_prefix(prefix)).map(str::to_owned).collect());
+        Ok(ShardSchema { schema: Schema::parse_formatted(&text)?, text, retired_names, destination_names })
+    }
+
+    /// Like `fetch`, but the result has the keyspace `name` and its unfinished move, if the shard had them before the call.
+    pub fn fetch_confirmed(connection: &Connection, name: &str) -> anyhow::Result<ShardSchema> {
+        // A replica confirms its catalog before it denies a keyspace or a move.
+        if connection.supports_shard_requests()?
+            && let Err(error) =
+                connection.retry_request(&AdminRequest::PlanMoveCancellation { source: name.to_owned() })
+            && error.code.is_transient()
+        {
+            return Err(error.into());
+        }
+        ShardSchema::fetch(connection)
+    }
+
+    /// Finds neither a retired keyspace nor the destination of an unfinished move.
+    pub fn find_keyspace(&self, name: &str) -> Option<&Keyspace> {
+        self.schema.find_keyspace(name.as_bytes())
+    }
+
+    /// Whether the shard has ever created a keyspace with `name`.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.find_keyspace(name).is_some() || self.retired_names.contains(name) || self.destination_names.contains(name)
+    }
+
+    /// Yields each name for which `has_name` holds.
+    pub fn iter_names(&self) -> impl Iterator<Item = &String> {
+        let names = self.schema.get_keyspaces().iter().map(|keyspace| &keyspace.name);
+        names.chain(&self.retired_names).chain(&self.destination_names)
+    }
+}
+
+/// Asks every shard, whatever `--shard` selects.
+pub fn fetch_shard_schemas(shards: &Shards<'_>) -> ShardResults<ShardSchema> {
+    shards.run_on_shards(shards.list_indexes(), |_, connection| ShardSchema::fetch(connection))
+}
+
+/// Returns the schema file `text` without the keyspaces other than `name`.
+pub fn extract_keyspace(text: &str, name: &str) -> anyhow::Result<String> {
+    let mut file: toml::Table = text.parse()?;
+    if let Some(tables) = file.get_mut("keyspaces").and_then(toml::Value::as_table_mut) {
+        tables.retain(|key, _| key == name);
+    }
+    Ok(toml::to_string(&file)?)
+}
+
+/// Fails with every definition, seal and unfinished move that only some of `schemas` have. Each is the text of one shard.
+pub fn require_equal_schemas(schemas: &[(usize, String)]) -> anyhow::Result<()> {
+    compare_schemas(schemas, |_| {})
+}
+
+/// Like `require_equal_schemas`, but ignores `survives`, on which no update or event depends.
+pub fn require_compatible_schemas(schemas: &[(usize, String)]) -> anyhow::Result<()> {
+    compare_schemas(schemas, |definition| drop(definition.home_region.take_if(|name| name == SPANNING_REGION_NAME)))
+}
+
+fn compare_schemas(
+    schemas: &[(usize, String)],
+    normalize_definition: fn(&mut KeyspaceDefinition),
+) -> anyhow::Result<()> {
+    let mut shards_by_property = BTreeMap::<String, Vec<usize>>::new();
+    for (index, text) in schemas {
+        let definitions = Schema::plan_genesis(text, false)?.into_iter().map(|mut change| {
+            if let SchemaChange::AddKeyspace { definition, .. } = &mut change {
+                normalize_definition(definition);
+            }
+            describe_definition(&change)
+        });
+        let is_state =
+            |line: &&str| line.starts_with(DESTINATION_PREFIX) || line.starts_with('[') && line.contains("] # ");
+        let states = text.lines().filter(is_state).map(str::to_owned);
+        definitions.chain(states).for_each(|property| shards_by_property.entry(property).or_default().push(*index));
+    }
+    shards_by_property.retain(|_, indexes| indexes.len() < schemas.len());
+    if shards_by_property.is_empty() {
+        return Ok(());
+    }
+    let format_line =
+        |(description, indexes): (_, Vec<usize>)| format!("\n  only {}: {description}", format_shards(&indexes));
+    bail!(
+        "the shards have different schemas, so repeat the interrupted `latchdb schema` command. If one keyspace has two \
+         definitions, move or retire it:{}",
+        String::from_iter(shards_by_property.into_iter().map(format_line))
+    )
+}
+
+/// Adds the settings that the report of `change` omits.
+fn describe_definition(change: &SchemaChange) -> String {
+    let settings = match change {
+        SchemaChange::AddKeyspace { definition, .. } => vec![
+            definition.is_sealable.then(|| "sealable = true".to_owned()),
+            definition.home_region.as_deref().map(|region| match region {
+                SPANNING_REGION_NAME => "survives = \"region\"".to_owned(),
+                _ => format!("home_region = {region:?}"),
+            }),
+            definition.progress_cap.map(|cap| format!("progress_cap = {cap}")),
+        ],
+        SchemaChange::AddTrigger { definition, .. } => vec![
+            Some(definition.condition.to_string()),
+            (!definition.path.is_empty()).then(|| format!("at = {:?}", definition.path)),
+        ],
+        _ => Vec::new(),
+    };
+    Vec::from_iter(std::iter::once(change.to_string()).chain(settings.into_iter().flatten())).join(", ")
+}
