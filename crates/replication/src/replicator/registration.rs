@@ -34,15 +34,10 @@ impl Replicator {
 
     /// Whether this replica must ask its peers to confirm that they have stored its log ID.
     pub fn should_request_registration(&self) -> bool {
-        if self.has_permit() { self.is_registration_overdue() } else { self.is_awaiting_registration() }
+        self.is_awaiting_registration() && (self.has_probed_peers() || !self.has_permit())
     }
 
-    /// Origins keep their mirrors, so the short registration after an ordinary start must not change their choice.
-    pub(super) fn is_registration_overdue(&self) -> bool {
-        self.is_awaiting_registration() && self.has_probed_peers()
-    }
-
-    /// An origin may have chosen its mirrors before it knew that one cannot mirror. It repeats an unanswered batch.
+    /// An unregistered mirror answers no batch with updates, which its origin repeats. It still logs copies of committed ones.
     pub(super) fn must_drop_request(&self, request: &Request) -> bool {
         matches!(request, Request::Append { batch, .. }
             if !batch.payload.is_empty() && batch.stream.get_origin() != self.view.replica)

@@ -152,7 +152,6 @@ impl Replicator {
             !self.view.status.is_leaving && held_bytes <= limit_bytes && !self.is_empty_in_minority();
         self.has_reached_majority |= has_majority;
         self.register_before_activation();
-        self.view.status.can_mirror &= !self.is_registration_overdue();
         // Only a process that started during the cut has to estimate what was written since.
         let count_earlier_bytes = || if self.has_reached_majority { 0 } else { self.count_minority_bytes() };
         self.majority_bytes = (!has_majority && self.catch_up.is_serving()).then(|| {
