@@ -116,7 +116,11 @@ pub(crate) struct UpdatePipeline {
 fn compute_retry_version(state: &ReplicatedState) -> u64 {
     // The end of a backfill that finds no key changes no version.
     let polling_time = if state.get_store().has_race_backfills() { state.get_time() } else { 0 };
-    state.get_table().get_version() + state.get_store().get_load_count() + polling_time
+    // An increment is relayed once its owner counts as unreachable, which applies no entry.
+    let members = state.get_membership().get_region_members(state.get_region()).iter();
+    let unreachable_count =
+        members.filter(|&&member| state.get_replicator().is_reachable(member) == Some(false)).count();
+    state.get_table().get_version() + state.get_store().get_load_count() + polling_time + unreachable_count as u64
 }
 
 /// Divides the sorted `offsets` of `sub_request` by whether their keyspace has a home region, whose finality is
