@@ -13,5 +13,4 @@ model already had the missing rule, with the mutant `SpanningStreamNeedsNoAdmiss
 
 **Cost.** Two cut-off regions whose streams have been closed refuse those updates after 1 s, until the heal. They already refused those of sealable keyspaces.
 
-**Tests.** `races/split_regions_reorder_finishers_of_new_race`, and `two_cut_sites_without_the_proposal_of_a_race_acknowledge_no_update_on_a_new_stream` with the
-mutation `unadmitted_spanning_origin_ignores_races`.
+**Tests.** `races/split_regions_reorder_finishers_of_new_race`. A simulator script with a restarted pair passed without the fix too, and was removed.

@@ -199,45 +199,18 @@ fn race_on_an_ordinary_keyspace_is_confirmed_only_once_a_site_that_was_cut_off_a
     script.run_admin_request(node, race).unwrap();
 }
 
-const FIVE_SPANNING_NODES: [NodeIndex; 5] = [15, 16, 17, 18, 19];
-
-/// Returns a cluster of five sites, and the schema of its two spanning keyspaces.
-fn start_five_sites() -> (Script, String) {
+#[test]
+fn two_cut_sites_with_only_the_proposal_of_a_race_acknowledge_no_update_of_its_spanning_keyspace() {
+    let spanning_nodes = [15, 16, 17, 18, 19];
     let mut members = define_members(&[3; 5]);
-    members.extend((0..5).map(|site| define_spanning_member(FIVE_SPANNING_NODES[site], &format!("r{site}"))));
-    let mut script = Script::new(0, members, SCHEMA.to_owned(), &Settings::default());
+    members.extend((0..5).map(|site| define_spanning_member(spanning_nodes[site], &format!("r{site}"))));
+    let script = &mut Script::new(0, members, SCHEMA.to_owned(), &Settings::default());
     script.start_processes();
     let keyspaces =
         ["other", "laps"].map(|name| format!("[keyspaces.{name}]\ntype = 'max'\nsurvives = 'region'\n")).concat();
     script.run_admin_request(SURVIVING_NODE, build_addition(&keyspaces)).unwrap();
     script.run_for(2 * SECOND);
-    (script, keyspaces)
-}
-
-#[test]
-fn two_cut_sites_without_the_proposal_of_a_race_acknowledge_no_update_on_a_new_stream() {
-    let (script, _) = &mut start_five_sites();
-    let pair = [FIVE_SPANNING_NODES[0], FIVE_SPANNING_NODES[1]];
-    let others = Vec::from_iter(script.cluster.list_nodes().filter(|node| !pair.contains(node)));
-    // The other sites close both streams, and could then add a race.
-    pair.into_iter().for_each(|node| script.cut(&[node], &others));
-    script.cut(&pair[..1], &pair[1..]);
-    script.run_for(5 * SECOND);
-    script.restart_node(pair[0]);
-    script.heal(&pair[..1], &pair[1..]);
-    script.wait_until(|script| {
-        script.cluster.get_replica(pair[0]).is_some_and(|replica| replica.get_replicator().get_own_stream().is_some())
-    });
-    script.run_for(SECOND);
-    assert_eq!(script.run_update(pair[0], "laps:ada", MAX), Some(ErrorCode::Refused));
-    script.heal(&pair, &others);
-    script.wait_until(|script| script.run_update(pair[0], "laps:ada", MAX).is_none());
-}
-
-#[test]
-fn two_cut_sites_with_only_the_proposal_of_a_race_acknowledge_no_update_of_its_spanning_keyspace() {
-    let (script, keyspaces) = &mut start_five_sites();
-    let replicator = script.cluster.get_replica(FIVE_SPANNING_NODES[0]).unwrap().get_replicator();
+    let replicator = script.cluster.get_replica(spanning_nodes[0]).unwrap().get_replicator();
     let stream = replicator.get_table().get_stream(replicator.get_own_stream().unwrap()).unwrap();
     let pair = [0, 1].map(|index| usize::from(stream.descriptor.holders[index].replica.0));
     submit_and_run_until(script, &build_addition(&format!("{keyspaces}{RACE}")), |script| {
