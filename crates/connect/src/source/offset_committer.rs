@@ -51,7 +51,8 @@ impl<C: ConsumerContext + 'static> OffsetCommitter<C> {
             let (topic, partition) = (&self.topic, element.partition());
             if let Offset::Offset(committed_offset) = element.offset() {
                 self.committed_partitions.insert(partition);
-                if self.uncommitted_offsets.get(&partition).is_some_and(|offset| *offset <= committed_offset) {
+                // A greater offset of the group can be beyond the end of a truncated log, and must be replaced.
+                if self.uncommitted_offsets.get(&partition) == Some(&committed_offset) {
                     self.uncommitted_offsets.remove(&partition);
                 }
             } else {

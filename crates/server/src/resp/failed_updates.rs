@@ -15,6 +15,8 @@ use crate::engine::TriggerIndex;
 
 /// Beyond this size, the oldest failures are forgotten. A pool retries most of them on other connections.
 const MAX_FAILURE_BYTES: usize = 128 << 10;
+/// This many are kept whatever their size.
+const MIN_FAILURE_COUNT: usize = 16;
 /// For this long, a failure is kept even beyond `MAX_FAILURE_BYTES`, and refuses the first `SEAL` whatever the state contains.
 const MIN_FAILURE_AGE: Duration = Duration::from_secs(5);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -229,11 +231,11 @@ impl SealBarriers {
             self.remove_failures(id.0, |failure| failure.is_single_use);
             self.failures.range_mut((id.0, 0)..=(id.0, u64::MAX)).for_each(|entry| entry.1.has_refused_seal = true);
         }
-        // An expired increment is replaced by one with another dot.
-        let is_expired = error.code == ErrorCode::Expired;
+        // Such an increment is replaced by one with another dot.
+        let is_replaced = matches!(error.code, ErrorCode::Expired | ErrorCode::WrongRegion);
         if let Some(failure) = self.failures.get_mut(&id) {
             (failure.failed_at, failure.has_refused_seal) = (now, false);
-            failure.is_single_use |= is_expired;
+            failure.is_single_use |= is_replaced;
             return;
         }
         // A client that retries in order retries such an update only after the `SEAL`.
@@ -244,7 +246,7 @@ impl SealBarriers {
             let failure = Failure {
                 update: packer.finish(),
                 failed_at: now,
-                is_single_use: is_expired || follows_seal,
+                is_single_use: is_replaced || follows_seal,
                 has_refused_seal: false,
             };
             self.byte_count += failure.get_byte_count();
@@ -270,7 +272,7 @@ impl SealBarriers {
         let mut old_failures = Vec::from_iter(failures.filter(|&(failed_at, _)| failed_at + MIN_FAILURE_AGE <= now));
         old_failures.sort_unstable();
         for (_, id) in old_failures {
-            if self.byte_count > MAX_FAILURE_BYTES {
+            if self.byte_count > MAX_FAILURE_BYTES && self.failures.len() > MIN_FAILURE_COUNT {
                 self.remove_failure(id);
             }
         }

@@ -33,7 +33,9 @@ impl Preparation<'_> {
         if self.is_acknowledged_at_home(keyspace) {
             self.check_home_region(keyspace)?;
         }
+        let has_claim = self.put_replayed_claim(keyspace, trigger, target)?;
         match self.store.observers.feeds.get_feed(group.index).get_event_state(target.key) {
+            _ if has_claim => {}
             // The updates that fire the event follow, and their batch must have the acknowledgement.
             EventState::Acknowledged if self.context.is_baseline => {}
             _ if self.context.is_baseline => self.check_baseline_key(update, keyspace, target)?,
@@ -46,14 +48,7 @@ impl Preparation<'_> {
                 // `schema seal` makes an unwritten key final, but fires no event for it.
                 let is_met =
                     keyspace.find_entry(target).is_some() && keyspace.meets_condition(trigger, name, &cell, decisions);
-                let lacks_position = trigger.winner_count.is_some() && decisions.find_position(trigger, name).is_none();
-                if is_met
-                    && lacks_position
-                    && !decisions.has_lost_race(trigger, name)
-                    && let Some(timestamp) = self.find_replayed_claim_timestamp(keyspace)
-                {
-                    self.put_replayed_claim(keyspace, trigger, name, timestamp)?;
-                } else if !is_met || lacks_position {
+                if !is_met || trigger.winner_count.is_some() && decisions.find_position(trigger, name).is_none() {
                     // Another replica may have delivered the event, so only one that cannot fire is rejected permanently.
                     let (code, problem) = if decisions.has_lost_race(trigger, name) {
                         (ErrorCode::Malformed, format!("is not among the first keys of trigger {trigger_name:?}"))

@@ -4,31 +4,42 @@
 //! `accept-loss`, it comes with a claim below every other undecided one. Like any replayed update, that claim needs a globally
 //! admitted stream, which keeps the suspension from ending before it is applied.
 
-use latchdb_command::{Path, Timestamp};
+use latchdb_command::Path;
 use latchdb_schema::Trigger;
 
 use super::{Preparation, ValidationOutcome};
 use crate::codec::payload::Change;
 use crate::finality::decision::Proposal;
-use crate::keyspace::Keyspace;
+use crate::keyspace::{Keyspace, Target};
 
 impl Preparation<'_> {
-    /// Returns the timestamp of the claim of an acknowledged key, if the acknowledgement can be a replayed one.
-    pub(super) fn find_replayed_claim_timestamp(&self, keyspace: &Keyspace) -> Option<Timestamp> {
-        if self.context.is_privileged || keyspace.is_moving {
-            return None;
-        }
-        self.store.gate.find_replay_timestamp(keyspace, self.store.get_release_timestamp())
-    }
-
-    /// Adds that claim for the key `name`, which meets the condition of `trigger` and has no position.
+    /// Adds that claim, if updates are being replayed, and `target` has finished the race of `trigger` without a decision. Its
+    /// event may be acknowledged already, by an import. Returns whether it has added one.
     pub(super) fn put_replayed_claim(
         &mut self,
         keyspace: &Keyspace,
         trigger: &Trigger,
-        name: &[u8],
-        timestamp: Timestamp,
-    ) -> Result<(), ValidationOutcome> {
+        target: &Target<'_>,
+    ) -> Result<bool, ValidationOutcome> {
+        if trigger.winner_count.is_none()
+            || self.context.is_privileged
+            || self.context.is_baseline
+            || keyspace.is_moving
+        {
+            return Ok(false);
+        }
+        let Some(timestamp) = self.store.gate.find_replay_timestamp(keyspace, self.store.get_release_timestamp())
+        else {
+            return Ok(false);
+        };
+        let (decisions, name) = (&self.store.observers.decisions, target.key.name);
+        if decisions.find_position(trigger, name).is_some()
+            || decisions.has_lost_race(trigger, name)
+            || keyspace.find_entry(target).is_none()
+            || !keyspace.meets_condition(trigger, name, &keyspace.read_key(target), decisions)
+        {
+            return Ok(false);
+        }
         self.check_home_region(keyspace)?;
         if !(self.is_admitted(keyspace) && self.context.is_admitted_globally) {
             return Err(ValidationOutcome::Deferred);
@@ -38,6 +49,6 @@ impl Preparation<'_> {
         let claim = Proposal { trigger_index: Some(trigger.index), timestamp, content: &content };
         self.builder.put_record(keyspace.index, name, Path::ROOT, &Change::Proposal(claim), None);
         self.builder.mark_sealable();
-        Ok(())
+        Ok(true)
     }
 }

@@ -11,7 +11,7 @@ impl Store {
     pub fn is_update_settled(&self, update: &Update<'_>) -> bool {
         let Some(target) = self.keyspaces.locate_key(update.key, false) else { return false };
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
-        let lattice_update = match update.operation {
+        let mut lattice_update = match update.operation {
             Operation::Increment { dot, .. } if self.writers.has_applied_dot(dot) => return true,
             Operation::Tally { amount, .. } if keyspace.definition.max_amount.is_some_and(|max| amount > max) => {
                 return true;
@@ -38,6 +38,12 @@ impl Store {
             return false;
         }
         let cell = keyspace.read_key(&target);
+        if let (Operation::Tally { event_id, .. }, lattice::Update::Tally { event_hash, .. }) =
+            (update.operation, &mut lattice_update)
+        {
+            let tally = cell.value.get_path(keyspace.get_type(), update.path.iter());
+            *event_hash = self.select_event_hash(keyspace, tally, event_id);
+        }
         keyspace.is_final(&cell) || cell.value.contains_update(keyspace.get_type(), update.path.iter(), &lattice_update)
     }
 }
