@@ -727,3 +727,137 @@ A file in this directory records one design decision: the problem, each option w
 - [undiagnosed_schedules](bugs/undiagnosed_schedules.md)
 
 </details>
+
+## Bugs found in release 0.4.0 and in its fixes
+
+<details><summary>Bugs</summary>
+
+- [accept_loss_covers_other_shards](bugs/accept_loss_covers_other_shards.md)
+- [active_sink_without_one_shard_keeps_its_role](bugs/active_sink_without_one_shard_keeps_its_role.md)
+- [ban_recipe_fails_for_rotated_quest](bugs/ban_recipe_fails_for_rotated_quest.md)
+- [cancel_move_fails_at_shards_of_0_4_0](bugs/cancel_move_fails_at_shards_of_0_4_0.md)
+- [cancelled_commit_confirms_unreplicated_row](bugs/cancelled_commit_confirms_unreplicated_row.md)
+- [chosen_event_ids_collide_in_old_keyspace](bugs/chosen_event_ids_collide_in_old_keyspace.md)
+- [corrupt_kafka_record_counts](bugs/corrupt_kafka_record_counts.md)
+- [current_schema_after_restore_pays_twice](bugs/current_schema_after_restore_pays_twice.md)
+- [dead_first_postgres_host_stops_ledger](bugs/dead_first_postgres_host_stops_ledger.md)
+- [dead_letter_is_truncated](bugs/dead_letter_is_truncated.md)
+- [dead_letters_at_connector_start_raise_no_alert](bugs/dead_letters_at_connector_start_raise_no_alert.md)
+- [dead_letters_have_one_replica](bugs/dead_letters_have_one_replica.md)
+- [earlier_command_line_seals_one_shard](bugs/earlier_command_line_seals_one_shard.md)
+- [edited_rotation_file_splits_period](bugs/edited_rotation_file_splits_period.md)
+- [events_that_time_out_delay_others](bugs/events_that_time_out_delay_others.md)
+- [explain_of_unknown_keyspace_lags_forever](bugs/explain_of_unknown_keyspace_lags_forever.md)
+- [export_splits_unfinished_move](bugs/export_splits_unfinished_move.md)
+- [fallback_backup_is_ignored_for_emptied_shard](bugs/fallback_backup_is_ignored_for_emptied_shard.md)
+- [flipped_bit_changes_final_value](bugs/flipped_bit_changes_final_value.md)
+- [foreign_open_state_drops_apostrophe](bugs/foreign_open_state_drops_apostrophe.md)
+- [forwarded_feedack_ranks_by_clock_skew](bugs/forwarded_feedack_ranks_by_clock_skew.md)
+- [forwarded_tokens_drop_other_updates](bugs/forwarded_tokens_drop_other_updates.md)
+- [hash_tag_escapes_ban](bugs/hash_tag_escapes_ban.md)
+- [heartbeat_keyspace_divides_shard_schemas](bugs/heartbeat_keyspace_divides_shard_schemas.md)
+- [heartbeats_prevent_digest_comparison](bugs/heartbeats_prevent_digest_comparison.md)
+- [held_updates_restart_lag_timeouts](bugs/held_updates_restart_lag_timeouts.md)
+- [idle_feed_consumer_splits_session](bugs/idle_feed_consumer_splits_session.md)
+- [invalid_addition_changes_one_shard](bugs/invalid_addition_changes_one_shard.md)
+- [invalid_message_counts_before_its_keyspace_exists](bugs/invalid_message_counts_before_its_keyspace_exists.md)
+- [ioredis_seal_passes_earlier_updates](bugs/ioredis_seal_passes_earlier_updates.md)
+- [ioredis_slot_refresh_lets_seal_pass](bugs/ioredis_slot_refresh_lets_seal_pass.md)
+- [isolated_new_region_is_lost_without_alarm](bugs/isolated_new_region_is_lost_without_alarm.md)
+- [isolated_replica_hides_ban](bugs/isolated_replica_hides_ban.md)
+- [kafka_consumer_protocol_stops_source](bugs/kafka_consumer_protocol_stops_source.md)
+- [kafka_offset_beyond_log_end_skips_messages](bugs/kafka_offset_beyond_log_end_skips_messages.md)
+- [large_failed_fills_let_seal_pass](bugs/large_failed_fills_let_seal_pass.md)
+- [late_update_at_learner_fails_other_keys](bugs/late_update_at_learner_fails_other_keys.md)
+- [late_update_at_learner_splits_client_session](bugs/late_update_at_learner_splits_client_session.md)
+- [learner_drops_forwarded_updates](bugs/learner_drops_forwarded_updates.md)
+- [learner_timeout_disputes_closed_round](bugs/learner_timeout_disputes_closed_round.md)
+- [library_keeps_six_failed_addresses](bugs/library_keeps_six_failed_addresses.md)
+- [limited_nats_consumer_is_healthy_and_idle](bugs/limited_nats_consumer_is_healthy_and_idle.md)
+- [long_s3_download_is_not_resumed](bugs/long_s3_download_is_not_resumed.md)
+- [lost_increments_cannot_be_replayed](bugs/lost_increments_cannot_be_replayed.md)
+- [lost_region_accepts_no_replay_with_member_down](bugs/lost_region_accepts_no_replay_with_member_down.md)
+- [merge_drops_increments_of_state_deltas](bugs/merge_drops_increments_of_state_deltas.md)
+- [missing_kafka_topic_is_healthy](bugs/missing_kafka_topic_is_healthy.md)
+- [move_across_cut_is_rejected_but_happens](bugs/move_across_cut_is_rejected_but_happens.md)
+- [move_turns_messages_into_dead_letters](bugs/move_turns_messages_into_dead_letters.md)
+- [moved_number_reads_as_pending](bugs/moved_number_reads_as_pending.md)
+- [new_dead_letter_subject_stops_source](bugs/new_dead_letter_subject_stops_source.md)
+- [orphaned_transaction_blocks_ledger](bugs/orphaned_transaction_blocks_ledger.md)
+- [partial_retirement_strands_prizes](bugs/partial_retirement_strands_prizes.md)
+- [paused_first_postgres_host_stops_ledger](bugs/paused_first_postgres_host_stops_ledger.md)
+- [pooler_sends_rows_to_other_table](bugs/pooler_sends_rows_to_other_table.md)
+- [postgres_sink_falls_back_to_cleartext](bugs/postgres_sink_falls_back_to_cleartext.md)
+- [python_batch_timeouts_add_up](bugs/python_batch_timeouts_add_up.md)
+- [python_failover_splits_other_sessions](bugs/python_failover_splits_other_sessions.md)
+- [python_feed_stays_in_dark_region](bugs/python_feed_stays_in_dark_region.md)
+- [python_oversized_token_fails_other_sessions](bugs/python_oversized_token_fails_other_sessions.md)
+- [python_own_dot_stays_in_dark_region](bugs/python_own_dot_stays_in_dark_region.md)
+- [python_request_timeout_splits_other_sessions](bugs/python_request_timeout_splits_other_sessions.md)
+- [python_threads_fail_behind_balancer](bugs/python_threads_fail_behind_balancer.md)
+- [read_only_connections_stop_ledger](bugs/read_only_connections_stop_ledger.md)
+- [ready_replica_refuses_other_shard](bugs/ready_replica_refuses_other_shard.md)
+- [refusal_by_barrier_blocks_no_seal](bugs/refusal_by_barrier_blocks_no_seal.md)
+- [refused_acknowledgement_lets_import_fire_event](bugs/refused_acknowledgement_lets_import_fire_event.md)
+- [refused_retirement_deletes_moved_keys](bugs/refused_retirement_deletes_moved_keys.md)
+- [region_is_added_to_one_shard](bugs/region_is_added_to_one_shard.md)
+- [region_removal_accepts_loss](bugs/region_removal_accepts_loss.md)
+- [rejected_result_counts_as_win](bugs/rejected_result_counts_as_win.md)
+- [rekeyed_tally_blocks_seal](bugs/rekeyed_tally_blocks_seal.md)
+- [reloaded_asynchronous_commit_loses_rows](bugs/reloaded_asynchronous_commit_loses_rows.md)
+- [remove_discards_last_copy_of_unseen_member](bugs/remove_discards_last_copy_of_unseen_member.md)
+- [repeated_no_backfill_delivers_old_event](bugs/repeated_no_backfill_delivers_old_event.md)
+- [replaced_dot_blocks_seal_forever](bugs/replaced_dot_blocks_seal_forever.md)
+- [replaced_kafka_topic_skips_messages](bugs/replaced_kafka_topic_skips_messages.md)
+- [replay_after_restore_pays_banned_player](bugs/replay_after_restore_pays_banned_player.md)
+- [replay_gives_race_position_twice](bugs/replay_gives_race_position_twice.md)
+- [replayed_feedack_reorders_cold_winners](bugs/replayed_feedack_reorders_cold_winners.md)
+- [replayed_feedack_skips_acknowledged_winner](bugs/replayed_feedack_skips_acknowledged_winner.md)
+- [requested_seal_gives_wrongtype](bugs/requested_seal_gives_wrongtype.md)
+- [restore_accepts_incomplete_backup](bugs/restore_accepts_incomplete_backup.md)
+- [restored_move_of_one_shard_refuses_replay](bugs/restored_move_of_one_shard_refuses_replay.md)
+- [restored_region_misdirects_lost_writer](bugs/restored_region_misdirects_lost_writer.md)
+- [resumed_region_rejects_new_keyspace](bugs/resumed_region_rejects_new_keyspace.md)
+- [resumed_replica_rejects_new_keyspace](bugs/resumed_replica_rejects_new_keyspace.md)
+- [retired_round_drops_win_of_accepted_result](bugs/retired_round_drops_win_of_accepted_result.md)
+- [retirement_with_shard_down_deletes_moved_keys](bugs/retirement_with_shard_down_deletes_moved_keys.md)
+- [retiring_keyspace_accepts_no_replay](bugs/retiring_keyspace_accepts_no_replay.md)
+- [retried_nats_messages_starve_other_shards](bugs/retried_nats_messages_starve_other_shards.md)
+- [retry_confirms_unreplicated_row](bugs/retry_confirms_unreplicated_row.md)
+- [rotation_retires_with_unreachable_replica](bugs/rotation_retires_with_unreachable_replica.md)
+- [rotation_skips_missed_period](bugs/rotation_skips_missed_period.md)
+- [rotation_stops_at_moved_period](bugs/rotation_stops_at_moved_period.md)
+- [rust_failover_splits_other_sessions](bugs/rust_failover_splits_other_sessions.md)
+- [rust_feed_stays_in_dark_region](bugs/rust_feed_stays_in_dark_region.md)
+- [rust_hedge_disputes_closed_round](bugs/rust_hedge_disputes_closed_round.md)
+- [rust_merged_query_takes_two_timeouts](bugs/rust_merged_query_takes_two_timeouts.md)
+- [rust_merged_update_splits_other_sessions](bugs/rust_merged_update_splits_other_sessions.md)
+- [rust_retry_joins_tokens_of_two_shards](bugs/rust_retry_joins_tokens_of_two_shards.md)
+- [rust_spanning_increment_fails_whole_batch](bugs/rust_spanning_increment_fails_whole_batch.md)
+- [seal_after_move_is_rejected_elsewhere](bugs/seal_after_move_is_rejected_elsewhere.md)
+- [seal_guard_expires](bugs/seal_guard_expires.md)
+- [seal_on_other_connection_omits_unknown_increment](bugs/seal_on_other_connection_omits_unknown_increment.md)
+- [second_restore_drops_part_of_cold_counter](bugs/second_restore_drops_part_of_cold_counter.md)
+- [second_sink_overrides_ban](bugs/second_sink_overrides_ban.md)
+- [session_of_dark_region_stops_verdicts](bugs/session_of_dark_region_stops_verdicts.md)
+- [shard_option_splits_schema](bugs/shard_option_splits_schema.md)
+- [short_origin_pause_disputes_closed_round](bugs/short_origin_pause_disputes_closed_round.md)
+- [short_s3_outage_fails_backup](bugs/short_s3_outage_fails_backup.md)
+- [silent_destination_prevents_failover](bugs/silent_destination_prevents_failover.md)
+- [simultaneous_s3_backups_overwrite](bugs/simultaneous_s3_backups_overwrite.md)
+- [slash_in_name_escapes_ban](bugs/slash_in_name_escapes_ban.md)
+- [sources_with_one_consumer_divide_messages](bugs/sources_with_one_consumer_divide_messages.md)
+- [spanning_default_gives_one_name_two_definitions](bugs/spanning_default_gives_one_name_two_definitions.md)
+- [split_regions_reorder_finishers_of_new_race](bugs/split_regions_reorder_finishers_of_new_race.md)
+- [stale_nats_acknowledgement_drops_message](bugs/stale_nats_acknowledgement_drops_message.md)
+- [stopped_nats_server_blocks_source_start](bugs/stopped_nats_server_blocks_source_start.md)
+- [timeouts_exhaust_postgres_connections](bugs/timeouts_exhaust_postgres_connections.md)
+- [truncated_count_fires_paid_prize](bugs/truncated_count_fires_paid_prize.md)
+- [uncopied_join_catalog_trusts_destroyed_pair](bugs/uncopied_join_catalog_trusts_destroyed_pair.md)
+- [unknown_admin_field_retires_keyspace](bugs/unknown_admin_field_retires_keyspace.md)
+- [unlisted_marker_seals_round](bugs/unlisted_marker_seals_round.md)
+- [unusual_subject_blocks_nats_messages](bugs/unusual_subject_blocks_nats_messages.md)
+- [update_behind_query_passes_failed_seal](bugs/update_behind_query_passes_failed_seal.md)
+- [url_with_secret_is_quoted_in_errors](bugs/url_with_secret_is_quoted_in_errors.md)
+
+</details>

@@ -6,6 +6,6 @@
 
 **Fix.** Before a retirement or a seal, the command sends the new request `CheckKeyspace` to every shard, and changes nothing if one has an unfinished move of that keyspace.
 
-**Limit.** A move that begins between the check and the change is not seen, and neither is one in a shard that is down, with `--discard-events`. Replicas of 0.4.0 are not asked.
+**Limit.** A move that begins between the check and the change is not seen. Replicas of 0.4.0 are not asked.
 
 **Test.** `shards/refused_retirement_deletes_moved_keys`.

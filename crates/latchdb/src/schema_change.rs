@@ -58,8 +58,7 @@ pub fn change_schema(
     let mut requests = ShardRequests { original: request, resolved: BTreeMap::new() };
     if has_several_shards && !pending.is_empty() {
         let is_move = matches!(request, AdminRequest::MoveKeyspace { .. } | AdminRequest::CancelMove { .. });
-        let needs_every_shard =
-            is_move || matches!(request, AdminRequest::RetireKeyspace { discard_events: false, .. });
+        let needs_every_shard = is_move || matches!(request, AdminRequest::RetireKeyspace { .. });
         let needs_arbiter = is_move || matches!(request, AdminRequest::ApplySchema { .. });
         let (mut schemas, selected) = (fetch_shard_schemas(shards), shards.list_selected());
         let ordinary_indexes = list_ordinary_shards(shards, &schemas.values);
