@@ -762,6 +762,7 @@ A file in this directory records one design decision: the problem, each option w
 - [invalid_addition_changes_one_shard](bugs/invalid_addition_changes_one_shard.md)
 - [invalid_message_counts_before_its_keyspace_exists](bugs/invalid_message_counts_before_its_keyspace_exists.md)
 - [ioredis_seal_passes_earlier_updates](bugs/ioredis_seal_passes_earlier_updates.md)
+- [interrupted_rekeying_refuses_replay](bugs/interrupted_rekeying_refuses_replay.md)
 - [ioredis_slot_refresh_lets_seal_pass](bugs/ioredis_slot_refresh_lets_seal_pass.md)
 - [isolated_new_region_is_lost_without_alarm](bugs/isolated_new_region_is_lost_without_alarm.md)
 - [isolated_replica_hides_ban](bugs/isolated_replica_hides_ban.md)

@@ -84,6 +84,8 @@ async fn empty_replica_copies_nothing_from_a_destroyed_region() {
     write_score(&cluster, "eu-1", "best:ada", 10).await;
     cluster.partition_network(&["eu", "us"]).await.unwrap();
     write_score(&cluster, "us-1", "best:ada", 99).await;
+    let join_catalog_path = cluster.find_replica("eu-1").unwrap().config_file.with_file_name("join-catalog.bin");
+    let outdated_join_catalog = fs::read(&join_catalog_path).unwrap();
     let command = "replica declare-destroyed --no-cluster-directory us-1 us-2 us-3 --yes --timeout-seconds 60";
     run_operator_command(&cluster, "eu-1", command).await.unwrap();
     let client = cluster.connect_client(&["eu"]).await.unwrap();
@@ -93,6 +95,8 @@ async fn empty_replica_copies_nothing_from_a_destroyed_region() {
 
     cluster.kill_replicas(&["eu-1"]).unwrap();
     delete_data(&cluster, "eu-1");
+    // The replica has recorded the removal in that file, and would reject the destroyed region at once.
+    fs::write(join_catalog_path, outdated_join_catalog).unwrap();
     cluster.partition_network(&["eu-1,us", "eu-2,eu-3"]).await.unwrap();
     cluster.spawn_replicas(&["eu-1"]).await.unwrap();
     wait_until("eu-1 hears from the destroyed region", async || match cluster.get_status("eu-1", false).await {
