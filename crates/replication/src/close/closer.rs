@@ -122,7 +122,11 @@ impl Closer {
         };
         let expected = self.find_expectation(view.now, age).peer_watermarks;
         let is_reached = |scope: Scope| watermarks[scope.get_index()] >= expected[scope.get_index()];
-        is_reached(Scope::Global) && (is_reached(Scope::Regional) || !view.is_local(descriptor.stream.get_origin()))
+        match view.is_local(descriptor.stream.get_origin()) {
+            // A spanning origin announces the global watermark of its peers, and its keyspaces do not need its own.
+            true => is_reached(Scope::Regional) && (view.is_spanning() || is_reached(Scope::Global)),
+            false => is_reached(Scope::Global),
+        }
     }
 
     /// Returns what a stream must show to stay open. The short timeout is for a few slow machines, not for overload.
