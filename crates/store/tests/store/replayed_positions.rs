@@ -23,6 +23,11 @@ fn create_replica(is_restored: bool) -> Replica {
     replica.extend_schema(SCHEMA, None);
     finish_key(&mut replica, "ada", LIMIT);
     replica.finalize_keys(LIMIT);
+    await_replay(&mut replica, is_restored);
+    replica
+}
+
+fn await_replay(replica: &mut Replica, is_restored: bool) {
     if is_restored {
         let watermarks = replica.list_keyspace_watermarks();
         replica.suspend_finality(1, watermarks);
@@ -37,7 +42,6 @@ fn create_replica(is_restored: bool) -> Replica {
         };
         replica.set_loss_watermarks(Some(watermarks));
     }
-    replica
 }
 
 fn accept_loss(replica: &mut Replica, timestamp: u64) {
@@ -62,6 +66,22 @@ fn replayed_acknowledgements_rank_before_replayed_finishers_and_after_decided_on
             [&b"laps:ada"[..], b"laps:cy", b"laps:bob"]
         );
     }
+}
+
+#[test]
+fn replayed_acknowledgements_rank_after_a_finisher_that_only_other_replicas_have_decided() {
+    let mut replica = Replica::new(0);
+    replica.extend_schema(SCHEMA, None);
+    finish_key(&mut replica, "ada", LIMIT);
+    await_replay(&mut replica, false);
+    (10..).zip(["bob", "cy"]).for_each(|(timestamp, name)| finish_key(&mut replica, name, timestamp));
+    replica.commit_updates(&["laps:cy", "laps:bob"].map(|key| create_update(key, ACKNOWLEDGEMENT)), 20);
+    accept_loss(&mut replica, 30);
+    replica.finalize_keys(30);
+
+    let (_, mut events) = replica.read_page(&create_feed_query("race", "auditor", &[], 100));
+    events.sort_by_key(|event| event.position);
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event.key[..])), [&b"laps:ada"[..], b"laps:cy", b"laps:bob"]);
 }
 
 #[test]

@@ -43,6 +43,9 @@ fn assert_corruption_is_detected(updates: &[(&str, Operation<'_>)]) {
         restart_with_corrupt_log(&mut script);
         let list_diverged_nodes = |script: &mut Script| {
             script.submit_scores(1, 1);
+            // The digest of an idle keyspace would be compared.
+            let member = script.cluster.get_time().to_le_bytes();
+            assert_eq!(script.run_update(1, "badges:busy", Operation::Add { member: &member }), None);
             let has_alarm = |alarms: Vec<String>| alarms.iter().any(|alarm| alarm.contains("answers nothing"));
             Vec::from_iter((0..3).filter(|&node| has_alarm(script.get_status(node).alarms)))
         };
