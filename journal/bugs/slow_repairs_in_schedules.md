@@ -1,6 +1,6 @@
 # Some schedules miss a deadline by a few seconds (open)
 
-**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. No fix has been tried, and only seed 1082000016 has a test.
+**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. No fix has been tried, and no test shows it.
 
 | Seeds | Commit | Time | What took that long |
 |---|---|---|---|
@@ -35,4 +35,4 @@ At `7b63084f`, 16,989 schedules from seed 70000000 had no safety failure, one ha
 and 70009358 took 11 s for its schema changes.
 
 At `dfb39068`, 1,906 schedules of at most 12 replicas had no safety failure and no hang. Seed 1082000016 took 12 s to report the repair after a site
-was destroyed. It was not traced. The test `repair_after_the_destruction_of_a_site_is_reported_in_time` runs it, and is expected to fail.
+was destroyed. It was not traced. The test `repair_after_the_destruction_of_a_site_is_reported_in_time` runs it. Since wire version 7 that seed passes, without a fix, and no other seed has been sought.
