@@ -19,7 +19,7 @@ from resp import Error, Reply
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 ROUND_TRIP_MS = 1600
 WRITE_DELAY_SECONDS = 0.5
-ATTEMPT_COUNT = 3
+MIN_ATTEMPT_COUNT, MAX_ATTEMPT_COUNT = 3, 20
 
 
 def run_attempt(cluster: Cluster, keyspace: str) -> list[Reply]:
@@ -45,7 +45,9 @@ def check_pipelined_update(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu,us", schema='[keyspaces.wins]\ntype = "tally(100)"\n')
     cluster.run_action("network", "--round-trip-ms", ROUND_TRIP_MS)
     update_replies = []
-    for index in range(ATTEMPT_COUNT):
+    for index in range(MAX_ATTEMPT_COUNT):
+        if update_replies and index >= MIN_ATTEMPT_COUNT:
+            break
         time.sleep(3)
         query_reply, update_reply = run_attempt(cluster, f"season{index}")
         print(f"attempt {index}: PROGRESS replies {query_reply}, TALLY replies {update_reply}")
