@@ -18,18 +18,19 @@ from resp import Error, Reply
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 ROUND_TRIP_MS = 1600
-WRITE_DELAY_SECONDS = 0.5
+# The delay grows with each attempt, until the schema change arrives while the query waits.
+WRITE_DELAY_SECONDS, DELAY_STEP_SECONDS = 0.5, 0.25
 MIN_ATTEMPT_COUNT, MAX_ATTEMPT_COUNT = 3, 20
 
 
-def run_attempt(cluster: Cluster, keyspace: str) -> list[Reply]:
+def run_attempt(cluster: Cluster, keyspace: str, delay_seconds: float) -> list[Reply]:
     """Returns the replies of us-2 to PROGRESS and TALLY, which are sent while `keyspace` is being added."""
     schema_path = cluster.write_file(f"{keyspace}.toml", f'[keyspaces.{keyspace}]\ntype = "tally(100)"\n')
     eu_connection, us_connection = cluster.open_session("eu-1"), cluster.open_session("us-2")
     commands = [("PROGRESS", f"{keyspace}:a"), ("TALLY", f"{keyspace}:b", "e1")]
     with ThreadPoolExecutor(1) as executor:
         schema_change = executor.submit(cluster.run_latchdb, "schema", "apply", schema_path, at="eu-1")
-        time.sleep(WRITE_DELAY_SECONDS)
+        time.sleep(delay_seconds)
         require_equal(eu_connection.execute_command("TALLY", "wins:other", keyspace), "OK", "TALLY at eu-1")
         token = eu_connection.execute_command("SESSION")
         require_equal(us_connection.execute_command("SESSION", token), "OK", "SESSION at us-2")
@@ -49,7 +50,8 @@ def check_pipelined_update(cluster: Cluster) -> Verdict:
         if update_replies and index >= MIN_ATTEMPT_COUNT:
             break
         time.sleep(3)
-        query_reply, update_reply = run_attempt(cluster, f"season{index}")
+        delay_seconds = WRITE_DELAY_SECONDS + index * DELAY_STEP_SECONDS
+        query_reply, update_reply = run_attempt(cluster, f"season{index}", delay_seconds)
         print(f"attempt {index}: PROGRESS replies {query_reply}, TALLY replies {update_reply}")
         if not isinstance(query_reply, Error):
             update_replies.append(update_reply)
