@@ -88,7 +88,7 @@ impl Shard {
         let context = OriginContext {
             is_token_applied: &|_, _| true,
             may_lack_race: None,
-may_lack_proposal: false,
+            may_lack_proposal: false,
             region: REGION,
             stream: STREAM,
             streams: &STREAM,
