@@ -20,3 +20,8 @@ and rounds. That machine is not ready and replies `LAGGING`. Its backlog is boun
 machine's memory and not part of `memory_limit_bytes`, and a state delta replaces it.
 
 **Tests.** `repair/slowest_replica_backlog_grows`, `backlog_of_the_slowest_replica_stops_growing` and `queries_that_are_queued_for_too_long_are_refused`.
+
+## Open again
+
+On a machine with 32 cores, the script failed in all six runs with wire version 7, with 3.3 to 7.7 million updates, and in both runs of `61ad47b0`,
+with 4.0 and 4.3 million. The cause was not traced. It is an expected failure.
