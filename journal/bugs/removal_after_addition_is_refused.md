@@ -5,4 +5,4 @@
 - **Cause:** since [the fix of a loss](remove_discards_last_copy_of_unseen_member.md), a witness treats its first sight of a member that is alone in its
   failure group as a possible disk loss. Only a report of two copies from the survivor clears it, and a stopped survivor sends none.
 - **Why it stays:** without the rule, a removal can discard the last copy. A narrower rule needs a change to the model first. No fix has been tried.
-- **Tests:** the script of this name. `empty_replica_knows_no_living_peer` now waits 3 s before each stop.
+- **Tests:** the script of this name. `empty_replica_knows_no_living_peer` is unchanged, so its setup can fail because of this bug.

@@ -54,7 +54,7 @@ def test_health_fails_while_the_feed_of_one_shard_is_unreadable(cluster, client,
     def is_feed_failing():
         return any(component.endswith(".feed") for component in connector.list_failing_components())
 
-    wait_until(is_feed_failing, "/health reports the unreadable feed", 30)
+    wait_until(is_feed_failing, "/health reports the unreadable feed", 20)
     keys = sorted(f"wins:p{index}" for index in range(30))
     live_keys = fire_prizes(client, [key for key in keys if client.find_shard(key) != failed_shard])
     wait_until(lambda: webhook.list_keys() == live_keys, "the prizes of the other shards are delivered")

@@ -43,8 +43,7 @@ def check_repair(cluster: Cluster) -> Verdict:
     cluster.kill_replicas("eu-3")
     cluster.delete_data("eu-3")
     cluster.start_replicas("eu-3")
-    query = ("FINAL", f"rounds:{KEY_COUNT - 1}")
-    require_equal(wait_until(lambda: cluster.execute_command("eu-3", *query) == ["ada"], 90), True, "repair of eu-3")
+    cluster.require_replies(["eu-3"], ("FINAL", f"rounds:{KEY_COUNT - 1}"), ["ada"])
     has_evicted = wait_for_eviction(cluster, 0.9)
     replies = [cluster.execute_command(name, "SADD", f"badges:{name}", "gold") for name in EU_NAMES]
     return Verdict(

@@ -9,8 +9,6 @@ Expected: eu-1 serves within 10 s.
 Tags: hang
 """
 
-import time
-
 from fault_steps import IS_CONTROL, wait_until_serving
 from harness import Cluster, Verdict, require_equal, run_checks, wait_until
 from membership_changes import add_replicas, get_cluster_directory
@@ -26,8 +24,6 @@ def check_repair(cluster: Cluster) -> Verdict:
     cluster.start_replicas(*ADDED_GROUPS)
     cluster.require_readiness(*ADDED_GROUPS)
     for name in ("eu-2", "eu-3"):
-        # Lets the new members verify the running ones: see `removal_after_addition_is_refused`.
-        time.sleep(3)
         cluster.run_action("stop", name)
         arguments = ("replica", "remove", name, "--cluster-directory", get_cluster_directory(cluster))
         is_removed = wait_until(lambda arguments=arguments: cluster.try_latchdb(*arguments, at="eu-1")[0], 60)
