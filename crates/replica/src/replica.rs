@@ -624,6 +624,10 @@ impl Replica {
             PeerMessage::ConfirmLogRegistration(log_id) => {
                 self.removals.loss_tracker.registration.handle_confirmation(state, source, log_id)
             }
+            PeerMessage::QueryLeavers { id, leavers } => {
+                self.removals.send_leaver_report(state, outbox, source, id, &leavers)
+            }
+            PeerMessage::ReportLeavers { id, report } => self.removals.handle_leaver_report(source, id, report),
             PeerMessage::QueryRemoval(removed) => {
                 self.removals.loss_tracker.confirmed_removals.send_reply(state, outbox, source, removed)
             }

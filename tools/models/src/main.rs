@@ -6,6 +6,7 @@ mod counter_dots;
 mod explorer;
 mod exposed_pairs;
 mod first_k;
+mod first_sighting;
 mod keyspace_seal;
 mod loss_hold;
 mod mirror_commit;
@@ -38,6 +39,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("superseded_close", superseded_close::list_scenarios()),
         ("loss_hold", loss_hold::list_scenarios()),
         ("exposed_pairs", exposed_pairs::list_scenarios()),
+        ("first_sighting", first_sighting::list_scenarios()),
         ("spanning_outage", spanning_outage::list_scenarios()),
         ("spanning_scopes", spanning_scopes::list_scenarios()),
         ("spanning_sessions", spanning_sessions::list_scenarios()),

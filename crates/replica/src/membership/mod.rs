@@ -1,6 +1,7 @@
 //! Starts regions, and removes replicas and regions. `catalog` has the changes that add members.
 
 pub(crate) mod confirmed_removals;
+pub(crate) mod leaver_poll;
 pub(crate) mod peer_reports;
 pub(crate) mod region_departure;
 pub(crate) mod region_start;

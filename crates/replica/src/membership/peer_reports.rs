@@ -22,6 +22,10 @@ impl ReportCollector {
         ReportCollector { poll: MemberPoll::new(random.random()), is_sufficient }
     }
 
+    pub fn get_id(&self) -> u64 {
+        self.poll.get_round_id()
+    }
+
     pub fn has_report(&self, peer: ReplicaId) -> bool {
         self.poll.has_reply(peer)
     }

@@ -6,7 +6,8 @@
 //! first check decides the removal. The second covers the batches that were committed before the witnesses knew of it.
 //!
 //! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
-//! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves.
+//! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves,
+//! unless the running process of the lost replica has copied the survivor's log.
 //!
 //! Only the process of the first check can confirm that nothing was lost, so its second check outlives the request.
 
@@ -19,6 +20,7 @@ use latchdb_stream::Descriptor;
 use rand_chacha::ChaCha8Rng;
 
 use crate::interface::RequestId;
+use crate::membership::leaver_poll::{LEAVER_QUERY_WIRE_VERSION, LeaverPoll, LeaverReport};
 use crate::membership::peer_reports::ReportCollector;
 use crate::membership::region_departure::{
     checkpoint_drained_updates, find_other_region, find_unclosed_drained_stream,
@@ -31,6 +33,8 @@ use crate::wire::{PeerMessage, PeerReport};
 
 /// Seals count as stuck once one catalog proposal has been undecided for this long, which is within `REQUEST_TIMEOUT`.
 const STUCK_PROPOSAL_TIMEOUT: Micros = 3 * SECOND;
+/// A declaration waits this long for the reports of the members that seem reachable.
+const LEAVER_REPORT_TIMEOUT: Micros = SECOND;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -41,6 +45,10 @@ enum Phase {
     VoterChange,
     /// The members of a drained region stay until its updates are in two checkpoints here. Then they count as destroyed.
     Drained,
+    /// Nothing has changed yet. A declaration waits until no member reaches the replicas.
+    Declaration {
+        report_deadline: Micros,
+    },
     /// The disks are declared destroyed, and the response waits until the removal, and what the reachable members have
     /// applied, are on two disks.
     Destroyed,
@@ -58,6 +66,7 @@ struct PendingRemoval {
     /// When the report of a witness was last missing. The check ends `REQUEST_TIMEOUT` later.
     witness_awaited_at: Micros,
     collector: ReportCollector,
+    leaver_poll: LeaverPoll,
     /// The join of what this replica and the witnesses have logged, committed or not, and what those have applied.
     logged: Frontier,
     /// What this replica and the witnesses have known of during the request.
@@ -91,10 +100,13 @@ impl Removals {
             Ok(replicas) => replicas,
             Err(error) => return outbox.send_admin_response(id, Err(error)),
         };
-        let phase = if is_destroyed {
+        let has_member = replicas.iter().any(|&replica| state.get_membership().is_member(replica));
+        let phase = if is_destroyed && has_member && needs_leaver_reports(state, &replicas) {
+            Phase::Declaration { report_deadline: state.get_time() + LEAVER_REPORT_TIMEOUT }
+        } else if is_destroyed {
             state.remove_members(&replicas);
             Phase::Destroyed
-        } else if replicas.iter().any(|&replica| state.get_membership().is_member(replica)) {
+        } else if has_member {
             Phase::FirstCheck
         } else {
             Phase::SecondCheck
@@ -126,6 +138,7 @@ impl Removals {
             deadline,
             can_confirm: false,
             witness_awaited_at: state.get_time(),
+            leaver_poll: LeaverPoll::new(collector.get_id()),
             collector,
             logged,
             losses,
@@ -154,6 +167,24 @@ impl Removals {
             newest_wire_version: state.get_supported_wire_versions().newest,
         };
         outbox.send_message(state, source, PeerMessage::Report { id, report });
+    }
+
+    pub fn send_leaver_report(
+        &self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        source: ReplicaId,
+        id: u64,
+        leavers: &[ReplicaId],
+    ) {
+        let report = LeaverReport::new(state, &self.loss_tracker, leavers);
+        outbox.send_message(state, source, PeerMessage::ReportLeavers { id, report });
+    }
+
+    pub fn handle_leaver_report(&mut self, source: ReplicaId, id: u64, report: LeaverReport) {
+        if let Some(removal) = self.pending.iter_mut().find(|removal| removal.leaver_poll.get_id() == id) {
+            removal.leaver_poll.handle_report(source, report);
+        }
     }
 
     pub fn handle_report(
@@ -231,10 +262,12 @@ impl Removals {
                     Ok(AdminResponse::Done(lines))
                 }
                 Err(_) if state.get_time() < removal.deadline => {
-                    removal.collector.send_requests(state, outbox);
+                    removal.send_requests(state, outbox, &self.loss_tracker);
                     return true;
                 }
-                Err(reason) if removal.phase == Phase::FirstCheck => Err(CommandError::new(ErrorCode::Refused, reason)),
+                Err(reason) if matches!(removal.phase, Phase::FirstCheck | Phase::Declaration { .. }) => {
+                    Err(CommandError::new(ErrorCode::Refused, reason))
+                }
                 Err(reason) => {
                     let message =
                         format!("the removal has begun, but {reason}. Keep the disks, and repeat the request");
@@ -258,6 +291,16 @@ fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
 }
 
 impl PendingRemoval {
+    fn send_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox, tracker: &DiskLossTracker) {
+        let mut members = state.get_membership().list_members().collect::<Vec<_>>();
+        if !matches!(self.phase, Phase::Declaration { .. }) {
+            self.collector.send_requests(state, outbox);
+            let is_lost = |member| self.list_blocking_losses(state).any(|loss| loss.lost == member);
+            members.retain(|&member| self.phase == Phase::FirstCheck && is_lost(member));
+        }
+        self.leaver_poll.send_queries(state, outbox, tracker, &self.replicas, members);
+    }
+
     /// Fails with what the removal waits for.
     fn advance_removal(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
         let version = state.get_catalog().get_version();
@@ -282,10 +325,18 @@ impl PendingRemoval {
             state.remove_members(&self.replicas);
             (self.phase, self.collector) = (Phase::Destroyed, create_collector(random));
         }
+        if let Phase::Declaration { report_deadline } = self.phase {
+            check_unreached(state, &self.replicas, |replica| self.leaver_poll.find_peer_that_reaches(replica))?;
+            if state.get_time() < report_deadline && !self.leaver_poll.have_reachable_members_reported(state) {
+                return Err("the members have not yet reported whether they reach those replicas".to_owned());
+            }
+            state.remove_members(&self.replicas);
+            self.phase = Phase::Destroyed;
+        }
         if self.phase == Phase::FirstCheck {
             self.check_copies(state)?;
             self.check_losses(state)?;
-            self.check_stopped(state)?;
+            check_unreached(state, &self.replicas, |replica| state.get_replicator().find_peer_that_may_reach(replica))?;
             // Another removal may have taken effect meanwhile.
             self.replicas.iter().try_for_each(|&replica| check_removable(state, replica, false))?;
             state.remove_members(&self.replicas);
@@ -337,20 +388,13 @@ impl PendingRemoval {
         Ok(())
     }
 
-    /// This replica's own link to the one that leaves may be broken.
-    fn check_stopped(&self, state: &ReplicatedState) -> Result<(), String> {
-        let members = self.replicas.iter().filter(|&&replica| state.get_membership().is_member(replica));
-        for &replica in members {
-            if let Some(peer) = state.get_replicator().find_peer_that_may_reach(replica) {
-                let [name, peer_name] = [replica, peer].map(|member| state.get_member_name(member));
-                return Err(format!("replica {name:?} is running, according to {peer_name}; stop it first"));
-            }
-        }
-        Ok(())
+    fn list_blocking_losses(&self, state: &ReplicatedState) -> impl Iterator<Item = UnverifiedLoss> {
+        let losses = self.losses.iter().copied().filter(|loss| self.replicas.contains(&loss.survivor));
+        losses.filter(|&loss| !self.leaver_poll.is_loss_repaired(state, loss))
     }
 
     fn check_losses(&self, state: &ReplicatedState) -> Result<(), String> {
-        let Some(loss) = self.losses.iter().find(|loss| self.replicas.contains(&loss.survivor)) else { return Ok(()) };
+        let Some(loss) = self.list_blocking_losses(state).next() else { return Ok(()) };
         let [survivor, lost] = [loss.survivor, loss.lost].map(|replica| state.get_member_name(replica));
         Err(format!(
             "{survivor} may have the last copy of updates that it acknowledged together with {lost}, whose log has \
@@ -414,6 +458,30 @@ impl PendingRemoval {
             && (peers.peek().is_none() || peers.any(|peer| self.collector.has_report(peer)));
         if is_durable { Ok(()) } else { Err("it is not yet logged in two failure groups".to_owned()) }
     }
+}
+
+/// A single replica that no member of its region reaches commits nothing, which the probes of that region show at once.
+fn needs_leaver_reports(state: &ReplicatedState, replicas: &[ReplicaId]) -> bool {
+    let (region, replicator) = (state.get_region(), state.get_replicator());
+    let is_isolated = matches!(*replicas, [replica] if state.is_local(replica)
+        && state.list_reachable_members(region).len() + 1 == state.get_membership().get_region_members(region).len()
+        && replicator.find_peer_that_may_reach(replica).is_none());
+    !is_isolated && state.get_wire_version() >= LEAVER_QUERY_WIRE_VERSION
+}
+
+/// This replica's own links to `replicas` may be broken, so `find_peer` returns another member that reaches one.
+fn check_unreached(
+    state: &ReplicatedState,
+    replicas: &[ReplicaId],
+    find_peer: impl Fn(ReplicaId) -> Option<ReplicaId>,
+) -> Result<(), String> {
+    for &replica in replicas.iter().filter(|&&replica| state.get_membership().is_member(replica)) {
+        if let Some(peer) = find_peer(replica) {
+            let [name, peer_name] = [replica, peer].map(|member| state.get_member_name(member));
+            return Err(format!("replica {name:?} is running, according to {peer_name}; stop it first"));
+        }
+    }
+    Ok(())
 }
 
 fn validate_request(

@@ -14,6 +14,7 @@ use latchdb_stream::{Batch, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
+use crate::membership::leaver_poll::LeaverReport;
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
 use crate::recovery::partial_digest_check::{PartialDigestQuery, PartialDigestReport};
 use crate::recovery::sample_check::SampleQuery;
@@ -218,6 +219,15 @@ pub(crate) enum PeerMessage {
     /// Since wire version 7.
     QueryPartialDigest(PartialDigestQuery),
     ReportPartialDigest(PartialDigestReport),
+    /// Since wire version 7.
+    QueryLeavers {
+        id: u64,
+        leavers: Vec<ReplicaId>,
+    },
+    ReportLeavers {
+        id: u64,
+        report: LeaverReport,
+    },
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

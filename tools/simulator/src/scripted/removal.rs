@@ -62,6 +62,29 @@ fn new_member_commits_nothing_until_its_region_has_stored_its_log_id() {
 }
 
 #[test]
+fn member_that_stops_before_the_start_of_an_added_witness_is_removed() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.add_replicas(0, vec![define_member(3, "r0", 1), define_member(4, "r0", 2)]);
+        stop_nodes(script, &[1]);
+        start_nodes(script, &[3, 4]);
+        let removal = AdminRequest::RemoveReplica { name: "n1".to_owned() };
+        script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
+    });
+}
+
+#[test]
+fn declaration_is_refused_while_another_region_reaches_the_replicas() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.cut(&[0], &[1, 2]);
+        script.run_for(3 * SECOND);
+        let declaration = AdminRequest::DeclareDestroyed { names: vec!["n1".to_owned(), "n2".to_owned()] };
+        let refusal = script.run_admin_request(0, declaration).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Refused);
+        assert!(refusal.message.contains("is running, according to"), "{refusal}");
+    });
+}
+
+#[test]
 fn removal_waits_until_a_wiped_witness_has_caught_up() {
     run_scripts(&[6], &Settings::default(), |script| {
         write_to_unknown_stream(script);

@@ -278,6 +278,13 @@ impl DiskLossTracker {
         }
     }
 
+    /// Whether this process has copied the log of the last process of `peer` that it knows.
+    pub fn has_copied_last_process(&self, state: &ReplicatedState, peer: ReplicaId) -> bool {
+        let history = state.get_replicator().get_log_history();
+        let mut logs = self.list_current_logs().filter(|&(replica, _)| replica == peer);
+        logs.any(|log| history.has_own_copy(self.processes.find_last_process(log)))
+    }
+
     /// Returns a reachable peer whose log is not recorded as copied in `PEER_LOGS_FILE`. If this replica has lost its log, the
     /// loss of that one too would raise the alarm.
     pub fn find_uncopied_peer(&self, state: &ReplicatedState) -> Option<ReplicaId> {
