@@ -75,6 +75,11 @@ impl SchemaFile {
                 text.len()
             )));
         }
+        SchemaFile::parse_accepted(text)
+    }
+
+    /// Parses the schema of a cluster. It is the sum of many files, so `FILE_LIMIT` does not apply.
+    pub fn parse_accepted(text: &str) -> Result<SchemaFile, SchemaError> {
         let build_error = |offset, reason: &str| SchemaError::InvalidFile(describe_text_error(text, offset, reason));
         let file: SchemaFile = toml::from_str(text)
             .map_err(|error| build_error(error.span().unwrap_or_default().start, error.message()))?;
@@ -139,6 +144,12 @@ fn quote_string(text: &str) -> toml::Value {
     text.into()
 }
 
+/// Omits the spaces if they would exceed `TEXT_LIMIT`. The result is then no longer than the text that was accepted.
+fn format_type(lattice_type: &LatticeType) -> String {
+    let text = lattice_type.to_string();
+    if text.len() > LatticeType::TEXT_LIMIT { text.replace(' ', "") } else { text }
+}
+
 fn quote_key(name: &str) -> String {
     if name.contains('.') { quote_string(name).to_string() } else { name.to_owned() }
 }
@@ -173,7 +184,7 @@ impl Keyspace {
         let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         [
-            ("type", Some(quote_string(&self.get_declared_type().to_string()).to_string())),
+            ("type", Some(quote_string(&format_type(&self.get_declared_type())).to_string())),
             ("requires_seal", self.requires_seal.then(|| true.to_string())),
             ("max_amount", self.max_amount.map(|amount| amount.to_string())),
             ("hash_tag", self.hash_tag.as_deref().map(|tag| quote_string(tag).to_string())),

@@ -12,7 +12,8 @@ impl Schema {
     /// Returns the schema that the TOML `text` defines. `regions` lists the valid values of `home_region`, and the
     /// spanning region if the cluster has one.
     pub fn parse(text: &str, regions: &[String]) -> Result<Schema, SchemaError> {
-        Schema::default().build_plan(text, HomeRegions::new(regions), None).map(|planner| planner.planned)
+        let file = SchemaFile::parse(text)?;
+        Schema::default().build_plan(&file, HomeRegions::new(regions), None).map(|planner| planner.planned)
     }
 
     /// Whether `text` has the syntax and the keys of a schema file.
@@ -36,7 +37,7 @@ impl Schema {
         regions: &[String],
         backfill: Option<bool>,
     ) -> Result<Vec<SchemaChange>, SchemaError> {
-        let planner = self.build_plan(text, HomeRegions::new(regions), backfill)?;
+        let planner = self.build_plan(&SchemaFile::parse(text)?, HomeRegions::new(regions), backfill)?;
         planner.planned.get_triggers()[self.get_triggers().len()..].iter().try_for_each(check_race_has_group)?;
         Ok(planner.changes)
     }
@@ -49,10 +50,10 @@ impl Schema {
     }
 
     fn build_accepted_plan(text: &str, has_spanning_default: bool) -> Result<Planner, SchemaError> {
-        let tables = SchemaFile::parse(text)?.keyspaces.into_values();
-        let names =
-            Vec::from_iter(tables.filter_map(|table| table.home_region).chain([SPANNING_REGION_NAME.to_owned()]));
-        Schema::default().build_plan(text, HomeRegions { names: &names, has_spanning_default }, None)
+        let file = SchemaFile::parse_accepted(text)?;
+        let home_regions = file.keyspaces.values().filter_map(|table| table.home_region.clone());
+        let names = Vec::from_iter(home_regions.chain([SPANNING_REGION_NAME.to_owned()]));
+        Schema::default().build_plan(&file, HomeRegions { names: &names, has_spanning_default }, None)
     }
 
     /// Returns the changes that begin the move of `source` to `destination`, which the TOML `text` defines, or none if
@@ -107,9 +108,14 @@ impl Schema {
         Ok(changes)
     }
 
-    fn build_plan(&self, text: &str, regions: HomeRegions<'_>, backfill: Option<bool>) -> Result<Planner, SchemaError> {
+    fn build_plan(
+        &self,
+        file: &SchemaFile,
+        regions: HomeRegions<'_>,
+        backfill: Option<bool>,
+    ) -> Result<Planner, SchemaError> {
         let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
-        for (name, table) in &SchemaFile::parse(text)?.keyspaces {
+        for (name, table) in &file.keyspaces {
             let is_new = self.find_keyspace(name.as_bytes()).is_none();
             planner.plan_keyspace(name, table, regions)?;
             for (trigger, trigger_table) in &table.triggers {

@@ -261,3 +261,16 @@ fn errors_have_the_position_that_an_editor_shows() {
         assert!(message.contains(expected), "{text:?}: {message}");
     }
 }
+
+#[test]
+fn formatted_schema_is_readable_beyond_the_limits_of_a_file_and_a_type() {
+    let fields = Vec::from_iter((0..64).map(|index| format!("{index:f>58}:max"))).join(",");
+    let mut schema = Schema::default();
+    for index in 0..300 {
+        let text = format!("keyspaces.k{index:03}.type = 'record({fields})'");
+        schema.plan_changes(&text, &[], None).unwrap().iter().for_each(|change| schema.apply_change(change).unwrap());
+    }
+    let text = schema.format_toml();
+    assert_eq!(Schema::parse_formatted(&text).unwrap(), schema);
+    assert!(Schema::parse(&text, &[]).unwrap_err().to_string().contains("expected at most 1048576"));
+}
