@@ -48,7 +48,8 @@ pub(crate) struct Ticket {
     denied_items: Vec<(u32, CommandError)>,
     allowed_count: u32,
     is_update: bool,
-    /// The allowed queries, which are authorized again if the tokens are reloaded before the response.
+    /// The allowed queries, which are authorized again if the tokens are reloaded before the response, or if one is a
+    /// `FEED`, whose trigger may have become known or moved to another keyspace.
     authorization: Option<Box<(Identity, PackedQueries)>>,
     /// Whether one of them names a trigger that this replica did not know, and is therefore not authorized yet.
     has_unknown_trigger: bool,
@@ -281,7 +282,9 @@ impl Gateway {
         if let Some((identity, queries)) = ticket.authorization.as_deref() {
             match (self.security.find_reloaded_identity(identity), &mut response.body) {
                 (Err(error), body) => *body = ResponseBody::Failed(error),
-                (Ok(reloaded), ResponseBody::Queries(results)) if reloaded.is_some() || ticket.has_unknown_trigger => {
+                (Ok(reloaded), ResponseBody::Queries(results))
+                    if reloaded.is_some() || depends_on_triggers(&identity.rights, queries) =>
+                {
                     let rights = &reloaded.as_ref().unwrap_or(identity).rights;
                     for (index, mut error) in self.list_denied_queries(rights, queries, 0) {
                         let result = &mut results[index as usize];
@@ -318,6 +321,10 @@ impl Gateway {
     pub async fn get_status(&self) -> Arc<Status> {
         self.status_requests.get_status(&self.engine).await
     }
+}
+
+fn depends_on_triggers(rights: &Rights, queries: &PackedQueries) -> bool {
+    !rights.allows_all_queries() && queries.iter().any(|query| matches!(query, Query::Feed { .. }))
 }
 
 /// Returns `session` with `response_token` in its part of this shard.

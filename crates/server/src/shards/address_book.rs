@@ -93,6 +93,10 @@ impl AddressBook {
         self.members.values().filter(|member| member.is_removed).map(|member| member.name.clone()).collect()
     }
 
+    pub fn is_removed(&self, name: &str) -> bool {
+        self.members.get(name).is_some_and(|member| member.is_removed)
+    }
+
     pub fn find_member(&self, name: &str) -> Option<&Arc<Member>> {
         self.members.get(name).filter(|member| !member.is_removed)
     }

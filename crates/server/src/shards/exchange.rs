@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::address_book::{Digest, Member};
 use super::{Health, ShardDirectory};
 use crate::peer::Transport;
+use crate::security::PeerCertificate;
 use crate::socket::Stream;
 
 /// Its first byte differs from that of a peer connection. The dialer's IDs have the same offsets as there.
@@ -43,6 +44,24 @@ pub(super) struct Exchange {
     stream: BufReader<Stream>,
     directory: Arc<ShardDirectory>,
     received_digest: Option<Digest>,
+    /// `None` at the dialer, which has verified the name of a current member, and without TLS.
+    dialer_identity: Option<DialerIdentity>,
+}
+
+struct DialerIdentity {
+    certificate: PeerCertificate,
+    transport: Arc<Transport>,
+}
+
+impl DialerIdentity {
+    /// Fails unless the certificate belongs to `name`, and that is removed neither in the address book nor in the catalog.
+    /// A replica that was just added is in neither until its first report.
+    fn verify_name(&self, name: &str, directory: &ShardDirectory) -> io::Result<()> {
+        self.certificate.verify_name(name).map_err(build_error)?;
+        let is_removed = directory.book.read().unwrap().is_removed(name)
+            || self.transport.list_peer_addresses().contains(&(name.to_owned(), None));
+        if is_removed { Err(build_error(format!("replica {name:?} was removed"))) } else { Ok(()) }
+    }
 }
 
 fn build_error(reason: impl ToString) -> io::Error {
@@ -68,7 +87,7 @@ impl Exchange {
             Some(tls) => Box::new(tls.connect_peer(socket, name).await?),
             None => Box::new(socket),
         };
-        Ok(Exchange { stream: BufReader::new(stream), directory, received_digest: None })
+        Ok(Exchange { stream: BufReader::new(stream), directory, received_digest: None, dialer_identity: None })
     }
 
     /// Returns the health of the acceptor. Fails unless that is the replica `name`.
@@ -108,6 +127,9 @@ impl Exchange {
         let mut body = Vec::new();
         (&mut self.stream).take(byte_count.into()).read_to_end(&mut body).await?;
         let Report { name, health, digest, members } = postcard::from_bytes(&body).map_err(build_error)?;
+        if let Some(identity) = &self.dialer_identity {
+            identity.verify_name(&name, &self.directory)?;
+        }
         if !members.is_empty() {
             self.directory.book.write().unwrap().join_members(members);
         }
@@ -138,7 +160,7 @@ pub(crate) async fn is_exchange(socket: &TcpStream) -> io::Result<bool> {
 /// Checks that the dialer is a replica of this deployment, and then serves it in a new task.
 pub(crate) async fn accept_exchange(
     mut socket: TcpStream,
-    transport: &Transport,
+    transport: &Arc<Transport>,
     directory: Arc<ShardDirectory>,
 ) -> io::Result<()> {
     let mut preamble = [0; PREAMBLE_BYTES];
@@ -147,20 +169,21 @@ pub(crate) async fn accept_exchange(
     if !preamble.starts_with(PREAMBLE_PREFIX) || directory.assignment.map.find_cluster(cluster_id).is_none() {
         return Err(build_error("the dialer belongs to no shard of this cluster"));
     }
-    let stream: Stream = match &transport.security.get_credentials().peer_tls {
+    let (stream, dialer_identity): (Stream, _) = match &transport.security.get_credentials().peer_tls {
         Some(tls) => {
             let (stream, certificate) = tls.accept_peer(socket).await?;
-            // A replica that was just added is unknown until its first report.
             certificate.verify_unknown_name(&[]).map_err(build_error)?;
-            Box::new(stream)
+            (Box::new(stream), Some(DialerIdentity { certificate, transport: transport.clone() }))
         }
-        None => Box::new(socket),
+        None => (Box::new(socket), None),
     };
     let permit = (directory.connection_permits.clone().try_acquire_owned())
         .map_err(|_| build_error("the limit of connections from other shards is reached"))?;
     tokio::spawn(async move {
         let _permit = permit;
-        Exchange { stream: BufReader::new(stream), directory, received_digest: None }.serve_requests().await
+        Exchange { stream: BufReader::new(stream), directory, received_digest: None, dialer_identity }
+            .serve_requests()
+            .await
     });
     Ok(())
 }
