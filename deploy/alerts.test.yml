@@ -52,7 +52,7 @@ tests:
           - { labels: '{alertname="LatchdbOverloaded", region="eu"}', value: 1 }
           - { labels: '{alertname="LatchdbAlarm", region="eu"}', value: 1 }
 
-  - name: seals are stalled only where no replica makes progress
+  - name: seals are not stalled where half of the replicas make progress
     interval: 1m
     input_series:
       - { series: 'latchdb_closed_keys{region="eu", instance="eu-1"}', values: 9x10 }
@@ -67,11 +67,43 @@ tests:
         exp_samples:
           - { labels: '{alertname="LatchdbSealsStalled", region="eu"}', value: 1 }
 
+  - name: seals are stalled despite a replica that is cut off, and after a restore
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_closed_keys{region="eu", instance="1"}', values: 0x10 }
+      - { series: 'latchdb_closed_keys{region="eu", instance="2"}', values: 9x10 }
+      - { series: 'latchdb_seal_lag_seconds{region="eu", instance="2"}', values: 90x10 }
+      - { series: 'latchdb_closed_keys{region="eu", instance="3"}', values: 9x10 }
+      - { series: 'latchdb_seal_lag_seconds{region="eu", instance="3"}', values: 90x10 }
+      - { series: 'latchdb_closed_keys{region="us"}', values: 9x10 }
+      - { series: 'latchdb_seal_wait_seconds{region="us"}', values: 0+60x10 }
+      - { series: 'latchdb_closed_keys{region="ap"}', values: 9x10 }
+      - { series: 'latchdb_seal_wait_seconds{region="ap"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbSealsStalled", region="eu"}', value: 1 }
+          - { labels: '{alertname="LatchdbSealsStalled", region="us"}', value: 1 }
+
+  - name: healthy shards do not hide a region that one shard cannot reach
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_region_unreachable{shard="0", region="us", peer_region="eu"}', values: 1x10 }
+      - { series: 'latchdb_region_unreachable{shard="1", region="us", peer_region="eu"}', values: 0x10 }
+      - { series: 'latchdb_region_unreachable{shard="2", region="us", peer_region="eu"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbRegionUnreachable"}', value: 1 }
+
   - name: an unreachable region pages once, and the healthy regions do not
     interval: 1m
     input_series:
       - { series: 'latchdb_region_unreachable{region="eu", peer_region="eu"}', values: 0x10 }
       - { series: 'latchdb_ready{region="eu"}', values: 1x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="eu", group="payer"}', values: 0+60x10 }
       - series: 'latchdb_keyspace_refusing_updates{region="eu", keyspace="wins", reason="no_second_region"}'
         values: 1x10
       - { series: 'latchdb_region_unreachable{region="eu", peer_region="us"}', values: 1x10 }

@@ -19,9 +19,9 @@ groups:
         annotations:
           summary: "No replica in {{ $labels.region }} accepts every update. Its status page gives the reason."
 
-      # One alert for each region that at least half of the replicas cannot reach. It replaces those of the healthy regions.
+      # One alert for each region that at least half of a shard cannot reach. It replaces those of the healthy regions.
       - alert: LatchdbRegionUnreachable
-        expr: avg by (peer_region) (latchdb_region_unreachable) >= 0.5
+        expr: max by (peer_region) (avg by (shard, peer_region) (latchdb_region_unreachable)) >= 0.5
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -78,7 +78,10 @@ groups:
 
       # The median ignores replicas that have restarted, or are cut off from the acknowledgements.
       - alert: LatchdbFeedStalled
-        expr: quantile by (shard, region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds) > 300
+        expr: >-
+          quantile by (shard, region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds) > 300
+          unless on (region)
+          label_replace(ALERTS{alertname="LatchdbRegionUnreachable"}, "region", "$1", "peer_region", "(.*)")
         labels: { severity: critical }
         annotations:
           summary: >-
@@ -110,14 +113,18 @@ groups:
 
   - name: latchdb-replication
     rules:
+      # A majority suffices, because a replica that is cut off knows of no closed key. After a restore, no stream lags.
       - alert: LatchdbSealsStalled
         expr: >-
-          min by (shard, region) (latchdb_closed_keys) > 0 and min by (shard, region) (latchdb_seal_lag_seconds) > 0
+          count by (shard, region) (
+            latchdb_closed_keys > 0
+            and (latchdb_seal_lag_seconds > 0 or (latchdb_seal_wait_seconds > 5 unless latchdb_spanning_seal_lag_seconds > 0))
+          ) > count by (shard, region) (latchdb_closed_keys) / 2
           unless on () ALERTS{alertname="LatchdbRegionUnreachable"}
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Closed keys are not becoming final in {{ $labels.region }}. The status page names the streams."
+          summary: "Closed keys are not becoming final in {{ $labels.region }}. The status page names the cause."
 
       # The median ignores a region that is cut off.
       - alert: LatchdbSpanningSealsStalled

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import ssl
 import subprocess
 import urllib.request
@@ -38,6 +39,11 @@ def start_pod(root, name, pod, volumes):
         path.write_text(re.sub(r'"(/etc|/var)', rf'"{root}\1', path.read_text()))
     program, *arguments = (argument.replace("$(POD_NAME)", name) for argument in container["command"])
     return run_process([BINARIES[program], *(re.sub("^/", f"{root}/", argument) for argument in arguments)])
+
+
+def is_listening(address, port):
+    with socket.socket() as connection:
+        return connection.connect_ex((address, port)) == 0
 
 
 def passes_probes(pod, address):
@@ -101,8 +107,10 @@ def test_rendered_pods_pass_their_probes_and_pay_a_prize(tmp_path):
         processes = [stack.enter_context(start_pod(tmp_path / "connect", "connect", connector, volumes))]
         processes += [stack.enter_context(start_pod(tmp_path / name, name, replica, volumes)) for name in POD_ADDRESSES]
         for address in POD_ADDRESSES.values():
-            wait_until(lambda: passes_probes(replica, address), "the replica passes its probes")
+            wait_until(lambda: is_listening(address, ports["resp"]), "the replica listens")
         subprocess.run([BINARIES["latchdb"], "bootstrap", "--cluster-directory", production], check=True)
+        for address in POD_ADDRESSES.values():
+            wait_until(lambda: passes_probes(replica, address), "the replica passes its probes")
         wait_until(lambda: passes_probes(connector, "127.0.0.1"), "the connector passes its probes")
 
         token = (production / "secrets/application.token").read_text().strip()

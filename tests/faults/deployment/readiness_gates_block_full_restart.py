@@ -1,9 +1,9 @@
-"""A region starts under an orchestrator that gates on the readiness probe, as a StatefulSet does by default.
+"""A region starts under an orchestrator that gates on the readiness probe, unless the chart turns those gates off.
 
-Steps: take the probe from deploy/helm/latchdb/templates/replicas.yaml, and kill all three replicas. First check (`OrderedReady`): start each only
-once the previous one passes it. Second check (a headless Service): start all, but let a host name resolve only once its
-replica passes it. Third check: start a new cluster on empty volumes under both gates, and run `bootstrap`.
-CONTROL=1 has neither gate, like `podManagementPolicy: Parallel` and `publishNotReadyAddresses: true`.
+Steps: take the probe and the gates from deploy/helm/latchdb/templates/replicas.yaml, and kill all three replicas. First check: without
+`podManagementPolicy: Parallel`, start each only once the previous one passes the probe. Second check: start all, but without
+`publishNotReadyAddresses: true`, let a host name resolve only once its replica passes it. Third check: start a new cluster on empty
+volumes under the same gates, and run `bootstrap`. CONTROL=1 has neither gate.
 Promise: G8, docs/deployment.md#kubernetes.
 Expected: all replicas pass `/ready` within 30 s.
 
@@ -17,9 +17,10 @@ from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_
 from mock_environment import IS_CONTROL, NamedRegion
 
 TIMEOUT_SECONDS = 30
-[PROBE_PATH] = re.findall(
-    r"readinessProbe:\s+httpGet: \{ path: (/\w+)", Path("deploy/helm/latchdb/templates/replicas.yaml").read_text()
-)
+CHART_TEXT = Path("deploy/helm/latchdb/templates/replicas.yaml").read_text()
+[PROBE_PATH] = re.findall(r"readinessProbe:\s+httpGet: \{ path: (/\w+)", CHART_TEXT)
+IS_START_GATED = not IS_CONTROL and "\n  podManagementPolicy: Parallel\n" not in CHART_TEXT
+ARE_NAMES_GATED = not IS_CONTROL and "\n  publishNotReadyAddresses: true\n" not in CHART_TEXT
 
 
 def create_stopped_region(cluster: Cluster) -> NamedRegion:
@@ -43,7 +44,7 @@ def check_ordered_start(cluster: Cluster) -> Verdict:
 
     def start_next_replica() -> bool:
         started_count, routable_count = len(cluster.processes), len(list_routable_names(region))
-        if IS_CONTROL or len(list_probed_names(region)) == started_count:
+        if not IS_START_GATED or len(list_probed_names(region)) == started_count:
             cluster.start_replicas(*EU_NAMES[started_count : started_count + 1])
         return routable_count == len(EU_NAMES)
 
@@ -56,7 +57,7 @@ def check_gated_names(cluster: Cluster) -> Verdict:
 
     def publish_routable_names() -> bool:
         names = list_routable_names(region)
-        region.publish_names(*(EU_NAMES if IS_CONTROL else list_probed_names(region)))
+        region.publish_names(*(list_probed_names(region) if ARE_NAMES_GATED else EU_NAMES))
         return len(names) == len(EU_NAMES)
 
     publish_routable_names()
@@ -72,10 +73,11 @@ def check_first_start(cluster: Cluster) -> Verdict:
         volume_path.mkdir()
         text = re.sub("permit_file.*", "", config_path.read_text())
         config_path.write_text(re.sub("data_directory.*", f'data_directory = "{volume_path}/data"', text))
-        region.publish_names(*(EU_NAMES if IS_CONTROL else EU_NAMES[:index]))
+        region.publish_names(*(EU_NAMES[:index] if ARE_NAMES_GATED else EU_NAMES))
         cluster.start_replicas(name)
-        if not IS_CONTROL and not wait_until(lambda: name in list_probed_names(region), TIMEOUT_SECONDS):
-            return Verdict(False, f"{name} of a new cluster does not pass {PROBE_PATH}")
+        path = PROBE_PATH if IS_START_GATED or ARE_NAMES_GATED else "/health"
+        if not wait_until(lambda: region.fetch_path(name, path, {}) is not None, TIMEOUT_SECONDS):
+            return Verdict(False, f"{name} of a new cluster does not pass {path}")
     region.publish_names(*EU_NAMES)
     cluster.run_latchdb("bootstrap", "--cluster-directory", "output")
     holds = wait_until(lambda: region.are_ready(*EU_NAMES), TIMEOUT_SECONDS)

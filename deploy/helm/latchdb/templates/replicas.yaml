@@ -49,8 +49,9 @@ spec:
             {{- range $name, $port := .Values.ports }}
             - { name: {{ $name }}, containerPort: {{ $port }} }
             {{- end }}
+          # The disruption budget counts the pods that pass it. It gates neither a peer's start nor a DNS record.
           readinessProbe:
-            httpGet: { path: /health, port: http, scheme: HTTPS }
+            httpGet: { path: /ready, port: http, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 5
           resources: {{ toJson .Values.resources }}
