@@ -1,7 +1,14 @@
-# A cancelled commit confirms a row that the standby lacks
+# A cancelled commit confirmed a row that the standby lacked
 
-**Found by** a tester (a model), in the fix of [`retry_confirms_unreplicated_row`](retry_confirms_unreplicated_row.md). It is open, and no fix was attempted.
+**Found by** an independent tester (a model).
 
-**Cause.** PostgreSQL answers the cancelled `COMMIT` with success and a warning, and the sink sees no notices. A warning during the commit should count as a failure.
+**Symptom.** Somebody cancelled the sink's commit while it waited for a synchronous standby. The event was acknowledged, and the
+promoted standby had no row.
 
-**Test.** `cancelled_commit_confirms_unreplicated_row`, which is expected to fail.
+**Cause.** PostgreSQL answers such a `COMMIT` with success and a warning, and the sink ignored warnings.
+
+**Fix.** A warning from the server's routine `SyncRepWaitForLSN` closes the connection before the reply is read. The retry waits
+for the standby again. The routine's name is not localized, and a trigger's warning has another. Each transaction sets
+`client_min_messages`, so that no setting hides the warning.
+
+**Tests.** `connectors/cancelled_commit_confirms_unreplicated_row`.

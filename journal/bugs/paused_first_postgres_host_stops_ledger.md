@@ -1,7 +1,14 @@
-# A paused first PostgreSQL host hides the second
+# A paused first PostgreSQL host hid the second
 
-**Found by** a tester (a model), in the fix of [`dead_first_postgres_host_stops_ledger`](dead_first_postgres_host_stops_ledger.md). It is open, and no fix was attempted.
+**Found by** an independent tester (a model).
 
-**Cause.** `connect_timeout` covers only TCP, and each attempt begins at the first host.
+**Symptom.** The first host of the URL accepted TCP connections and never replied. No row reached the second.
 
-**Test.** `paused_first_postgres_host_stops_ledger`, which is expected to fail.
+**Cause.** The library applies `connect_timeout` only to TCP, and each attempt began at the first host.
+
+**Fix.** The connector tries each host, and each address of a host, by itself. It starts the next after `connect_timeout`. The
+earlier attempt continues, so a slow single server still connects.
+
+**Cost.** While the first host is silent, each new connection takes `connect_timeout` longer.
+
+**Tests.** `connectors/paused_first_postgres_host_stops_ledger`.

@@ -1,7 +1,12 @@
-# A stopped NATS server blocks the start of a source
+# A stopped NATS server blocked the start of a source
 
-**Found by** a tester (a model), in the fix of [`dead_letters_have_one_replica`](dead_letters_have_one_replica.md). It is open, and no fix was attempted.
+**Found by** an independent tester (a model).
 
-**Cause.** The subscription fails if the stream of dead letters cannot get its replicas. Only the dead letters should wait. The earlier bug lost data, so that fix stays.
+**Symptom.** With one of three NATS servers down, a source applied no message.
 
-**Test.** `stopped_nats_server_blocks_source_start`, which is expected to fail.
+**Cause.** The subscription failed unless the stream of the dead letters got as many replicas as the source's.
+
+**Fix.** That stream is prepared beside the subscription, with retries. Until it is ready, a rejected message is retried and
+`/health` fails, so no dead letter has too few replicas.
+
+**Tests.** `connectors/stopped_nats_server_blocks_source_start`, `connectors/dead_letters_have_one_replica`.

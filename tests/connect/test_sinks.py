@@ -226,3 +226,33 @@ def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook
     cluster.run_action("heal")
     wait_until_handled(client)
     assert set(webhook.list_keys()) == {"wins:ada"}
+
+
+def test_sink_follows_moves_of_the_bans_and_the_verdicts(
+    client, webhook, start_connector, run_schema_command, tmp_path
+):
+    client.raise_max("bans:eve", 1)
+    for name, lattice_type in [("bans", "max"), ("verdicts", "slots(1)")]:
+        (tmp_path / "moved.toml").write_text(f'keyspaces.{name}_v2.type = "{lattice_type}"')
+        run_schema_command("move", name, f"{name}_v2", "--schema", str(tmp_path / "moved.toml"), "--yes")
+    client.raise_max("bans_v2:kim", 1)
+    fire_prizes(client, ["wins:ada", "wins:eve", "wins:kim"])
+    start_connector(build_webhook_sink(webhook.url) + VERDICT)
+    wait_until_handled(client)
+    assert webhook.list_keys() == ["wins:ada"]
+
+
+def test_ban_covers_a_hash_tag_that_colons_separate(client, webhook, start_connector):
+    client.submit_updates(latchdb.Max(f"bans:{player}", 1) for player in ["eve", "solo"])
+    fire_prizes(client, ["wins:{ada}:solo", "wins:{eve}:solo", "wins:solo:{eve}", "wins:{eve}ada"])
+    start_connector(build_webhook_sink(webhook.url) + VERDICT)
+    wait_until_handled(client)
+    assert webhook.list_keys() == ["wins:{ada}:solo", "wins:{eve}ada"]
+
+
+def test_ledger_stores_quotes_and_backslashes_unchanged(client, start_connector):
+    with start_postgres(reserve_port(), arguments=["--standard-conforming-strings=off"]) as url:
+        keys = fire_prizes(client, ["wins:\\", "wins:\\'", "wins:''\\\\n", 'wins:"$1\n\\u0000é'])
+        start_connector(build_sink(f'postgres = {{ url = "{url}", table = "prizes" }}'))
+        wait_until_handled(client)
+        assert sorted(query_rows(url, "SELECT key, body->>'key' FROM prizes")) == [(key, key) for key in keys]

@@ -88,6 +88,15 @@ def test_late_result_is_a_dead_letter_and_no_win(broker, client, start_connector
     assert_progress(client, "wins:bob", 0)
 
 
+def test_first_attempt_after_the_retirement_of_its_round_is_no_win(broker, client, start_connector, run_schema_command):
+    run_schema_command("retire", "rounds", "--yes")
+    broker.publish_payloads([encode_message(id=1, winner="bob", round=1, index=0)])
+    start_connector(build_source(broker, WIN, RESULT))
+    wait_until_acknowledged(broker)
+    assert [message.headers["Latchdb-Reason"].split()[0] for message in broker.read_messages("invalid")] == ["RETIRED"]
+    assert_progress(client, "wins:bob", 0)
+
+
 def test_missing_keyspace_is_retried_and_retired_one_is_late(
     broker, client, start_connector, run_schema_command, tmp_path
 ):

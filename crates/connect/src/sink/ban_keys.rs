@@ -29,6 +29,25 @@ fn remove_hash_tag(name: &[u8]) -> Vec<u8> {
     }
 }
 
+/// Returns the player in a `name` whose tag is separated by colons, and any other `name` unchanged. The player is the
+/// tag, as in `{ada}:solo`, unless that is `keyspace_tag`, which all keys share. It is then the rest, as in `{cup}:ada`.
+fn select_player(name: &[u8], keyspace_tag: Option<&[u8]>, keeps_braces: bool) -> Vec<u8> {
+    let Some((tag, start)) = find_hash_tag(name).zip(name.iter().position(|byte| *byte == b'{')) else {
+        return name.to_vec();
+    };
+    let (before, rest) = name.split_at(start);
+    let (braced_tag, after) = rest.split_at(tag.len() + 2);
+    if before.last().into_iter().chain(after.first()).any(|byte| *byte != b':') {
+        name.to_vec()
+    } else if keyspace_tag != Some(tag) {
+        if keeps_braces { braced_tag } else { tag }.to_vec()
+    } else {
+        after
+            .strip_prefix(b":")
+            .map_or(before.strip_suffix(b":").unwrap_or(name).to_vec(), |after| [before, after].concat())
+    }
+}
+
 pub struct BanKeyTemplate(Template<KeyPart>);
 
 impl BanKeyTemplate {
@@ -50,11 +69,16 @@ impl BanKeyTemplate {
 
     /// Returns the key with and without the hash tag. A slash can be part of a player's name, so `{suffix}` also
     /// stands for the whole name. Keys that are too long or have no name are omitted, since no ban can have them.
-    pub fn list_keys(&self, event_key: &[u8]) -> Vec<Vec<u8>> {
+    /// `keyspace_tag` is the setting `hash_tag` of the event's keyspace.
+    pub fn list_keys(&self, event_key: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<Vec<u8>> {
         let (name, mut keys) = (skip_prefix(event_key, b':'), Vec::new());
         for suffix in [skip_prefix(name, b'/'), name] {
             keys.push(self.render_key(name, suffix));
             keys.push(self.render_key(&remove_hash_tag(name), &remove_hash_tag(suffix)));
+            for keeps_braces in [false, true] {
+                let [name, suffix] = [name, suffix].map(|part| select_player(part, keyspace_tag, keeps_braces));
+                keys.push(self.render_key(&name, &suffix));
+            }
         }
         keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
         keys.sort();
@@ -83,11 +107,16 @@ mod tests {
             ("b:{name}", "wins:{ada}", "b:ada b:{ada}"),
             ("b:{name}", "race:ada{cup}", "b:ada b:ada{cup}"),
             ("b:{name}", "wins:{}ada", "b:{}ada"),
+            ("b:{name}", "wins:{ada}:solo", "b::solo b:ada b:{ada} b:{ada}:solo"),
+            ("b:{name}", "wins:solo:{ada}", "b:ada b:solo: b:solo:{ada} b:{ada}"),
+            ("b:{name}", "wins:{clan}ada", "b:ada b:{clan}ada"),
+            ("b:{name}", "race:{cup}:ada", "b::ada b:ada b:{cup}:ada"),
+            ("b:{name}", "race:ada:{cup}", "b:ada b:ada: b:ada:{cup}"),
             ("b:{suffix}", "quests:AC/DC", "b:AC/DC b:DC"),
             ("b:{suffix}", "quests:09/{ada}", "b:09/ b:09/{ada} b:ada b:{ada}"),
             ("b:{suffix}", "quests:09/", "b:09/"),
         ] {
-            let keys = BanKeyTemplate::parse_text(template).unwrap().list_keys(event_key.as_bytes());
+            let keys = BanKeyTemplate::parse_text(template).unwrap().list_keys(event_key.as_bytes(), Some(b"cup"));
             assert_eq!(String::from_utf8(keys.join(&b' ')).unwrap(), expected);
         }
     }

@@ -1,12 +1,14 @@
 //! Reads the feed of one trigger in one shard, and handles each event in a task of its own, so that none delays another.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use latchdb_client::{Answer, Client, FeedEvent, Operation, Path, Query, Update};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::Sink;
@@ -61,7 +63,16 @@ impl FeedReader {
             } {
                 pending_ids.remove(&result.expect("a task is never aborted, and a panic aborts the process"));
             }
-            let Some(result) = self.stop.run_until_cancelled(self.read_page(&client, &mut cursor)).await else { break };
+            let request = async {
+                let mut page = pin!(self.read_page(&client, &mut cursor));
+                if let Ok(result) = timeout(FEED_WAIT, &mut page).await {
+                    return result;
+                }
+                // The client retries until its request timeout, so the failure begins when the reply is overdue.
+                failure.get_or_insert_with(|| self.sink_health.begin_task_failure());
+                page.await
+            };
+            let Some(result) = self.stop.run_until_cancelled(request).await else { break };
             self.shard_health.record_result(&result);
             let Ok(events) = result else {
                 failure.get_or_insert_with(|| self.sink_health.begin_task_failure());

@@ -8,6 +8,7 @@ mod election;
 mod event;
 mod feed;
 mod postgres;
+mod postgres_connection;
 mod tls;
 mod verdict;
 mod webhook;

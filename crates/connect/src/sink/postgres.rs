@@ -1,37 +1,39 @@
 //! A PostgreSQL table with one row for each event.
 //!
 //! No state outlives a transaction, because a pooler may give each one another server connection.
+//! Each transaction is one query message. The server starts it only once it has all of it, and ends it without the
+//! client, so a failed link leaves no lock behind.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use deadpool_postgres::{Manager, Object, Pool};
-use futures::future::join3;
+use deadpool_postgres::{Manager, ManagerConfig, Object, Pool};
 use serde::Deserialize;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::error::SqlState;
-use tokio_postgres::types::{Json, ToSql, Type};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::destination::DeliveryError;
 use super::event::{ByteString, EventBody};
+use super::postgres_connection::PostgresConnector;
 use super::tls::build_tls_config;
 use crate::config::read_secret;
 
 /// Each row is a transaction of its own, so a row that is rejected or locked affects no other.
 pub const CONNECTION_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout for each address of the URL, unless that has `connect_timeout`.
+/// The time after which the next address of the URL is tried, unless that has `connect_timeout`.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A backend that waits for a lock does not notice a closed connection, so `lock_timeout` is below `REQUEST_TIMEOUT`.
 /// With `synchronous_commit = off`, a crash could lose a row after its event was acknowledged. Every other value is at
-/// least locally durable, and is set too, so that a reload cannot change it before the commit.
-const BEGIN_STATEMENTS: &str = "BEGIN; SET LOCAL lock_timeout = '4s'; SELECT set_config('synchronous_commit', \
-    coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), true)";
+/// least locally durable, and is set too, so that a reload cannot change it before the commit. `PostgresConnector`
+/// needs the warnings of the commit.
+const BEGIN_STATEMENTS: &str = "SET LOCAL lock_timeout = '4s'; SET LOCAL client_min_messages = warning; \
+    SELECT set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), true)";
 /// The classes of SQLSTATE that one row can cause: its data, a constraint, a deadlock, a limit and a trigger's exception.
 const ROW_ERROR_CLASSES: [&str; 5] = ["22", "23", "40", "54", "P0"];
 
@@ -84,7 +86,7 @@ pub struct Ledger {
     /// synchronous standby. That bounds the number of backends that wait there after their `REQUEST_TIMEOUT`.
     begin_statements: [Mutex<String>; CONNECTION_COUNT],
     create_statement: String,
-    insert_statement: String,
+    quoted_table: String,
 }
 
 impl Ledger {
@@ -93,7 +95,8 @@ impl Ledger {
         let options = config.build_options()?;
         let host_timeout = options.get_connect_timeout().copied().unwrap_or_default();
         let connection_timeout = REQUEST_TIMEOUT + host_timeout * options.get_hosts().len().saturating_sub(1) as u32;
-        let manager = Manager::new(options, MakeRustlsConnect::new(build_tls_config(config.ca_file.as_deref())?));
+        let connector = PostgresConnector(MakeRustlsConnect::new(build_tls_config(config.ca_file.as_deref())?));
+        let manager = Manager::from_connect(options, connector, ManagerConfig::default());
         let table = quote_table_name(&config.table)?;
         Ok(Ledger {
             pool: Pool::builder(manager).max_size(CONNECTION_COUNT).build()?,
@@ -108,14 +111,7 @@ impl Ledger {
                  CREATE TABLE IF NOT EXISTS {table} (event_id text PRIMARY KEY, trigger text NOT NULL, key text, \
                  body jsonb NOT NULL, created_at timestamptz NOT NULL DEFAULT now())"
             ),
-            // A row can be visible before a synchronous standby has it, and only a commit that has written WAL waits for
-            // the standby. So a repetition writes a WAL message, which needs no right to update the table.
-            insert_statement: format!(
-                "WITH inserted AS (INSERT INTO {table} (event_id, trigger, key, body) VALUES ($1, $2, $3, $4) \
-                 ON CONFLICT (event_id) DO NOTHING RETURNING 1) \
-                 SELECT pg_logical_emit_message(true, 'latchdb-connect', ''::text)::text \
-                 WHERE NOT EXISTS (SELECT FROM inserted)"
-            ),
+            quoted_table: table,
         })
     }
 
@@ -131,8 +127,7 @@ impl Ledger {
         let insertion = async {
             match self.execute_insert(&connection, body).await {
                 Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
-                    let creation = connection.batch_execute(&self.create_statement).await;
-                    creation.and(connection.batch_execute("COMMIT").await)?;
+                    connection.batch_execute(&self.create_statement).await?;
                     self.execute_insert(&connection, body).await
                 }
                 result => result,
@@ -151,28 +146,36 @@ impl Ledger {
         Err(DeliveryError::Unreachable(error))
     }
 
-    /// Sends one transaction in one round trip, with no named statement. After an error, its `COMMIT` rolls it back.
+    /// The statements of one query message are an implicit transaction, which an error rolls back.
     async fn execute_insert(&self, connection: &Object, body: &EventBody<'_>) -> Result<(), tokio_postgres::Error> {
         let begin_statement = match self.begin_statements.iter().find_map(|statement| statement.try_lock().ok()) {
             Some(statement) => statement,
             None => self.begin_statements[0].lock().await,
         };
-        let key = if let ByteString::Text(text) = &body.key { Some(text) } else { None };
-        let parameters: [(&(dyn ToSql + Sync), Type); 4] =
-            [(&body.event_id, Type::TEXT), (&body.trigger, Type::TEXT), (&key, Type::TEXT), (&Json(body), Type::JSONB)];
-        // Requests are sent in the order in which their futures are first polled.
-        let (begin, insert, commit) = join3(
-            connection.batch_execute(&begin_statement),
-            connection.execute_typed(&self.insert_statement, &parameters),
-            connection.batch_execute("COMMIT"),
-        )
-        .await;
-        begin.and(insert).and(commit)
+        let key = if let ByteString::Text(text) = &body.key { quote_literal(text) } else { "NULL".to_owned() };
+        let json = String::from_utf8(body.encode_json()).expect("JSON is UTF-8");
+        let [event_id, trigger, json] = [body.event_id, body.trigger, &json].map(quote_literal);
+        // A row can be visible before a synchronous standby has it, and only a commit that has written WAL waits for
+        // the standby. So a repetition writes a WAL message, which needs no right to update the table.
+        let statements = format!(
+            "{}; WITH inserted AS (INSERT INTO {} (event_id, trigger, key, body) \
+             VALUES ({event_id}::text, {trigger}::text, {key}::text, {json}::jsonb) \
+             ON CONFLICT (event_id) DO NOTHING RETURNING 1) \
+             SELECT pg_logical_emit_message(true, 'latchdb-connect', ''::text)::text \
+             WHERE NOT EXISTS (SELECT FROM inserted)",
+            *begin_statement, self.quoted_table
+        );
+        connection.batch_execute(&statements).await
     }
 }
 
 fn is_row_error(error: &tokio_postgres::Error) -> bool {
     error.code().is_some_and(|state| ROW_ERROR_CLASSES.iter().any(|class| state.code().starts_with(class)))
+}
+
+/// The result does not depend on `standard_conforming_strings`. `text` has no NUL, and the client's encoding is UTF-8.
+fn quote_literal(text: &str) -> String {
+    format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }
 
 /// `name` is `table` or `schema.table`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::join_all;
 use latchdb_client::{Client, ErrorCode, FeedEvent, FinalValue, Finality, Outcome, UpdateOutcome, Verdict};
-use latchdb_command::get_keyspace;
+use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_schema::check_name;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::ban_barrier::ShardBarrier;
 use super::ban_keys::BanKeyTemplate;
 use crate::cluster::Cluster;
+use crate::source::keyspaces::KnownMoves;
 
 const PAY: &[u8] = b"pay";
 const WITHHOLD: &[u8] = b"withhold";
@@ -34,7 +35,12 @@ impl VerdictConfig {
     pub fn build_decider(&self) -> anyhow::Result<VerdictDecider> {
         check_name("verdict keyspace", &self.keyspace)?;
         let ban_key = self.ban_key.as_deref().map(BanKeyTemplate::parse_text).transpose().context("verdict.ban_key")?;
-        Ok(VerdictDecider { keyspace: self.keyspace.clone(), ban_key, barriers: OnceLock::new() })
+        Ok(VerdictDecider {
+            keyspace: self.keyspace.clone(),
+            ban_key,
+            barriers: OnceLock::new(),
+            moves: OnceLock::new(),
+        })
     }
 
     pub fn has_conflicting_bans(&self, other: &VerdictConfig) -> bool {
@@ -47,6 +53,8 @@ pub struct VerdictDecider {
     ban_key: Option<BanKeyTemplate>,
     /// One for each shard.
     barriers: OnceLock<Vec<ShardBarrier>>,
+    /// The attempt that finds the verdicts or the bans moved fails, and the next one uses their new keyspace.
+    moves: OnceLock<KnownMoves>,
 }
 
 impl VerdictDecider {
@@ -58,8 +66,13 @@ impl VerdictDecider {
         feed_session: &Client,
         event: &FeedEvent,
     ) -> anyhow::Result<bool> {
-        let (key, client) = (format!("{}:{}", self.keyspace, event.event_id), cluster.create_session());
-        let read_verdict = async |wait| match client.get_final(key.as_str(), wait).await {
+        let (moves, client) = (self.moves.get_or_init(|| KnownMoves::new(cluster.clone())), cluster.create_session());
+        let mut key = format!("{}:{}", self.keyspace, event.event_id).into();
+        moves.create_resolver().follow_moves(&mut key);
+        let key = key.into_owned();
+        let read_verdict = async |wait| match moves
+            .inspect_result(key.as_bytes(), client.get_final(key.as_str(), wait).await)
+        {
             Ok(Finality::Final(outcome)) => Ok(Some(outcome == Outcome::Sealed(FinalValue::List(vec![PAY.to_vec()])))),
             Ok(Finality::Pending) => Ok(None),
             Err(error) => Err(error).context("cannot read its verdict"),
@@ -67,7 +80,11 @@ impl VerdictDecider {
         if let Some(is_payable) = read_verdict(Duration::ZERO).await? {
             return Ok(is_payable);
         }
-        let is_banned = self.is_banned(cluster, feed_session, event).await.context("cannot read verdict.ban_key")?;
+        let keyspace = key.split_once(':').expect("the key has a colon").0;
+        let is_banned = self
+            .is_banned(cluster, moves, keyspace, feed_session, event)
+            .await
+            .context("cannot read verdict.ban_key")?;
         if let UpdateOutcome::Refused(error) | UpdateOutcome::Unknown { error, .. } =
             client.fill_slot(&key, 0, if is_banned { WITHHOLD } else { PAY }).await
             && error.code != ErrorCode::Sealed
@@ -81,15 +98,24 @@ impl VerdictDecider {
     }
 
     /// Returns false only after a read of each of the event's ban keys that follows a barrier in its shard.
-    async fn is_banned(&self, cluster: &Cluster, feed_session: &Client, event: &FeedEvent) -> anyhow::Result<bool> {
+    async fn is_banned(
+        &self,
+        cluster: &Cluster,
+        moves: &KnownMoves,
+        verdict_keyspace: &str,
+        feed_session: &Client,
+        event: &FeedEvent,
+    ) -> anyhow::Result<bool> {
         let Some(template) = &self.ban_key else { return Ok(false) };
-        let (arrival_time, schemas) = (Instant::now(), cluster.list_schemas());
-        let mut keys = template.list_keys(&event.key);
+        let (arrival_time, keyspaces) = (Instant::now(), moves.create_resolver());
+        let keyspace = keyspaces.find_keyspace(&event.key).context("the schema lacks the keyspace of the event")?;
+        let keys = template.list_keys(&event.key, keyspace.hash_tag.as_deref().map(str::as_bytes));
+        let mut keys = Vec::from_iter(keys.iter().map(|key| keyspaces.resolve_key(key)));
         keys.retain(|key| {
-            schemas[cluster.find_shard(key)].find_keyspace(get_keyspace(key)).is_none_or(|bans| bans.accepts_key(key))
+            key.len() <= MAX_KEY_BYTES && keyspaces.find_keyspace(key).is_none_or(|bans| bans.accepts_key(key))
         });
         let read_ban = async |session: &Client, key: &[u8]| {
-            anyhow::Ok(session.check_at_least(key, 1, Duration::ZERO).await? == Verdict::Yes)
+            anyhow::Ok(moves.inspect_result(key, session.check_at_least(key, 1, Duration::ZERO).await)? == Verdict::Yes)
         };
 
         // A barrier covers only the regions that the verdicts wait for. This token covers what preceded the event.
@@ -102,7 +128,7 @@ impl VerdictDecider {
         let barriers = self.barriers.get_or_init(|| (0..cluster.get_shard_count()).map(ShardBarrier::new).collect());
         let reads = keys.iter().map(|key| async {
             let barrier = &barriers[cluster.find_shard(key)];
-            read_ban(&barrier.create_session(feed_session, &self.keyspace, arrival_time).await?, key).await
+            read_ban(&barrier.create_session(feed_session, verdict_keyspace, arrival_time).await?, key).await
         });
         Ok(join_all(reads).await.into_iter().collect::<anyhow::Result<Vec<_>>>()?.contains(&true))
     }

@@ -1,9 +1,10 @@
 //! Applies batches of messages to the cluster, and publishes the rejected ones as dead letters.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt};
 use latchdb_client::{CommandError, ErrorCode, UpdateBatch};
@@ -32,6 +33,8 @@ pub trait QueueMessage {
     fn get_key(&self) -> Option<&[u8]>;
     /// Identifies the message in its queue. It is the same for a redelivery.
     fn format_position(&self) -> String;
+    /// Whether the message is known to have had an earlier attempt.
+    fn is_redelivery(&self) -> bool;
 
     fn get_byte_count(&self) -> usize {
         self.get_payload().len().clamp(MIN_MESSAGE_BYTES, MAX_PENDING_BYTES - MAX_BATCH_BYTES)
@@ -43,7 +46,7 @@ pub trait QueueMessage {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Disposition {
     Applied,
-    Rejected { reason: String },
+    Rejected { reason: String, is_retired: bool },
     Retried,
 }
 
@@ -84,12 +87,25 @@ pub struct Ingester {
     moves: KnownMoves,
     metrics: SourceMetrics,
     pending_bytes: Arc<Semaphore>,
+    /// The positions of the messages that a round has rejected, and whose dead letters are not stored yet.
+    rejected_positions: Mutex<HashSet<String>>,
 }
 
 impl Ingester {
     pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
         let moves = KnownMoves::new(cluster.clone());
-        Ingester { cluster, mapping, moves, metrics, pending_bytes: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
+        let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+        Ingester { cluster, mapping, moves, metrics, pending_bytes, rejected_positions: Mutex::default() }
+    }
+
+    fn lock_rejected_positions(&self) -> MutexGuard<'_, HashSet<String>> {
+        self.rejected_positions.lock().expect("a panic aborts the process")
+    }
+
+    /// Whether a round may have accepted the fills of `message` in an earlier attempt. A retirement deletes the round,
+    /// so the cluster cannot answer that.
+    fn may_have_accepted_fills(&self, message: &impl QueueMessage) -> bool {
+        message.is_redelivery() && !self.lock_rejected_positions().contains(&message.format_position())
     }
 
     /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
@@ -113,13 +129,14 @@ impl Ingester {
         Some((messages, self.pending_bytes.clone().acquire_many_owned(byte_count as u32).await.ok()?))
     }
 
+    /// Without `dead_letters`, a rejected message is retried.
     pub async fn ingest_messages<M: QueueMessage>(
         &self,
         messages: Vec<M>,
-        dead_letters: &Publisher,
+        dead_letters: Option<&Publisher>,
     ) -> AttemptResult<M> {
         let (pipelines, mut dispositions) = self.build_pipelines(&messages);
-        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline));
+        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline, &messages));
         for (index, disposition) in join_all(submissions).await.into_iter().flatten() {
             if disposition > dispositions[index] {
                 dispositions[index] = disposition;
@@ -128,16 +145,18 @@ impl Ingester {
 
         let mut publications = Vec::new();
         for (message, disposition) in messages.iter().zip(&mut dispositions) {
-            if let Disposition::Rejected { reason } = disposition {
+            if let Disposition::Rejected { reason, .. } = disposition {
                 let reason = format_single_line(reason);
                 publications.push(async move {
-                    if let Err(error) = publish_dead_letter(dead_letters, message, &reason).await {
+                    let publisher = dead_letters.context("the stream of the dead letters is not ready");
+                    if let Err(error) = async { publish_dead_letter(publisher?, message, &reason).await }.await {
                         self.metrics.health.record_failure(&error);
                         *disposition = Disposition::Retried;
                         return;
                     }
                     self.metrics.dead_lettered.inc();
                     let position = message.format_position();
+                    self.lock_rejected_positions().remove(&position);
                     self.metrics.health.log_warning(&format_args!("message {position} is a dead letter: {reason}"));
                 });
             }
@@ -162,14 +181,14 @@ impl Ingester {
             let add_message = |updates: &[MappedUpdate<'_>]| pipelines.add_message(&self.cluster, index, updates);
             dispositions.push(match self.mapping.visit_updates(message.get_payload(), &keyspaces, add_message) {
                 Ok(()) => Disposition::Applied,
-                Err(error) => Disposition::Rejected { reason: format!("INVALID {error:#}") },
+                Err(error) => Disposition::Rejected { reason: format!("INVALID {error:#}"), is_retired: false },
             });
         }
         (pipelines, dispositions)
     }
 
     /// Returns the message index and the disposition of each update that was sent and not applied.
-    async fn submit_pipeline(&self, pipeline: Pipeline) -> Vec<(usize, Disposition)> {
+    async fn submit_pipeline(&self, pipeline: Pipeline, messages: &[impl QueueMessage]) -> Vec<(usize, Disposition)> {
         let (mut dispositions, mut stopped_indexes) = (Vec::new(), HashSet::new());
         for stage in pipeline {
             let ((packed_updates, items), mut requests) = (stage.finish_packing(), Vec::<Request>::new());
@@ -186,8 +205,18 @@ impl Ingester {
             }
             let submissions = requests.into_iter().map(|request| self.submit_request(request));
             for (item, disposition) in join_all(submissions).await.into_iter().flatten() {
+                let message = &messages[item.message_index];
                 // A late update of another type, such as that of an expired quest, does not contradict its message.
-                if item.is_fill || disposition == Disposition::Retried {
+                let is_contradicted = match disposition {
+                    Disposition::Rejected { is_retired, .. } if item.is_fill => {
+                        !is_retired || !self.may_have_accepted_fills(message)
+                    }
+                    _ => false,
+                };
+                if is_contradicted {
+                    self.lock_rejected_positions().insert(message.format_position());
+                }
+                if is_contradicted || disposition == Disposition::Retried {
                     stopped_indexes.insert(item.message_index);
                 }
                 dispositions.push((item.message_index, disposition));
@@ -210,7 +239,8 @@ impl Ingester {
                 dispositions.push((item, Disposition::Retried));
             } else if let Some(error) = error.filter(|error| is_rejection(error, item.is_probe)) {
                 let reason = format!("{error} (key {})", quote_bytes(update.key));
-                dispositions.push((item, Disposition::Rejected { reason }));
+                dispositions
+                    .push((item, Disposition::Rejected { reason, is_retired: error.code == ErrorCode::Retired }));
             } else if item.is_probe || error.is_some() {
                 retry_reason.get_or_insert_with(|| match error.filter(|_| !item.is_probe) {
                     Some(error) => format!("retrying key {}: {error}", quote_bytes(update.key)),

@@ -69,12 +69,14 @@ struct KafkaMessage {
     offset: i64,
     key: Option<Vec<u8>>,
     payload: Vec<u8>,
+    /// Kafka does not record the attempts of an earlier consumer.
+    is_retry: bool,
 }
 
 impl KafkaMessage {
     fn new(topic: Arc<str>, message: &BorrowedMessage<'_>) -> KafkaMessage {
         let (key, payload) = (message.key().map(Vec::from), message.payload().unwrap_or_default().to_vec());
-        KafkaMessage { topic, partition: message.partition(), offset: message.offset(), key, payload }
+        KafkaMessage { topic, partition: message.partition(), offset: message.offset(), key, payload, is_retry: false }
     }
 }
 
@@ -89,6 +91,10 @@ impl QueueMessage for KafkaMessage {
 
     fn format_position(&self) -> String {
         format!("{}/{}/{}", self.topic, self.partition, self.offset)
+    }
+
+    fn is_redelivery(&self) -> bool {
+        self.is_retry
     }
 }
 
@@ -242,12 +248,13 @@ impl Subscription {
         let mut backoff = Backoff::default();
         loop {
             let AttemptResult { finished, unfinished } =
-                self.ingester.ingest_messages(messages, &self.dead_letters).await;
+                self.ingester.ingest_messages(messages, Some(&self.dead_letters)).await;
             if unfinished.is_empty() {
                 return self.lock_offsets().finish_batch(batch_id);
             }
             drop(permit.split(finished.into_iter().map(|message| message.get_byte_count()).sum()));
             messages = unfinished;
+            messages.iter_mut().for_each(|message| message.is_retry = true);
             if self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
                 return;
             }

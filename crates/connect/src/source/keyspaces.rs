@@ -35,9 +35,14 @@ impl KnownMoves {
         let (source, mut shard_moves) = (get_keyspace(key), self.lock_moves());
         let moves = Arc::make_mut(&mut shard_moves[self.cluster.find_shard(key)]);
         if moves.insert(source.to_vec(), destination.to_owned()).is_none() {
-            tracing::info!("keyspace \"{}\" has moved, so its updates go to {destination:?}", source.escape_ascii());
+            tracing::info!("keyspace \"{}\" has moved, so its requests go to {destination:?}", source.escape_ascii());
         }
         true
+    }
+
+    /// Returns `result`, the reply to a request for `key`, after recording any move that it reports.
+    pub fn inspect_result<T>(&self, key: &[u8], result: Result<T, CommandError>) -> Result<T, CommandError> {
+        result.inspect_err(|error| _ = self.record_move(key, error))
     }
 
     pub fn create_resolver(&self) -> KeyspaceResolver<'_> {
@@ -54,13 +59,24 @@ pub struct KeyspaceResolver<'a> {
 }
 
 impl KeyspaceResolver<'_> {
-    /// Replaces a moved keyspace in `key` by its last destination. No name is used twice, so moves have no cycle.
+    /// Returns the last destination of the keyspace of `key`. No name is used twice, so moves have no cycle.
+    fn find_destination(&self, key: &[u8]) -> Option<&String> {
+        let moves = &self.shard_moves[self.cluster.find_shard(key)];
+        std::iter::successors(moves.get(get_keyspace(key)), |name| moves.get(name.as_bytes())).last()
+    }
+
+    /// Replaces a moved keyspace in `key` by its last destination.
     pub fn follow_moves(&self, key: &mut Cow<'_, str>) {
-        let moves = &self.shard_moves[self.cluster.find_shard(key.as_bytes())];
-        while let Some(destination) = moves.get(get_keyspace(key.as_bytes())) {
+        if let Some(destination) = self.find_destination(key.as_bytes()) {
             let source_length = get_keyspace(key.as_bytes()).len();
             key.to_mut().replace_range(..source_length, destination);
         }
+    }
+
+    /// Like `follow_moves`, for a key that may not be UTF-8.
+    pub fn resolve_key(&self, key: &[u8]) -> Vec<u8> {
+        let source = get_keyspace(key);
+        [self.find_destination(key).map_or(source, String::as_bytes), &key[source.len()..]].concat()
     }
 
     pub fn find_keyspace(&self, key: &[u8]) -> Option<&Keyspace> {

@@ -4,7 +4,7 @@ mod dead_letters;
 mod fields;
 mod ingester;
 mod kafka;
-mod keyspaces;
+pub mod keyspaces;
 mod mapping;
 mod nats;
 mod offset_committer;

@@ -2,7 +2,7 @@
 
 use std::future::ready;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::ingester::{AttemptResult, Ingester, MAX_PENDING_BYTES, QueueMessage};
 use super::unparsable_messages::UnparsableMessageReader;
+use crate::backoff::Backoff;
 use crate::monitoring::Health;
 use crate::nats::{NatsConnector, check_subject, check_token};
 use crate::publisher::Publisher;
@@ -30,6 +31,7 @@ const PREFETCH_COUNT: usize = 8192;
 const REDELIVERY_DELAY: Duration = Duration::from_secs(1);
 const MAX_DELAY_FACTOR: i64 = 5;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const DEAD_LETTER_STREAM_WAIT: Duration = Duration::from_secs(2);
 /// Each round of acknowledgements costs one request for the state of the consumer.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -71,6 +73,10 @@ impl QueueMessage for Message {
             },
         )
     }
+
+    fn is_redelivery(&self) -> bool {
+        get_delivery_count(self) > 1
+    }
 }
 
 pub struct NatsSource {
@@ -103,16 +109,18 @@ impl NatsSource {
         let source = context.get_stream(&self.stream).await;
         let source = source.with_context(|| format!("cannot open stream {:?}", self.stream))?;
         let consumer = self.open_consumer(&source).await?;
-        self.provide_dead_letter_stream(&context, &source.cached_info().config).await?;
-        let dead_letters =
-            Arc::new(Publisher::Nats { context: context.clone().into(), subject: self.dead_letter_subject.clone() });
+        let dead_letters = Arc::new(OnceLock::new());
+        let mut provision =
+            Box::pin(self.provide_dead_letters(&context, &source.cached_info().config, &dead_letters, health));
+        // Only rejected messages wait longer than this.
+        _ = timeout(DEAD_LETTER_STREAM_WAIT, &mut provision).await;
         let max_batch = usize::try_from(consumer.cached_info().config.max_batch).ok().filter(|count| *count > 0);
         let prefetch_count = PREFETCH_COUNT.min(max_batch.unwrap_or(usize::MAX));
         let stream = consumer.stream().max_messages_per_batch(prefetch_count).messages().await?;
         let (stop, (sender, receiver)) = (shutdown.child_token(), mpsc::unbounded_channel());
         let (unparsable_sender, mut unparsable_messages) = mpsc::channel(1);
         let reader = UnparsableMessageReader {
-            context,
+            context: context.clone(),
             stream: self.stream.clone(),
             consumer: self.consumer.clone(),
             sender: unparsable_sender,
@@ -133,7 +141,7 @@ impl NatsSource {
                     let (ingester, dead_letters, sender) = (ingester.clone(), dead_letters.clone(), sender.clone());
                     tokio::spawn(async move {
                         let result = match permit {
-                            Some(_) => ingester.ingest_messages(messages, &dead_letters).await,
+                            Some(_) => ingester.ingest_messages(messages, dead_letters.get()).await,
                             None => AttemptResult { finished: Vec::new(), unfinished: messages },
                         };
                         // If the receiver has failed, the server delivers the messages again.
@@ -146,7 +154,12 @@ impl NatsSource {
             let _stop_guard = stop.drop_guard_ref();
             acknowledge_batches(&consumer, receiver, health).await
         };
-        futures::future::join(reception, acknowledgement).await.1?;
+        let provision = async {
+            if dead_letters.get().is_none() {
+                stop.run_until_cancelled(provision).await;
+            }
+        };
+        futures::future::join3(reception, acknowledgement, provision).await.1?;
         ensure!(shutdown.is_cancelled(), "the server ended the subscription of consumer {:?}", self.consumer);
         Ok(client.flush().await?)
     }
@@ -168,6 +181,23 @@ impl NatsSource {
              headers_only {headers_only}: expected Explicit, -1 and false"
         );
         Ok(consumer)
+    }
+
+    /// Sets `dead_letters` once their stream is ready. Until then, `health` fails.
+    async fn provide_dead_letters(
+        &self,
+        context: &jetstream::Context,
+        source: &stream::Config,
+        dead_letters: &OnceLock<Publisher>,
+        health: &Health,
+    ) {
+        let (_failure, mut backoff) = (health.begin_task_failure(), Backoff::default());
+        while let Err(error) = self.provide_dead_letter_stream(context, source).await {
+            health.log_warning(&error);
+            backoff.wait_for_retry().await;
+        }
+        let subject = self.dead_letter_subject.clone();
+        dead_letters.get_or_init(|| Publisher::Nats { context: context.clone().into(), subject });
     }
 
     /// Creates or extends the connector's own stream for the dead letters, unless another has their subject. It has as
@@ -221,7 +251,7 @@ fn separate_redeliveries(
     mut permit: OwnedSemaphorePermit,
     redelivery_bytes: &Arc<Semaphore>,
 ) -> impl Iterator<Item = (Vec<Message>, Option<OwnedSemaphorePermit>)> + use<> {
-    let redeliveries = Vec::from_iter(messages.extract_if(.., |message| get_delivery_count(message) > 1));
+    let redeliveries = Vec::from_iter(messages.extract_if(.., |message| message.is_redelivery()));
     let byte_count = redeliveries.iter().map(QueueMessage::get_byte_count).sum();
     drop(permit.split(byte_count));
     let redelivery_permit = redelivery_bytes.clone().try_acquire_many_owned(byte_count as u32).ok();
