@@ -9,7 +9,7 @@ three times as fast on eight cores, and gained nothing on two.
 |---|---|---|
 | Where the map lives | In the genesis, hashed into every file's owner and the peer handshake | A setting. An edited file would make two shards own a key. |
 | Where keys are checked | In the gateway, on the network threads | In the engine, which is the bottleneck. |
-| Readiness of other shards | Three monitors for each shard in the region, over the peer port | Probing all replicas, which grows with the region. |
+| Readiness of other shards | Five monitors for each shard in the region, over the peer port | Probing all replicas, which grows with the region. |
 | Added and removed replicas | An address book that is gossiped as a lattice | A file on each replica, which every change would outdate. |
 | Feed event IDs | One `event_seed` for all shards | One for each. A division would pay prizes again. |
 | A dead shard in `CLUSTER INFO` | `cluster_state:ok` | `fail`, after which ioredis uses no shard. |
@@ -19,7 +19,8 @@ These reasons are arguments: only the chosen designs were built. The key check i
 updates, of queries, of imports and of keys in several shards, and the map's part in the peer handshake.
 
 At first, all three monitors moved on from a failed replica and never returned. With more than three replicas of a shard in a region, a rolling
-restart would have left some without clients. One monitor now stays with the preferred replica.
+restart would have left some without clients. Three monitors now stay with the first replicas by name, so that
+[all replicas name one master](bugs/ioredis_slot_refresh_lets_seal_pass.md).
 
 ## Capacity
 

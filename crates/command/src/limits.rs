@@ -37,6 +37,8 @@ pub const MAX_REACHED_CURSOR_BYTES: usize = 1 + 3 * MAX_MEMBER_BYTES;
 pub const MAX_WAIT_MS: u32 = 3_600_000;
 pub const MAX_TOKEN_STREAMS: usize = 1 << 15;
 pub const MAX_TOKEN_TEXT_BYTES: usize = 1 << 20;
+/// Applies to the names and values in the JSON of `ADMIN`, which a network thread parses. A replica to add has about 12.
+pub const MAX_ADMIN_ELEMENTS: usize = 1 << 17;
 
 /// Checks a `WAIT` duration.
 pub fn validate_wait_ms(wait_ms: u64) -> Result<u32, CommandError> {
@@ -143,8 +145,13 @@ fn validate_threshold(key: &[u8], path: Path<'_>, threshold: Threshold<'_>) -> R
 }
 
 #[inline]
+pub fn validate_key(key: &[u8]) -> Result<(), CommandError> {
+    validate_length("key length", key, MAX_KEY_BYTES)
+}
+
+#[inline]
 fn validate_target(key: &[u8], path: Path<'_>) -> Result<(), CommandError> {
-    validate_length("key length", key, MAX_KEY_BYTES)?;
+    validate_key(key)?;
     if path.is_root() { Ok(()) } else { validate_path(path) }
 }
 

@@ -32,7 +32,9 @@ impl UpdateTokens {
         self.runs.is_empty()
     }
 
-    fn is_full(&self) -> bool {
+    /// Whether `push_token` joins any further token into the last one, at a cost that grows with the size of both.
+    #[inline]
+    pub fn is_full(&self) -> bool {
         self.weight >= MAX_TOKEN_STREAMS
     }
 
@@ -45,8 +47,13 @@ impl UpdateTokens {
     #[inline]
     pub fn push_token(&mut self, first_index: u32, token: Option<&Arc<SessionToken>>) {
         let last_token = self.runs.last().and_then(|(_, last)| last.as_ref());
-        if last_token.map(Arc::as_ptr) != token.map(Arc::as_ptr) && last_token != token {
-            self.push_run(first_index, token.cloned());
+        if last_token.map(Arc::as_ptr) == token.map(Arc::as_ptr) {
+            return;
+        }
+        match self.runs.last_mut() {
+            // The next call with this token then compares only the addresses.
+            Some((_, last)) if last.as_ref() == token => *last = token.cloned(),
+            _ => self.push_run(first_index, token.cloned()),
         }
     }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
+use latchdb_command::limits::MAX_ADMIN_ELEMENTS;
 use latchdb_command::{CommandError, Query, SessionToken, ShardedToken, Update};
-use latchdb_encoding::describe_json_error;
+use latchdb_encoding::{JsonElementCounter, describe_json_error};
 
 use crate::ConnectionCommand;
 
@@ -61,6 +62,13 @@ impl SessionStart {
 }
 
 pub(crate) fn parse_admin_request(json: &[u8]) -> Result<AdminRequest, CommandError> {
+    let mut elements = JsonElementCounter::default();
+    elements.add_bytes(json);
+    if elements.get_element_count() > MAX_ADMIN_ELEMENTS {
+        let count = elements.get_element_count();
+        let message = format!("admin request has {count} JSON names and values: expected at most {MAX_ADMIN_ELEMENTS}");
+        return Err(CommandError::new_malformed(message));
+    }
     serde_json::from_slice(json).map_err(|error| {
         CommandError::new_malformed(format!("invalid admin request: {}", describe_json_error(json, error)))
     })

@@ -76,7 +76,8 @@ impl Cluster {
         let start_all = async {
             self.spawn_replicas(&names).await?;
             self.wait_until_ready(&names, WAIT_TIMEOUT.max(START_TIMEOUT_PER_REPLICA * names.len() as u32)).await?;
-            self.wait_until_routing(&names, WAIT_TIMEOUT).await
+            self.wait_until_routing(&names, WAIT_TIMEOUT).await?;
+            self.wait_until_masters_are_selected(&names, WAIT_TIMEOUT).await
         };
         let result = start_all.await;
         if result.is_err() {

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use latchdb_command::admin::Status;
+use latchdb_command::shards::ShardReplica;
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
@@ -43,19 +44,46 @@ impl Cluster {
 
     /// Waits until the replicas redirect the keys of every other shard. A ready replica may not have reached those yet.
     pub async fn wait_until_routing(&self, names: &[impl AsRef<str>], timeout: Duration) -> Result<()> {
+        self.wait_for_listings(names, "the replicas reach every shard", timeout, |members| {
+            let is_reached = |shard| members.iter().any(|member| member.shard == shard && member.is_reachable);
+            let member = members.iter().find(|member| !is_reached(member.shard))?;
+            Some(format!("reaches no replica of shard {}", member.shard))
+        })
+        .await
+    }
+
+    /// Waits until the replicas name the first replica of each shard as its master. A change of the master moves the keys
+    /// of a stock client to another connection.
+    pub(crate) async fn wait_until_masters_are_selected(&self, names: &[String], timeout: Duration) -> Result<()> {
+        self.wait_for_listings(names, "the replicas select the same masters", timeout, |members| {
+            let candidates = Vec::from_iter(members.iter().filter(|member| !member.is_spanning));
+            let mut masters = candidates.chunk_by(|left, right| left.shard == right.shard).map(|shard| shard[0]);
+            let master = masters.find(|master| names.contains(&master.name) && master.is_ready != Some(true))?;
+            Some(format!("does not know that {} is ready", master.name))
+        })
+        .await
+    }
+
+    /// `find_problem` gets the members of the region of each replica, in order of shard and name.
+    async fn wait_for_listings(
+        &self,
+        names: &[impl AsRef<str>],
+        condition: &str,
+        timeout: Duration,
+        find_problem: impl Fn(&[ShardReplica]) -> Option<String>,
+    ) -> Result<()> {
         let manifest = self.load_manifest()?;
         let mut replicas =
             if manifest.cluster_ids.is_empty() { Vec::new() } else { manifest.select_replicas(names)? };
-        poll_until("the replicas reach every shard", timeout, async || {
+        poll_until(condition, timeout, async || {
             while let Some(replica) = replicas.last() {
-                let listing = match self.list_shards(&replica.name).await {
+                let mut listing = match self.list_shards(&replica.name).await {
                     Ok(listing) => listing,
                     Err(error) => return Ok(Err(error.to_string())),
                 };
-                let members = listing.replicas.iter().filter(|member| member.region == listing.region);
-                let is_reached = |shard| members.clone().any(|member| member.shard == shard && member.is_reachable);
-                if let Some(member) = members.clone().find(|member| !is_reached(member.shard)) {
-                    return Ok(Err(format!("{} reaches no replica of shard {}", replica.name, member.shard)));
+                listing.replicas.retain(|member| member.region == listing.region);
+                if let Some(problem) = find_problem(&listing.replicas) {
+                    return Ok(Err(format!("{} {problem}", replica.name)));
                 }
                 replicas.pop();
             }

@@ -291,6 +291,9 @@ proptest! {
         }
         let expected = model.iter().map(|(&index, slot)| (index, Vec::from_iter(slot.0.iter().map(Vec::as_slice))));
         assert_eq!(filled.list_candidates(), Vec::from_iter(expected));
+        let disputed_indexes = model.iter().filter(|(_, slot)| slot.0.len() > 1).map(|(&index, _)| index);
+        assert_eq!(filled.get_disputed_indexes(), Vec::from_iter(disputed_indexes));
+        assert!(filled.iter_slot_values().all(|(index, value)| filled.find_value(index) == Some(value)));
         assert_eq!(filled.has_conflict(), model.values().any(|slot| slot.0.len() > 1));
         let latest_timestamp = model.values().map(|slot| slot.1).max();
         let close_timestamp = latest_timestamp.filter(|_| model.len() == slot_count as usize);

@@ -218,6 +218,7 @@ pub(crate) fn explain_key(
     arrivals: &ArrivalTimes,
     key: Vec<u8>,
 ) -> Result<Explanation, CommandError> {
+    latchdb_command::limits::validate_key(&key)?;
     let report = state.get_store().describe_key(&key)?;
     let is_held = matches!(report.state, KeyState::Closed { close_timestamp, home_region }
         if state.get_store().get_suspension_release_key().is_some()

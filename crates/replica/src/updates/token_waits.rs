@@ -4,11 +4,11 @@
 //! applied, and so has every claim that follows from that batch. Validation therefore refuses a finisher whose token is not
 //! applied, and the wait here only avoids that refusal. `journal/race-order.md` has the alternatives.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use latchdb_command::{Frontier, RegionId, StreamId, UpdateTokens};
+use latchdb_command::{Frontier, RegionId, SessionToken, StreamId, UpdateTokens};
 use latchdb_replication::{MILLISECOND, Micros, Replicator, SECOND};
 use latchdb_stream::get_urgent_alias;
 
@@ -21,6 +21,10 @@ pub(crate) const TOKEN_TIMEOUT: Micros = 2 * SECOND;
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
 /// Clients choose the streams of their tokens.
 const MAX_OVERDUE_STREAM_COUNT: usize = 1024;
+/// Bounds the positions that all waiting requests await together, since a turn can check all of them.
+const MAX_AWAITED_POSITION_COUNT: usize = 1 << 16;
+/// A request may await this many positions even beyond `MAX_AWAITED_POSITION_COUNT`.
+const GUARANTEED_POSITION_COUNT: usize = 16;
 
 type Position = (StreamId, u64);
 
@@ -63,16 +67,12 @@ impl<'a> ObservedPositions<'a> {
 
     /// Returns the value of `OriginContext::is_token_applied` for updates with `tokens`.
     pub fn build_token_test(self, tokens: &'a UpdateTokens) -> impl Fn(u32, Option<RegionId>) -> bool {
-        let last_result = Cell::new(None);
+        // The updates of one token can alternate between home regions.
+        let results = RefCell::new(BTreeMap::new());
         move |offset, home_region| {
             let Some(token) = tokens.find_token(offset) else { return true };
-            let arguments = (Arc::as_ptr(token), home_region);
-            let is_applied = match last_result.get() {
-                Some((last_arguments, is_applied)) if last_arguments == arguments => is_applied,
-                _ => self.iter_missing_positions(&token.frontier, home_region).next().is_none(),
-            };
-            last_result.set(Some((arguments, is_applied)));
-            is_applied
+            let is_applied = || self.iter_missing_positions(&token.frontier, home_region).next().is_none();
+            *results.borrow_mut().entry((Arc::as_ptr(token), home_region)).or_insert_with(is_applied)
         }
     }
 }
@@ -82,6 +82,8 @@ struct WaitingSubRequest {
     sub_request: SubRequest,
     started_at: Micros,
     missing_positions: Frontier,
+    /// Its share of `TokenWaits::position_count`.
+    position_count: usize,
     catalog_version: u32,
 }
 
@@ -89,6 +91,7 @@ struct WaitingSubRequest {
 pub(super) struct TokenWaits {
     sub_requests: Vec<WaitingSubRequest>,
     byte_count: usize,
+    position_count: usize,
     /// The version of the state plus that of the catalog at the last check of all sub-requests.
     checked_version: u64,
     /// By stream, the lowest missing sequence for which a wait has timed out.
@@ -115,7 +118,11 @@ impl TokenWaits {
     /// Returns the missing positions and the catalog version of the tokens for which `sub_request` should wait.
     fn find_requirement(&self, state: &ReplicatedState, sub_request: &SubRequest) -> Option<(Frontier, u32)> {
         let (observed, own_version) = (state.get_observed_positions(), state.get_catalog().get_version());
-        let has_newer_catalog = sub_request.tokens.iter_tokens().any(|token| token.catalog_version > own_version);
+        let has_awaitable_catalog = |token: &Arc<SessionToken>| {
+            token.catalog_version > own_version
+                && self.overdue_catalog_version.is_none_or(|overdue| token.catalog_version < overdue)
+        };
+        let has_newer_catalog = sub_request.tokens.iter_tokens().any(has_awaitable_catalog);
         // The sender of a forwarded request has applied the earlier finishers of its pipeline, with or without a token.
         let after = sub_request.after.as_deref();
         let mut frontiers = sub_request.tokens.iter_tokens().map(|token| &token.frontier).chain(after);
@@ -124,17 +131,17 @@ impl TokenWaits {
         if !may_wait {
             return None;
         }
-        let (mut positions, mut catalog_version, mut last_arguments) = (Frontier::default(), own_version, None);
+        let (mut positions, mut catalog_version) = (Vec::new(), own_version);
         let mut add_positions = |frontier, home_region| {
             let missing = Vec::from_iter(observed.iter_missing_positions(frontier, home_region));
             let is_available = !missing.iter().any(|&position| self.is_unavailable(state, position));
-            is_available.then(|| positions.join(&missing.into())).is_some()
+            is_available.then(|| positions.extend(missing)).is_some()
         };
-        let mut sender_scopes = BTreeSet::new();
+        let (mut sender_scopes, mut token_scopes) = (BTreeSet::new(), BTreeSet::new());
         for (update, offset) in sub_request.updates.iter().zip(0..) {
             let token = sub_request.tokens.find_token(offset);
             // A newer catalog may have added a race to any keyspace.
-            let scope = match token.is_some_and(|token| token.catalog_version > own_version) {
+            let scope = match token.is_some_and(has_awaitable_catalog) {
                 true => Some(None),
                 false => state.get_store().find_race_scope(&update, state.get_region()),
             };
@@ -145,15 +152,17 @@ impl TokenWaits {
                 add_positions(after, home_region);
             }
             if let Some(token) = token
-                && let arguments = (Arc::as_ptr(token), home_region)
-                && last_arguments.replace(arguments) != Some(arguments)
+                && token_scopes.insert((Arc::as_ptr(token), home_region))
                 && add_positions(&token.frontier, home_region)
-                && self.overdue_catalog_version.is_none_or(|overdue| token.catalog_version < overdue)
+                && has_awaitable_catalog(token)
             {
                 catalog_version = catalog_version.max(token.catalog_version);
             }
         }
-        (!positions.is_empty() || catalog_version > own_version).then_some((positions, catalog_version))
+        let positions = Frontier::from(positions);
+        let max_count = MAX_AWAITED_POSITION_COUNT.saturating_sub(self.position_count).max(GUARANTEED_POSITION_COUNT);
+        let awaited = Frontier::from_iter(positions.get_positions().iter().copied().take(max_count));
+        (!awaited.is_empty() || catalog_version > own_version).then_some((awaited, catalog_version))
     }
 
     /// Returns `sub_request` unless it has to wait.
@@ -167,10 +176,13 @@ impl TokenWaits {
         {
             sub_request.is_backdated = true;
             self.byte_count += sub_request.updates.as_bytes().len();
+            let position_count = missing_positions.get_positions().len();
+            self.position_count += position_count;
             self.sub_requests.push(WaitingSubRequest {
                 sub_request,
                 started_at: now,
                 missing_positions,
+                position_count,
                 catalog_version,
             });
             return None;
@@ -180,6 +192,7 @@ impl TokenWaits {
 
     fn release_sub_requests(&mut self, released: Vec<WaitingSubRequest>) -> Vec<SubRequest> {
         self.byte_count -= released.iter().map(|waiting| waiting.sub_request.updates.as_bytes().len()).sum::<usize>();
+        self.position_count -= released.iter().map(|waiting| waiting.position_count).sum::<usize>();
         released.into_iter().map(|waiting| waiting.sub_request).collect()
     }
 

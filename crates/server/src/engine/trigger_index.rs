@@ -14,6 +14,8 @@ pub(crate) struct TriggerIndex {
     pub unsealable_keyspaces: HashSet<Vec<u8>>,
     /// The names of the keyspaces with a race that has an undecided position.
     pub race_keyspaces: HashSet<Vec<u8>>,
+    /// An upper bound on the memory of `spanning_keyspaces` in the response to a request for a writer.
+    pub spanning_counter_name_bytes: usize,
     /// The triggers of the schema below this index need no further update.
     pub settled_trigger_count: usize,
 }
@@ -25,6 +27,10 @@ impl TriggerIndex {
         let new_keyspaces = keyspaces[self.keyspace_names.len()..].iter();
         let unsealable = new_keyspaces.clone().filter(|keyspace| !keyspace.is_sealable);
         self.unsealable_keyspaces.extend(unsealable.map(|keyspace| keyspace.name.clone().into_bytes()));
+        let counters =
+            new_keyspaces.clone().filter(|keyspace| keyspace.is_spanning() && keyspace.lattice_type.has_counter());
+        self.spanning_counter_name_bytes +=
+            counters.map(|keyspace| size_of::<String>() + keyspace.name.len()).sum::<usize>();
         self.keyspace_names.extend(new_keyspaces.map(|keyspace| keyspace.name.clone().into_bytes()));
         for named in triggers.iter().filter_map(|trigger| schema.find_trigger(&trigger.name)) {
             self.keyspace_by_trigger.insert(named.name.clone(), keyspaces[named.keyspace_index as usize].name.clone());

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
 use latchdb_command::{CommandError, ErrorCode, quote_bytes};
-use latchdb_encoding::{describe_json_error, locate_json_error};
+use latchdb_encoding::{JsonElementCounter, describe_json_error, locate_json_error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,7 +25,7 @@ use crate::security::Identity;
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// A body up to this size is parsed on its network thread, and needs no share of `Gateway::client_buffers`.
 const SMALL_BODY_BYTES: usize = 64 << 10;
-/// An estimate of the parser's memory per byte of JSON.
+/// An estimate of the parser's memory per byte of JSON. Short or nested elements need more.
 const PARSED_SIZE_FACTOR: usize = 16;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -113,7 +113,12 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Gateway>> for JsonBod
             parse_body(&body)?
         } else {
             // Parsing a large body would delay the other connections of this thread by many milliseconds.
-            tokio::task::spawn_blocking(move || parse_body(&body)).await.map_err(|_| build_shutdown_error())??
+            // The task owns the reservation, because it continues if the client disconnects.
+            let parse_reserved_body = move || {
+                let _reservation = reservation;
+                parse_body(&body)
+            };
+            tokio::task::spawn_blocking(parse_reserved_body).await.map_err(|_| build_shutdown_error())??
         };
         Ok(JsonBody(value, byte_count))
     }
@@ -131,13 +136,19 @@ fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
 
 async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Vec<u8>, ApiError> {
     let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
+    let mut elements = JsonElementCounter::default();
     while let Some(chunk) = chunks.next().await {
-        body.extend_from_slice(&chunk.map_err(build_body_error)?);
+        let chunk = chunk.map_err(build_body_error)?;
+        body.extend_from_slice(&chunk);
+        elements.add_bytes(&chunk);
         if body.len() > MAX_BODY_BYTES {
             let message = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
             return Err(ApiError::new_malformed(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
-        if !reservation.try_resize(PARSED_SIZE_FACTOR * body.len().saturating_sub(SMALL_BODY_BYTES)) {
+        let parsed_bytes = elements.estimate_parsed_bytes().max(PARSED_SIZE_FACTOR * body.len());
+        if body.len() > SMALL_BODY_BYTES
+            && !reservation.try_resize(parsed_bytes - PARSED_SIZE_FACTOR * SMALL_BODY_BYTES)
+        {
             return Err(build_buffer_budget_error(reservation).into());
         }
     }

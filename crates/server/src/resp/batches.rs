@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode, ReasonCode, Request, ResponseBody, UpdateTokens};
 use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec, SessionStart};
 use latchdb_replica::RequestId;
@@ -13,6 +14,8 @@ use crate::engine::{Completion, Delivery, REQUEST_OVERHEAD_BYTES, RequestKind, i
 
 /// An empty query follows this many waiting ones. The engine answers it once it has evaluated them.
 pub(super) const WAITS_PER_FENCE: usize = 1024;
+/// A waiting request counts as one more for each multiple of this size, so that large ones get a fence earlier.
+const BYTES_PER_WAIT: usize = MAX_UNANSWERED_BYTES / WAITS_PER_FENCE;
 /// Bounds the time for which a closing connection occupies its network thread.
 const CANCELLATIONS_PER_CALL: usize = 256;
 /// Freeing more batches would delay the other connections of a network thread by milliseconds.
@@ -25,6 +28,7 @@ pub(super) struct Batches {
     codec: ServerBatchCodec,
     /// A hash table would stall the network thread when it grows.
     unanswered: BTreeMap<RequestId, Batch>,
+    /// The waits since the last fence.
     submitted_wait_count: usize,
     unanswered_fences: Vec<RequestId>,
     charged_bytes: usize,
@@ -57,9 +61,10 @@ impl Batches {
         self.unanswered_fences.len() > 1
     }
 
-    fn count_wait(&mut self, context: &Context<'_>) {
-        self.submitted_wait_count += 1;
-        if self.submitted_wait_count.is_multiple_of(WAITS_PER_FENCE) {
+    fn count_wait(&mut self, context: &Context<'_>, charged_bytes: usize) {
+        self.submitted_wait_count += 1 + charged_bytes / BYTES_PER_WAIT;
+        if self.submitted_wait_count >= WAITS_PER_FENCE {
+            self.submitted_wait_count = 0;
             let fence = Request::Queries { queries: Default::default(), after: None, wait_ms: 0 };
             self.unanswered_fences.extend(context.gateway.engine.submit_request(
                 fence,
@@ -71,16 +76,19 @@ impl Batches {
 
     pub fn submit_batch(&mut self, context: &mut Context<'_>, payload: &[u8]) -> Result<(), FrameError> {
         let (batch_id, request) = self.codec.decoder.decode_request(Bytes::copy_from_slice(payload))?;
-        let is_report = matches!(&request, Ok(BatchRequest::Admin(request)) if is_report(request));
+        let admin_reply_bytes = match &request {
+            Ok(BatchRequest::Admin(request)) => estimate_admin_reply_bytes(context, request),
+            _ => 0,
+        };
         match request.and_then(|request| submit_request(context, request, payload.len())) {
             Ok((id, submission)) => {
                 let charged_bytes = match &submission {
-                    Some(Submission { kind: RequestKind::WaitingQueries, .. }) => {
-                        self.count_wait(context);
+                    Some(Submission { kind: RequestKind::WaitingQueries, charged_bytes, .. }) => {
+                        self.count_wait(context, *charged_bytes);
                         0
                     }
-                    Some(submission) => submission.charged_bytes,
-                    None => payload.len() + if is_report { REPORT_BYTES } else { REQUEST_OVERHEAD_BYTES },
+                    Some(submission) => submission.charged_bytes + submission.update_token_bytes,
+                    None => payload.len() + admin_reply_bytes,
                 };
                 self.charged_bytes += charged_bytes;
                 self.unanswered.insert(id, Batch { batch_id, charged_bytes, submission });
@@ -145,6 +153,19 @@ impl Batches {
             ids.push(id);
         }
         context.gateway.engine.cancel_requests(ids);
+    }
+}
+
+fn estimate_admin_reply_bytes(context: &Context<'_>, request: &AdminRequest) -> usize {
+    match request {
+        AdminRequest::InShard { inner, .. } => estimate_admin_reply_bytes(context, inner),
+        AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter => {
+            REQUEST_OVERHEAD_BYTES + context.gateway.engine.triggers.read().unwrap().spanning_counter_name_bytes
+        }
+        // These replies grow with the members.
+        AdminRequest::ListOrigins | AdminRequest::ListShards => REPORT_BYTES,
+        _ if is_report(request) => REPORT_BYTES,
+        _ => REQUEST_OVERHEAD_BYTES,
     }
 }
 

@@ -10,7 +10,8 @@ use crate::shards::{Health, Member, ShardDirectory};
 
 struct ShardNodes {
     definition: ShardDefinition,
-    /// The master, and the other ready replicas. The master is listed even if it is unreachable, because stock clients
+    /// The master, and the others that answer queries, since ioredis closes its connection to an omitted one.
+    /// A master is listed even if all are unreachable, because stock clients
     /// refuse to use any shard while a slot has no node.
     nodes: Vec<(Arc<Member>, Health)>,
 }
@@ -18,9 +19,9 @@ struct ShardNodes {
 pub(super) fn write_cluster_report(writer: &mut ReplyWriter<'_>, directory: &ShardDirectory, report: ClusterReport) {
     let shards = directory.assignment.map.get_shards().iter().enumerate().map(|(index, &definition)| {
         let mut nodes = directory.list_targets(index);
-        nodes.truncate(nodes.partition_point(|node| node.1 == Health::Ready).max(1));
-        if nodes.is_empty() {
-            nodes.push((build_missing_master(directory, index, report), Health::Unreachable));
+        nodes.truncate(nodes.partition_point(|node| node.1 >= Health::Serving).max(1));
+        if nodes.first().is_none_or(|master| master.1 == Health::Unreachable && report == ClusterReport::Slots) {
+            nodes = vec![(build_missing_master(directory, index, report), Health::Unreachable)];
         }
         ShardNodes { definition, nodes }
     });
@@ -33,7 +34,7 @@ pub(super) fn write_cluster_report(writer: &mut ReplyWriter<'_>, directory: &Sha
     }
 }
 
-/// Returns the master to report for a `shard` that has no member in this region.
+/// Returns the master to report for a `shard` that has no member in this region, or for `SLOTS` no reachable one.
 fn build_missing_master(directory: &ShardDirectory, shard: usize, report: ClusterReport) -> Arc<Member> {
     if report == ClusterReport::Slots {
         // That reply cannot mark a node as failed. This replica refuses the shard's keys with `shard_unavailable`.

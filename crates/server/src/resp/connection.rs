@@ -131,7 +131,7 @@ impl Connection<'_> {
     /// Returns the size of the commands that it executed.
     fn execute_commands(&mut self, gateway: &Gateway) -> usize {
         let input_length = self.input.len();
-        if self.handler.should_reconnect() {
+        if self.handler.should_reconnect(input_length > 0) {
             self.stop = Stop::Closing;
         }
         loop {

@@ -30,7 +30,9 @@ pub(super) struct Context<'a> {
 pub(super) struct Submission {
     pub ticket: Ticket,
     pub kind: RequestKind,
+    /// It excludes `update_token_bytes`.
     pub charged_bytes: usize,
+    pub update_token_bytes: usize,
     after: Option<Arc<SessionToken>>,
     /// The queries of plain commands, if the answer to any can be a page.
     paged_queries: Option<Box<PackedQueries>>,
@@ -53,6 +55,7 @@ impl Context<'_> {
 
     pub fn submit_request(&self, request: Request, delivery: Delivery) -> Result<Submission, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
+        let update_token_bytes = delivery.update_context.tokens.get_heap_size();
         let after = match &request {
             Request::Queries { after, .. } => after.clone(),
             Request::Updates(_) => None,
@@ -66,7 +69,7 @@ impl Context<'_> {
         };
         let ticket =
             self.gateway.submit_request(self.get_identity()?, Listener::Resp, request, &self.sender, delivery)?;
-        Ok(Submission { ticket, kind, charged_bytes, after, paged_queries })
+        Ok(Submission { ticket, kind, charged_bytes, update_token_bytes, after, paged_queries })
     }
 
     pub fn submit_admin(&self, request: AdminRequest, byte_count: usize) -> Result<RequestId, CommandError> {

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::limits::validate_key;
 use latchdb_command::shards::compute_slot;
-use latchdb_command::{CommandError, ShardedToken};
+use latchdb_command::{CommandError, ErrorCode, ResponseBody, ShardedToken};
 use latchdb_protocol::{
     Command, CommandParser, ConnectionCommand, MAX_FRAME_BYTES, ReplyWriter, RequestParser, RespVersion, Secret,
 };
@@ -72,6 +73,9 @@ pub(super) struct Handler<'a> {
     /// Between `MULTI` and `EXEC`. Clients send a whole transaction before they read a reply, and some stop reading
     /// if `MULTI` fails. So `MULTI` succeeds, and the rest is refused in the way that Redis aborts a transaction.
     is_in_transaction: bool,
+    /// With several shards, when the first and the last of the latest consecutive responses to plain commands were `LAGGING`
+    /// while this replica was not ready.
+    lagging_period: Option<(Instant, Instant)>,
 }
 
 impl<'a> Handler<'a> {
@@ -94,6 +98,7 @@ impl<'a> Handler<'a> {
             batches: Batches::default(),
             pending_admin: None,
             is_in_transaction: false,
+            lagging_period: None,
         }
     }
 
@@ -108,9 +113,22 @@ impl<'a> Handler<'a> {
         self.pipeline.get_heap_size() + self.context.arrivals.get_heap_size() + token_bytes
     }
 
-    /// Whether the replica has refused this connection's plain updates for so long that the client should reconnect.
-    pub fn should_reconnect(&self) -> bool {
-        self.pipeline.get_refusal_duration() >= MAX_REFUSAL_DURATION
+    /// Whether the replica has refused this connection's plain commands for so long that the client should reconnect.
+    pub fn should_reconnect(&self, has_input: bool) -> bool {
+        let lagging_duration = self.lagging_period.map_or(Duration::ZERO, |(start, end)| end - start);
+        // A client of shards silently reopens an idle connection. It reads the slots again only if a command fails, and they
+        // name another master only if this replica is not ready.
+        self.pipeline.get_refusal_duration().max(lagging_duration) >= MAX_REFUSAL_DURATION
+            && self.context.gateway.shards.as_ref().is_none_or(|shards| has_input && !shards.is_local_replica_ready())
+    }
+
+    fn record_lag(&mut self, body: &ResponseBody) {
+        let is_lagging = matches!(body, ResponseBody::Failed(error) if error.code == ErrorCode::Lagging)
+            && self.context.gateway.shards.as_ref().is_some_and(|shards| !shards.is_local_replica_ready());
+        self.lagging_period = is_lagging.then(|| {
+            let now = Instant::now();
+            (self.lagging_period.map_or(now, |(start, _)| start), now)
+        });
     }
 
     /// Executes the commands at the start of `input`, and returns their size in bytes.
@@ -156,7 +174,9 @@ impl<'a> Handler<'a> {
         match self.batches.complete_batch(&mut self.context, id, completion) {
             None => {}
             Some(Completion::Response(response)) => {
-                self.pipeline.complete_request(&mut self.context, id, response.expand())
+                let response = response.expand();
+                self.record_lag(&response.body);
+                self.pipeline.complete_request(&mut self.context, id, response)
             }
             Some(Completion::RacesResolved) => self.pipeline.record_resolved_races(id),
             Some(Completion::Admin(result)) => {
@@ -293,6 +313,7 @@ impl<'a> Handler<'a> {
             }
             Command::Session(start) => self.execute_session(start)?,
             Command::Writer { key } => {
+                key.map_or(Ok(()), validate_key)?;
                 if let Some((key, mut ownership)) = key.zip(context.gateway.start_ownership_check(Listener::Resp)) {
                     ownership.check_key(key)?;
                 }

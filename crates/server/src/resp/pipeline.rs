@@ -88,6 +88,8 @@ pub(super) struct Pipeline {
     /// Each reply with the bytes that it is charged.
     replies: VecDeque<(PendingReply, usize)>,
     charged_bytes: usize,
+    /// The sum of `Submission::update_token_bytes`. A command without `AFTER` can add a large token to a request.
+    update_token_bytes: usize,
     updates: UpdatePacker,
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
@@ -116,7 +118,7 @@ impl Pipeline {
     }
 
     pub fn get_charged_bytes(&self) -> usize {
-        self.charged_bytes
+        self.charged_bytes + self.update_token_bytes
     }
 
     pub fn get_heap_size(&self) -> usize {
@@ -142,7 +144,7 @@ impl Pipeline {
     /// Whether `push_update` has to wait for a response.
     #[inline]
     pub fn is_update_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
-        self.is_open_group_held() && self.updates.is_full() || self.is_read_pending(context, update.key)
+        self.is_open_group_held() && self.is_open_group_full() || self.is_read_pending(context, update.key)
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
@@ -156,11 +158,16 @@ impl Pipeline {
         self.open_updates.is_some_and(|open| open.is_held) || self.races.is_group_held()
     }
 
+    #[inline]
+    fn is_open_group_full(&self) -> bool {
+        self.updates.is_full() || self.update_tokens.is_full()
+    }
+
     /// Whether the open group has room for all `updates`. Fails if no request has.
     fn can_pack_updates(&self, updates: &[Update<'_>]) -> Result<bool, CommandError> {
         let mut packer = UpdatePacker::default();
         updates.iter().try_for_each(|update| packer.push(update))?;
-        Ok(!self.updates.is_full()
+        Ok(!self.is_open_group_full()
             && self.updates.get_count() + packer.get_count() <= MAX_REQUEST_ITEMS
             && packer.get_byte_count() <= MAX_ITEM_BYTES)
     }
@@ -364,6 +371,9 @@ impl Pipeline {
     pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
         let Some(index) = self.group_by_request.remove(&id) else { return };
         self.races.remove_request(id);
+        if let GroupState::Submitted(submission) = &self.groups[index - self.first_group].state {
+            self.update_token_bytes -= submission.update_token_bytes;
+        }
         self.get_group(index).complete_request(context, response);
         if self.open_updates.is_some() {
             self.connection_token = context.session.find_token();
@@ -470,7 +480,7 @@ impl Pipeline {
     #[inline]
     fn open_update_group(&mut self, context: &Context<'_>, byte_count: usize) -> GroupIndex {
         match self.open_updates {
-            Some(open) if !self.updates.is_full() => open.index,
+            Some(open) if !self.is_open_group_full() => open.index,
             _ => {
                 self.submit_updates(context);
                 self.races.open_group(&context.gateway.engine.triggers.read().unwrap());
@@ -524,6 +534,7 @@ impl Pipeline {
         group.state = match (group.item_count > 0).then(|| context.submit_request(request, delivery)) {
             Some(Ok(submission)) => {
                 self.group_by_request.insert(submission.ticket.id, index);
+                self.update_token_bytes += submission.update_token_bytes;
                 GroupState::Submitted(submission)
             }
             Some(Err(error)) => GroupState::Answered(ResponseBody::Failed(error), None),

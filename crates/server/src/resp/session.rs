@@ -12,7 +12,7 @@ use latchdb_command::{ClusterId, CommandError, ErrorCode, Response, ResponseBody
 #[derive(Default)]
 pub(super) struct Session {
     is_started: bool,
-    /// Covers the token of every response.
+    /// Covers the token of every response, except for the positions that a query has sent.
     local: Option<Arc<SessionToken>>,
     /// The join of the tokens that the client gave, until a response shows that the state of this process covers it.
     imported: Option<Arc<SessionToken>>,
@@ -78,9 +78,17 @@ impl Session {
     pub fn record_response(&mut self, sent: Option<&Arc<SessionToken>>, response: &Response) {
         let token = &response.token;
         if token.issuer == 0 {
+            let mut token = token.clone();
+            // The reply repeats the positions that the request has skipped. They belong to `imported`, or to the session of
+            // an `AFTER`, and must not outlive it.
+            if let (Some(sent), ResponseBody::Queries(_)) = (sent, &response.body) {
+                Arc::make_mut(&mut token)
+                    .frontier
+                    .retain(|stream, sequence| sequence > sent.frontier.get_sequence(stream));
+            }
             match &mut self.local {
-                Some(local) if !token.covers(local) => Arc::make_mut(local).join(token),
-                local => *local = Some(token.clone()),
+                Some(local) if !token.covers(local) => Arc::make_mut(local).join(&token),
+                local => *local = Some(token),
             }
             return;
         }

@@ -12,7 +12,9 @@ use super::address_book::{AddressBook, Member};
 use crate::{ServerError, Topology};
 
 /// How many replicas of each shard a replica monitors, whatever the size of its region.
-pub(super) const MONITORS_PER_SHARD: usize = 3;
+pub(super) const MONITORS_PER_SHARD: usize = 5;
+/// This many of them stay with the first candidates. While one of those is ready, all replicas select the same master.
+pub(super) const FIXED_MONITORS_PER_SHARD: usize = 3;
 /// The accepted connections beyond one for each member of the region at the start.
 const SPARE_CONNECTION_COUNT: usize = 128;
 
@@ -33,13 +35,18 @@ pub(crate) struct ShardDirectory {
     pub(super) book: RwLock<AddressBook>,
     /// By replica name. Each entry belongs to one monitor.
     pub(super) monitored: RwLock<HashMap<String, Health>>,
+    /// By replica name, for the members in the topology file. Reports carry no failure groups.
+    failure_groups: HashMap<String, String>,
     pub(super) connection_permits: Arc<Semaphore>,
 }
 
 impl ShardDirectory {
     /// `members_path` is a topology file that has the replica `name`.
     pub fn load(assignment: ShardAssignment, members_path: &Path, name: &str) -> Result<ShardDirectory, ServerError> {
-        let seeds = Vec::from_iter(Topology::load(members_path)?.replicas.into_iter().map(Member::from));
+        let replicas = Topology::load(members_path)?.replicas;
+        let failure_groups =
+            replicas.iter().map(|replica| (replica.name.clone(), replica.failure_group.clone())).collect();
+        let seeds = Vec::from_iter(replicas.into_iter().map(Member::from));
         let Some(local) = seeds.iter().find(|seed| seed.name == name && seed.shard == assignment.index).cloned() else {
             let reason = format!("expected a replica with name = {name:?} and shard = {}", assignment.index);
             return Err(ServerError::from_file(members_path, reason));
@@ -53,6 +60,7 @@ impl ShardDirectory {
             local_health: watch::Sender::new(Health::CatchingUp),
             book: RwLock::new(book),
             monitored: RwLock::default(),
+            failure_groups,
             connection_permits: Arc::new(Semaphore::new(regional_count + SPARE_CONNECTION_COUNT)),
         })
     }
@@ -62,15 +70,19 @@ impl ShardDirectory {
         self.connection_permits.available_permits() + MONITORS_PER_SHARD * self.assignment.map.get_shard_count() + 1
     }
 
-    /// Returns the members of `shard` in this region. The first differs between the replicas of one shard, which spreads
-    /// their monitors and their redirects.
+    /// Returns the members of `shard` in this region, in order of name.
     pub(super) fn list_candidates(&self, shard: usize) -> Vec<Arc<Member>> {
-        let book = self.book.read().unwrap();
-        let rank = book.get_regional_members(self.local.shard).partition_point(|peer| peer.name < self.local.name);
-        let mut candidates = book.get_regional_members(shard).to_vec();
-        let offset = rank.checked_rem(candidates.len()).unwrap_or(0);
-        candidates.rotate_left(offset);
-        candidates
+        self.book.read().unwrap().get_regional_members(shard).to_vec()
+    }
+
+    /// Returns `false` if the failure group of either is unknown.
+    pub(super) fn is_same_failure_group(&self, left: &Member, right: &Member) -> bool {
+        let [left, right] = [left, right].map(|member| self.failure_groups.get(&member.name));
+        left.is_some() && left == right
+    }
+
+    pub fn is_local_replica_ready(&self) -> bool {
+        *self.local_health.borrow() == Health::Ready
     }
 
     /// Returns `None` if `name` is not monitored.
@@ -81,7 +93,8 @@ impl ShardDirectory {
         self.monitored.read().unwrap().get(name).copied()
     }
 
-    /// Returns the members of `shard` in this region, the best target for clients first.
+    /// Returns the members of `shard` in this region, the healthiest first. The first is the master for stock clients, which
+    /// keep the order of a key's commands only if no reply to `CLUSTER SLOTS` and no redirect names another.
     pub fn list_targets(&self, shard: usize) -> Vec<(Arc<Member>, Health)> {
         let mut targets = Vec::from_iter(self.list_candidates(shard).into_iter().map(|member| {
             let health = self.find_health(&member.name).unwrap_or(Health::Unreachable);
@@ -89,6 +102,14 @@ impl ShardDirectory {
         }));
         targets.sort_by_key(|target| std::cmp::Reverse(target.1));
         targets
+    }
+
+    /// Returns one of the healthiest members of `shard`. The replicas of one shard select different ones.
+    pub(super) fn select_balanced_target(&self, shard: usize) -> Option<(Arc<Member>, Health)> {
+        let rank = self.list_candidates(self.local.shard).partition_point(|peer| peer.name < self.local.name);
+        let mut targets = self.list_targets(shard);
+        let healthiest_count = targets.partition_point(|target| target.1 == targets[0].1);
+        Some(targets.swap_remove(rank.checked_rem(healthiest_count)?))
     }
 
     pub fn build_listing(&self) -> ShardListing {

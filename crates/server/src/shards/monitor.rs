@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use super::directory::MONITORS_PER_SHARD;
+use super::directory::{FIXED_MONITORS_PER_SHARD, MONITORS_PER_SHARD};
 use super::exchange::{Exchange, REPORT_TIMEOUT};
 use super::{Health, Member, ShardDirectory};
 use crate::gateway::Gateway;
@@ -26,8 +26,7 @@ const GOSSIP_INTERVAL: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 struct Scope {
     shard: usize,
-    /// Whether it has only the first candidate, or all others. The first is always monitored, so that clients return to
-    /// it after a failure. Otherwise a rolling restart would leave some replicas without clients.
+    /// Whether it has the first `FIXED_MONITORS_PER_SHARD` candidates, which are always monitored, or all others.
     is_preferred: bool,
 }
 
@@ -45,7 +44,8 @@ pub(crate) fn start_monitors(runtime: &Handle, gateway: &Arc<Gateway>, transport
         Arc::new(Monitors { directory: directory.clone(), transport: transport.clone(), dialers: Mutex::default() });
     for shard in 0..directory.assignment.map.get_shard_count() {
         for index in 0..MONITORS_PER_SHARD {
-            runtime.spawn(monitors.clone().monitor_shard(Scope { shard, is_preferred: index == 0 }));
+            runtime
+                .spawn(monitors.clone().monitor_shard(Scope { shard, is_preferred: index < FIXED_MONITORS_PER_SHARD }));
         }
     }
     runtime.spawn(monitors.gossip_addresses());
@@ -84,19 +84,41 @@ impl Monitors {
 
     fn list_candidates(&self, scope: Scope) -> Vec<Arc<Member>> {
         let mut preferred = self.directory.list_candidates(scope.shard);
-        let others = preferred.split_off(preferred.len().min(1));
+        let others = preferred.split_off(preferred.len().min(FIXED_MONITORS_PER_SHARD));
         if scope.is_preferred { preferred } else { others }
     }
 
-    /// Returns the first candidate from `next_index` on, cyclically, that no other monitor has.
+    /// Returns the first candidate from `next_index` on, cyclically, that no other monitor has. It prefers one whose failure
+    /// group has no ready target yet.
     fn claim_candidate(&self, scope: Scope, next_index: &mut usize) -> Option<Arc<Member>> {
-        let candidates = self.list_candidates(scope);
+        let (candidates, ready_targets) = (self.list_candidates(scope), self.list_ready_targets(scope.shard));
         let mut monitored = self.directory.monitored.write().unwrap();
-        let mut indexes = (0..candidates.len()).map(|offset| (*next_index + offset) % candidates.len());
-        let index = indexes.find(|&index| !monitored.contains_key(&candidates[index].name))?;
+        let indexes = (0..candidates.len()).map(|offset| (*next_index + offset) % candidates.len());
+        let free_indexes = indexes.filter(|&index| !monitored.contains_key(&candidates[index].name));
+        let index = free_indexes.min_by_key(|&index| self.shares_failure_group(&candidates[index], &ready_targets))?;
         *next_index = index + 1;
         monitored.insert(candidates[index].name.clone(), Health::Unreachable);
         Some(candidates[index].clone())
+    }
+
+    /// Returns them in order of name.
+    fn list_ready_targets(&self, shard: usize) -> Vec<Arc<Member>> {
+        let targets = self.directory.list_targets(shard).into_iter();
+        targets.filter(|target| target.1 == Health::Ready).map(|target| target.0).collect()
+    }
+
+    fn shares_failure_group(&self, member: &Member, others: &[Arc<Member>]) -> bool {
+        others.iter().any(|other| self.directory.is_same_failure_group(member, other))
+    }
+
+    /// Whether the failure group of `member` has a ready target before it, while that of a free candidate of `scope` has none.
+    fn is_redundant(&self, scope: Scope, member: &Member) -> bool {
+        let (candidates, ready_targets) = (self.list_candidates(scope), self.list_ready_targets(scope.shard));
+        let earlier_targets = &ready_targets[..ready_targets.partition_point(|target| target.name < member.name)];
+        let monitored = self.directory.monitored.read().unwrap();
+        let mut free_candidates = candidates.iter().filter(|candidate| !monitored.contains_key(&candidate.name));
+        self.shares_failure_group(member, earlier_targets)
+            && free_candidates.any(|candidate| !self.shares_failure_group(candidate, &ready_targets))
     }
 
     /// Returns the previous value.
@@ -114,6 +136,7 @@ impl Monitors {
             let is_current = self.list_candidates(scope).contains(member);
             if !is_current
                 || !scope.is_preferred && health < Health::Ready && is_unchanged && self.is_replaceable(member, health)
+                || !scope.is_preferred && is_unchanged && self.is_redundant(scope, member)
             {
                 return Ok(());
             }

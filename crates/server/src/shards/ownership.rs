@@ -83,11 +83,16 @@ impl<'a> OwnershipCheck<'a> {
     fn build_redirect(&mut self, slot: u16) -> CommandError {
         let shard = self.directory.assignment.map.find_slot_owner(slot);
         let index = self.addresses.iter().position(|entry| entry.0 == shard).unwrap_or_else(|| {
-            let target = self.directory.list_targets(shard).into_iter().find(|target| target.1 > Health::Unreachable);
-            let address = target.map(|(member, _)| match self.listener {
-                Listener::Resp => member.resp_address.clone(),
-                Listener::Http => member.http_address.clone(),
-            });
+            let target = match self.listener {
+                Listener::Resp => self.directory.list_targets(shard).into_iter().next(),
+                Listener::Http => self.directory.select_balanced_target(shard),
+            };
+            let address =
+                target.filter(|target| target.1 > Health::Unreachable).map(|(member, _)| match self.listener {
+                    // Redis writes an IPv6 address without brackets.
+                    Listener::Resp => member.resp_address.replace(['[', ']'], ""),
+                    Listener::Http => member.http_address.clone(),
+                });
             self.addresses.push((shard, address));
             self.addresses.len() - 1
         });

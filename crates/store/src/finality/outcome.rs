@@ -64,9 +64,8 @@ pub fn get_slots(cell: &Cell) -> Option<&Slots> {
     if let Value::Slots(slots) = &cell.value { Some(slots) } else { None }
 }
 
-pub fn iter_disputed_indexes(cell: &Cell) -> impl Iterator<Item = u32> {
-    let slots = get_slots(cell).filter(|slots| slots.has_conflict()).into_iter();
-    slots.flat_map(|slots| slots.iter_filled_indexes().filter(|&index| slots.is_disputed(index)))
+pub fn iter_disputed_indexes(cell: &Cell) -> impl ExactSizeIterator<Item = u32> {
+    get_slots(cell).map_or(&[][..], Slots::get_disputed_indexes).iter().copied()
 }
 
 pub fn build_incomplete_round_error(key: &[u8]) -> CommandError {

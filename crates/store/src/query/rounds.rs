@@ -20,9 +20,7 @@ impl Evaluation<'_> {
     pub(super) fn evaluate_disputed(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
         let cell = self.get_slots_keyspace(key, target, "DISPUTED")?.read_key(&target);
         self.check_reply_size()?;
-        let slots = get_slots(&cell).filter(|slots| slots.has_conflict());
-        // Every slot is inspected, so this also bounds the work of a request.
-        self.reply_bytes += slots.map_or(0, Slots::get_filled_count) as usize * ELEMENT_BYTES;
+        self.reply_bytes += iter_disputed_indexes(&cell).len() * ELEMENT_BYTES;
         Ok(Answer::Disputed(iter_disputed_indexes(&cell).collect()))
     }
 
@@ -37,7 +35,13 @@ impl Evaluation<'_> {
     ) -> Result<Answer, CommandError> {
         let keyspace = self.get_slots_keyspace(key, target, "OUTCOME")?;
         let cell = keyspace.read_key(&target);
-        let ruling = match keyspace.find_outcome(&cell) {
+        let outcome = keyspace.find_outcome(&cell);
+        if outcome == Some(RoundOutcome::Conflict) && on_conflict == OnConflict::ApplyRuling {
+            // The search for the winner reads a ruling, which can name every slot, also if the answer is pending.
+            self.check_reply_size()?;
+            self.lookup_count += get_slots(&cell).map_or(0, Slots::get_filled_count) as usize;
+        }
+        let ruling = match outcome {
             Some(RoundOutcome::Sealed) => None,
             Some(RoundOutcome::Incomplete) => return Err(build_incomplete_round_error(key)),
             Some(RoundOutcome::Conflict) if on_conflict == OnConflict::Fail => {

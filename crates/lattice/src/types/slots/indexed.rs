@@ -14,6 +14,8 @@ pub const INDEX_BITS: u32 = 16;
 pub struct IndexedSlots {
     values: Trie<SlotValue>,
     filled_count: u32,
+    /// The slots with at least two values, in ascending order.
+    disputed_indexes: Vec<u32>,
     latest: LatestTimestamp,
     timestamps: Timestamps,
 }
@@ -89,9 +91,16 @@ impl Entry for SlotValue {
 impl IndexedSlots {
     /// Returns whether `self` changed.
     pub fn join_candidate(&mut self, Candidate { index, value, timestamp }: Candidate<'_>) -> bool {
-        self.filled_count += u32::from(!self.is_filled(index));
+        let was_filled = self.is_filled(index);
+        self.filled_count += u32::from(!was_filled);
         let hash = hash_value(index, value);
         let mut is_changed = self.values.insert_with(hash, value, || SlotValue { hash, value: value.into() });
+        if is_changed
+            && was_filled
+            && let Err(offset) = self.disputed_indexes.binary_search(&index)
+        {
+            self.disputed_indexes.insert(offset, index);
+        }
         if let Timestamps::PerSlot(timestamps) = &mut self.timestamps {
             match timestamps.binary_search_by_key(&index, |entry| entry.0) {
                 Ok(offset) if timestamps[offset].1 > timestamp => {
@@ -158,16 +167,20 @@ impl IndexedSlots {
         self.values.get(hash_value(index, value), value).is_some()
     }
 
-    pub fn is_disputed(&self, index: u32) -> bool {
-        self.values.iter_from_hash(get_first_hash(index)).nth(1).is_some_and(|second| second.get_index() == index)
+    pub fn get_disputed_indexes(&self) -> &[u32] {
+        &self.disputed_indexes
+    }
+
+    /// Returns one of the values of slot `index`.
+    pub fn find_value(&self, index: u32) -> Option<&[u8]> {
+        let entry = self.values.iter_from_hash(get_first_hash(index)).next()?;
+        (entry.get_index() == index).then_some(&*entry.value)
     }
 
     pub fn is_filled(&self, index: u32) -> bool {
         match &self.timestamps {
             Timestamps::PerSlot(timestamps) => timestamps.binary_search_by_key(&index, |entry| entry.0).is_ok(),
-            Timestamps::Frozen(_) => {
-                self.values.iter_from_hash(get_first_hash(index)).next().is_some_and(|next| next.get_index() == index)
-            }
+            Timestamps::Frozen(_) => self.find_value(index).is_some(),
         }
     }
 
@@ -197,6 +210,9 @@ impl IndexedSlots {
             Timestamps::PerSlot(timestamps) => size_of_val(timestamps.as_slice()),
             Timestamps::Frozen(_) => 0,
         };
-        get_arc_size::<IndexedSlots>() + self.values.get_heap_size() + timestamps_size
+        get_arc_size::<IndexedSlots>()
+            + self.values.get_heap_size()
+            + timestamps_size
+            + size_of_val(self.get_disputed_indexes())
     }
 }

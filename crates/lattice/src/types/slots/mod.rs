@@ -103,7 +103,20 @@ impl Slots {
 
     /// Returns whether slot `index` holds at least two values.
     pub fn is_disputed(&self, index: u32) -> bool {
-        matches!(&self.0, State::Indexed(indexed) if index < Self::SLOT_LIMIT && indexed.is_disputed(index))
+        self.get_disputed_indexes().binary_search(&index).is_ok()
+    }
+
+    /// Returns the indexes of the slots that hold at least two values, in ascending order.
+    pub fn get_disputed_indexes(&self) -> &[u32] {
+        if let State::Indexed(indexed) = &self.0 { indexed.get_disputed_indexes() } else { &[] }
+    }
+
+    /// Returns the value that `iter_slot_values` yields for slot `index`.
+    pub fn find_value(&self, index: u32) -> Option<&[u8]> {
+        match &self.0 {
+            State::Packed(packed) => packed.find_value(index),
+            State::Indexed(indexed) => (index < Self::SLOT_LIMIT).then(|| indexed.find_value(index))?,
+        }
     }
 
     /// Returns the memory of a packed array.

@@ -3,10 +3,9 @@
 //! A ruling can outlive the lost results of its round, whose replay may then dispute other slots. Such a ruling is
 //! *stale*, and decides nothing. The next one names its slots too, and replaces it because it has more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use latchdb_command::{CommandError, ErrorCode, Operation, Path, Ruling, Timestamp, Update};
-use latchdb_lattice::Slots;
 
 use crate::Store;
 use crate::codec::payload::{Change, PayloadBuilder};
@@ -53,9 +52,9 @@ impl Decisions {
         buffer: &'a mut Vec<u8>,
     ) -> Ruling<'a> {
         let lowest = self.find_lowest_ruling(keyspace, name).filter(|_| self.can_replace_rulings);
-        let indexes = BTreeSet::from_iter(lowest.iter().flat_map(|(_, lowest)| lowest.iter()).map(|(index, _)| index));
-        let values = get_slots(cell).filter(|_| !indexes.is_empty()).into_iter().flat_map(Slots::iter_slot_values);
-        let slots = BTreeMap::from_iter(values.filter(|(index, _)| indexes.contains(index)).chain(ruling.iter()));
+        let named = lowest.iter().flat_map(|(_, lowest)| lowest.iter());
+        let values = named.filter_map(|(index, _)| Some((index, get_slots(cell)?.find_value(index)?)));
+        let slots = BTreeMap::from_iter(values.chain(ruling.iter()));
         Ruling::pack(slots, buffer)
     }
 }
@@ -71,9 +70,9 @@ pub fn includes_ruling(winner: Ruling<'_>, ruling: Ruling<'_>) -> bool {
     ruling.iter().all(|slot| slots.any(|other| other == slot))
 }
 
-fn format_indexes(mut indexes: impl Iterator<Item = u32>) -> String {
+fn format_indexes(mut indexes: impl ExactSizeIterator<Item = u32>) -> String {
     let listed = Vec::from_iter(indexes.by_ref().take(MAX_LISTED_INDEX_COUNT));
-    match indexes.count() {
+    match indexes.len() {
         0 => format!("{listed:?}"),
         omitted_count => format!("{listed:?} and {omitted_count} more"),
     }
@@ -89,8 +88,10 @@ impl Keyspace {
             Some(RoundOutcome::Sealed) => (ErrorCode::Malformed, "is final without a disputed slot".to_owned()),
             Some(RoundOutcome::Conflict) if iter_disputed_indexes(cell).eq(iter_named_indexes()) => return Ok(()),
             Some(RoundOutcome::Conflict) => {
-                let (disputed, named) =
-                    (format_indexes(iter_disputed_indexes(cell)), format_indexes(iter_named_indexes()));
+                let (disputed, named) = (
+                    format_indexes(iter_disputed_indexes(cell)),
+                    format_indexes(Vec::from_iter(iter_named_indexes()).into_iter()),
+                );
                 (ErrorCode::Malformed, format!("has the disputed slots {disputed}, but the ruling names {named}"))
             }
         };
