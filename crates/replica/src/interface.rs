@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, UpdateTokens};
+use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, StreamId, Timestamp, UpdateTokens};
 use latchdb_replication::{Lane, Message, Micros};
 
 use crate::persistence::disk::{CheckpointCommand, DiskEvent, LogCommand};
@@ -76,7 +76,16 @@ pub enum Input {
     RemovedPeerAcceptsUpdates {
         peer: ReplicaId,
     },
-    /// `peer` has an empty disk, and its catalog of this `version` lacks this replica.
+    /// `peer` has rejected a connection because this replica is removed, and waits for its last report.
+    RemovalAnnounced {
+        peer: ReplicaId,
+    },
+    /// The result of a `RemovalAnnounced` at the removed member `peer`.
+    RemovedPeerReport {
+        peer: ReplicaId,
+        last_updates: Vec<(StreamId, Timestamp)>,
+    },
+    /// `peer` has an empty or old disk, and its catalog of this `version` lacks this replica.
     CatalogRequested {
         peer: ReplicaId,
         version: u32,

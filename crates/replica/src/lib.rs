@@ -52,4 +52,4 @@ pub use settings::Settings;
 pub use updates::compact_response::CompactResponse;
 pub use wire::frame_router::FrameRouter;
 pub use wire::version::WireVersions;
-pub use wire::{MAX_MESSAGE_BYTES, describe_message, is_catalog_message};
+pub use wire::{MAX_MESSAGE_BYTES, decode_last_updates, describe_message, is_catalog_message};

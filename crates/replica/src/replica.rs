@@ -44,6 +44,7 @@ use crate::recovery::divergence::DivergenceMonitor;
 use crate::recovery::loss_alarm::{LossReporter, check_lost_logs, check_restore_suspension, check_rollback};
 use crate::recovery::partial_digest_check::PartialDigestChecker;
 use crate::recovery::quarantine_cleaner::QuarantineCleaner;
+use crate::recovery::removed_updates::{has_unaccepted_update, list_last_updates};
 use crate::recovery::sample_check::SampleChecker;
 use crate::recovery::state_transfer_host::RepairHost;
 use crate::settings::Settings;
@@ -172,10 +173,13 @@ impl Replica {
         self.state.get_catalog().get_version()
     }
 
-    /// Returns the catalog version while this replica has no entry, and has not caught up with any peer.
+    /// Returns the catalog version while this replica has not caught up with any peer, and has no entry or reaches none. Its
+    /// catalog may then lack every running member.
     pub fn get_empty_catalog_version(&self) -> Option<u32> {
         let is_empty = self.state.get_table().get_region_bytes().iter().all(|&byte_count| byte_count == 0);
-        (is_empty && !self.state.get_replicator().is_caught_up()).then(|| self.get_catalog_version())
+        let replicator = self.state.get_replicator();
+        let is_isolated = || replicator.has_probed_peers() && replicator.list_connected_peers().is_empty();
+        (!replicator.is_caught_up() && (is_empty || is_isolated())).then(|| self.get_catalog_version())
     }
 
     pub fn get_schema(&self) -> &Schema {
@@ -352,6 +356,14 @@ impl Replica {
             }
             Input::Message { .. } | Input::RoutedMessage { .. } | Input::PeerDisconnected { .. } => {}
             Input::RemovedPeerAcceptsUpdates { peer } => self.removals.loss_tracker.record_removed_writer(state, peer),
+            Input::RemovalAnnounced { peer } => {
+                outbox.send_message(state, peer, PeerMessage::ReportLastUpdates(list_last_updates(state)))
+            }
+            Input::RemovedPeerReport { peer, last_updates } => {
+                if has_unaccepted_update(state, peer, &last_updates) {
+                    self.removals.loss_tracker.record_removed_writer(state, peer);
+                }
+            }
             Input::CatalogRequested { peer, version } => {
                 if state.get_membership().is_member(peer) && version < state.get_catalog().get_version() {
                     send_catalog(state, outbox, peer, version);
@@ -642,7 +654,7 @@ impl Replica {
             PeerMessage::RequestStreams { id, old_event_check } => {
                 self.operations.handle_stream_request(state, outbox, &mut self.updates, source, id, old_event_check)
             }
-            PeerMessage::ReportStreams { .. } => {}
+            PeerMessage::ReportStreams { .. } | PeerMessage::ReportLastUpdates(_) => {}
             PeerMessage::ReportStreams2 { id, report, pairs } => {
                 self.operations.handle_stream_report(state, source, id, &report, &pairs);
                 self.operations.relay.relay_report(state, outbox, source, id, report, pairs)

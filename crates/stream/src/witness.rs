@@ -55,10 +55,12 @@ pub struct WitnessReport {
 ///
 /// The origin logs every committed batch, so a missing one proves its rollback. A mirror may never have been sent that batch.
 /// If no holder has it, the origin and one of the mirrors have lost it, and each restarted mirror counts as that one.
+/// If both other holders satisfy `has_new_log`, those are that pair, and their records of copies decide whether it is a loss.
 pub fn is_rollback_witnessed(
     replica: ReplicaId,
     descriptor: &Descriptor,
     reports: &BTreeMap<ReplicaId, WitnessReport>,
+    has_new_log: impl Fn(ReplicaId) -> bool,
 ) -> bool {
     let witnessed =
         reports.values().map(|report| report.prefix).fold(WitnessedPrefix::default(), WitnessedPrefix::join);
@@ -73,7 +75,9 @@ pub fn is_rollback_witnessed(
             || lacks_batch(replica, appended.saturating_sub(MAX_UNCOMMITTED_BATCH_COUNT as u64));
     }
     // Truncation frees every record of a closed stream.
-    is_open && descriptor.list_known_holders().all(|holder| lacks_batch(holder.replica, witnessed.batch_count))
+    is_open
+        && descriptor.list_known_holders().all(|holder| lacks_batch(holder.replica, witnessed.batch_count))
+        && descriptor.list_known_holders().filter(|holder| has_new_log(holder.replica)).count() < 2
 }
 
 /// Whether one of the announced `watermarks`, by scope, exceeds the last batch of the counted `stream` at its origin's replica.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{ReplicaId, Timestamp};
 use latchdb_replication::{MemberPoll, Micros};
 use latchdb_store::CATALOG_KEYSPACE;
 
@@ -14,12 +14,20 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
-/// Returns the catalog key by which `replica accept-loss` gives up the log of `removed`, unless the store has that key.
-pub(crate) fn find_unfilled_removal_key(state: &ReplicatedState, removed: ReplicaId) -> Option<Vec<u8>> {
+/// Returns the catalog key by which `replica accept-loss` gives up the log of `removed`.
+fn format_removal_key(state: &ReplicatedState, removed: ReplicaId) -> Vec<u8> {
     // A restored cluster has the catalog keys of another one, whose replicas had the same IDs.
     let suffix = if state.get_catalog().is_restored() { format!("-{}", state.get_cluster_id()) } else { String::new() };
-    let key = format!("{CATALOG_KEYSPACE}:lost-replica-{}{suffix}", removed.0).into_bytes();
-    state.get_store().find_catalog_close_timestamp(&key).is_none().then_some(key)
+    format!("{CATALOG_KEYSPACE}:lost-replica-{}{suffix}", removed.0).into_bytes()
+}
+
+pub(crate) fn find_removal_acceptance_timestamp(state: &ReplicatedState, removed: ReplicaId) -> Option<Timestamp> {
+    state.get_store().find_catalog_close_timestamp(&format_removal_key(state, removed))
+}
+
+/// Returns the result of `format_removal_key`, unless the store has that key.
+pub(crate) fn find_unfilled_removal_key(state: &ReplicatedState, removed: ReplicaId) -> Option<Vec<u8>> {
+    find_removal_acceptance_timestamp(state, removed).is_none().then(|| format_removal_key(state, removed))
 }
 
 #[derive(Default)]

@@ -7,5 +7,6 @@ pub(crate) mod divergence;
 pub(crate) mod loss_alarm;
 pub(crate) mod partial_digest_check;
 pub(crate) mod quarantine_cleaner;
+pub(crate) mod removed_updates;
 pub(crate) mod sample_check;
 pub(crate) mod state_transfer_host;

@@ -82,6 +82,14 @@ pub fn is_catalog_message(encoded: &Bytes) -> bool {
     Envelope::decode(encoded).is_ok_and(|envelope| envelope.is_catalog())
 }
 
+/// Returns the contents of `encoded` if it is the last report of a removed replica.
+pub fn decode_last_updates(encoded: &Bytes) -> Option<Vec<(StreamId, Timestamp)>> {
+    match Envelope::decode(encoded).and_then(|envelope| envelope.decode_body()) {
+        Ok(PeerMessage::ReportLastUpdates(last_updates)) => Some(last_updates),
+        _ => None,
+    }
+}
+
 /// The catalog exchange is the same in every wire version, so a replica of any age can learn which one is active.
 fn is_versioned(body: &[u8]) -> bool {
     !matches!(body, [REQUEST_CATALOG_TAG | CATALOG_TAG, ..])
@@ -228,6 +236,9 @@ pub(crate) enum PeerMessage {
         id: u64,
         report: LeaverReport,
     },
+    /// The `list_last_updates` of a replica that has learned of its removal. Only the handshake reads it, and an acceptor from
+    /// before wire version 7 has closed the connection instead.
+    ReportLastUpdates(Vec<(StreamId, Timestamp)>),
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

@@ -23,7 +23,7 @@ use crate::broadcast::frame_queue::FrameQueue;
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::router::{Routes, SharedRouter};
 use crate::broadcast::send_window::SendWindow;
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
 use crate::failure_detection::health::{Health, RESPONSE_TIMEOUT};
 use crate::message::{Hop, Message};
 use crate::outbox::Outbox;
@@ -31,6 +31,8 @@ use crate::view::ClusterView;
 
 /// The number of contacts or relays that are probed in another region. Two remain after the loss of a failure group.
 const CANDIDATE_COUNT: usize = 4;
+/// While no contact in a region answers, each of its other members is probed for this long in turn.
+const SUBSTITUTE_PROBE_PERIOD: Micros = 3 * SECOND;
 /// The batches of a spanning origin exceed this size beyond about 1 MB/s.
 pub(crate) const MAX_DUPLICATED_BATCH_BYTES: usize = 4 << 10;
 
@@ -105,8 +107,11 @@ impl Broadcaster {
     fn select_routes(&self, view: &ClusterView) -> Routes {
         let (grid, hubs, hub_tick) = (view.get_grid(), self.select_hubs(view), view.get_wide_area_tick());
         let rate_carrier = |peer| view.rate_carrier(peer);
-        let relay_pairs =
-            Vec::from_iter(self.relay_candidates.iter().map(|candidates| select_roots(view, candidates, rate_carrier)));
+        let select_relays = |candidates: &Vec<ReplicaId>| {
+            let substitutes = list_live_substitutes(view, candidates);
+            select_roots(view, if substitutes.is_empty() { candidates } else { &substitutes }, rate_carrier)
+        };
+        let relay_pairs = Vec::from_iter(self.relay_candidates.iter().map(select_relays));
         let is_origin = |peer| view.get_live_status(peer).is_some_and(|status| status.role.is_origin);
         // Each tree rates every member whose column has no healthy forwarder, which in an overload is the whole region.
         let last_member = view.membership.get_region_members(view.region).last();
@@ -133,8 +138,9 @@ impl Broadcaster {
 
     /// Returns the replicas of other regions that this one probes, ordered by region.
     ///
-    /// A learner of a large region needs only two healthy contacts in each, so that the loss of one leaves another.
-    pub fn list_remote_peers(&self, view: &ClusterView) -> Vec<ReplicaId> {
+    /// A learner of a large region needs only two healthy contacts in each, so that the loss of one leaves another. Once this
+    /// replica `has_probed_peers`, other members replace the contacts of a region if none of those answers.
+    pub fn list_remote_peers(&self, view: &ClusterView, has_probed_peers: bool) -> Vec<ReplicaId> {
         let needs_all = view.status.role.is_origin || !view.get_grid().has_forwarders();
         let is_healthy = |peer| {
             view.rate_peer(peer) != Health::Unreachable
@@ -146,6 +152,9 @@ impl Broadcaster {
         });
         let relays = self.relay_candidates.iter().flatten().filter(|_| self.is_probing_relays);
         let mut peers = Vec::from_iter(contacts.chain(relays).copied());
+        for contacts in self.contacts.iter().filter(|_| has_probed_peers) {
+            peers.extend(select_substitute_contacts(view, contacts));
+        }
         peers.sort_by_key(|&peer| (view.membership.get_region(peer), peer));
         peers.dedup();
         peers
@@ -237,6 +246,32 @@ impl Broadcaster {
             sequence <= router.get_fanned_out_sequence(stream) || view.table.is_closed(stream)
         });
     }
+}
+
+/// Returns the other members of the region of `preferred` if none of those is reachable. They may not have started yet.
+fn list_substitutes(view: &ClusterView, preferred: &[ReplicaId]) -> Vec<ReplicaId> {
+    if preferred.iter().any(|&member| view.is_live(member)) {
+        return Vec::new();
+    }
+    let members = view.membership.get_region_members(view.membership.get_region(preferred[0]));
+    members.iter().copied().filter(|member| !preferred.contains(member)).collect()
+}
+
+fn list_live_substitutes(view: &ClusterView, preferred: &[ReplicaId]) -> Vec<ReplicaId> {
+    list_substitutes(view, preferred).into_iter().filter(|&member| view.is_live(member)).take(CANDIDATE_COUNT).collect()
+}
+
+/// Returns the reachable substitutes of `contacts`. While there are fewer than two, it adds the two oldest, and two others in turn.
+fn select_substitute_contacts(view: &ClusterView, contacts: &[ReplicaId]) -> Vec<ReplicaId> {
+    let mut selected = list_live_substitutes(view, contacts);
+    if selected.len() < HUB_COUNT {
+        let substitutes = list_substitutes(view, contacts);
+        let mut pairs = substitutes.chunks(HUB_COUNT);
+        selected.extend(pairs.next().unwrap_or_default());
+        let pair_index = (view.now / SUBSTITUTE_PROBE_PERIOD) as usize % pairs.len().max(1);
+        selected.extend(pairs.nth(pair_index).unwrap_or_default());
+    }
+    selected
 }
 
 /// Returns the hub indexes under which this spanning member sends `entry`. Using both hides a retransmission on the path through the

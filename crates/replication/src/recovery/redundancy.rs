@@ -10,7 +10,8 @@
 //!
 //! A learner of a large region gets the reports through its origin, its **relay**. See `audit_relay`.
 //!
-//! Another region audits its own streams. While no replica there reports two copies, they are audited here too.
+//! Another region audits its own streams. While no replica there reports two copies, they are audited here too. What
+//! its present members commit has its own copies, so this region must store only the **inherited** entries: those of removed origins.
 
 use std::collections::BTreeMap;
 
@@ -83,6 +84,10 @@ pub(crate) struct RedundancyMonitor {
     has_single_copy: bool,
     /// The regions without their initial members in which a member has reported two copies since the last removal.
     rebuilt_regions: RegionSet,
+    /// The other regions whose inherited entries have two copies on the disks of this region.
+    verified_inheritances: RegionSet,
+    /// The frontier of the first audit since that last changed. No checkpoint would cover the newest one of a running region.
+    inherited_frontier: Option<Frontier>,
     /// The number of removed members, and when it last rose.
     last_removal: (usize, Micros),
     audit: Option<Audit>,
@@ -106,7 +111,8 @@ impl RedundancyMonitor {
     pub fn get_redundancy(&self, view: &ClusterView) -> Redundancy {
         if self.has_single_copy || view.membership.has_single_failure_group(view.replica) {
             Redundancy::SingleCopy
-        } else if self.list_owned_regions(view).difference(self.verified).is_empty() && !self.needs_majority_audit(view)
+        } else if self.list_unsaved_regions(view).difference(self.verified).is_empty()
+            && !self.needs_majority_audit(view)
         {
             Redundancy::TwoCopies
         } else {
@@ -153,6 +159,16 @@ impl RedundancyMonitor {
     }
 
     pub fn invalidate_regions(&mut self, regions: RegionSet) {
+        self.invalidate_inheritances(regions);
+        self.invalidate_audit(regions);
+    }
+
+    fn invalidate_inheritances(&mut self, regions: RegionSet) {
+        self.verified_inheritances = self.verified_inheritances.difference(regions);
+        self.inherited_frontier = None;
+    }
+
+    fn invalidate_audit(&mut self, regions: RegionSet) {
         self.verified = self.verified.difference(regions);
         if let Some(audit) = &mut self.audit {
             audit.current_regions = audit.current_regions.difference(regions);
@@ -173,7 +189,10 @@ impl RedundancyMonitor {
         if region != view.region
             || view.table.get_stream(stream).is_none_or(|state| state.descriptor.holders.iter().any(has_lost_process))
         {
-            self.invalidate_regions(RegionSet::from_iter([region]));
+            self.invalidate_audit(RegionSet::from_iter([region]));
+        }
+        if !view.membership.is_member(stream.get_origin()) {
+            self.invalidate_inheritances(RegionSet::from_iter([region]));
         }
     }
 
@@ -186,6 +205,7 @@ impl RedundancyMonitor {
         if self.last_removal.0 != view.membership.get_removed_count() {
             self.last_removal = (view.membership.get_removed_count(), view.now);
             self.rebuilt_regions = RegionSet::EMPTY;
+            self.invalidate_inheritances(RegionSet::ALL);
         }
         let members =
             view.membership.get_region_members(view.region).iter().filter(|&&member| self.is_counted(view, member));
@@ -227,7 +247,7 @@ impl RedundancyMonitor {
         }
         if view.now >= audit.queried_at + scale_retry_interval(RETRY_INTERVAL, missing.len()) {
             // Clients wait for a requested audit, and a failed member of a large region stays live for long.
-            if self.is_audit_requested() && audit.proves_copies(view, self.list_owned_regions(view)) {
+            if self.is_audit_requested() && audit.proves_copies(view, self.list_unsaved_regions(view)) {
                 return Some(audit);
             }
             audit.send_queries(view.now, outbox, missing, relay);
@@ -266,7 +286,7 @@ impl RedundancyMonitor {
                 self.finish_audit(view, outbox, audit);
             }
         }
-        let delegated = list_delegated_regions(view, self.last_removal.1).difference(self.list_owned_regions(view));
+        let delegated = list_delegated_regions(view, self.last_removal.1).difference(self.list_unsaved_regions(view));
         let regions = RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(delegated));
         let is_requested = self.is_audit_requested();
         // The region whose copy was missing may have taken over meanwhile.
@@ -280,6 +300,7 @@ impl RedundancyMonitor {
         if (is_due || is_early_start) && is_caught_up && (is_requested || !regions.is_empty()) {
             let (id, number, frontier) = (random.random(), self.last_audit.0 + 1, view.table.get_frontier());
             self.last_audit = (number, view.now);
+            self.inherited_frontier.get_or_insert_with(|| frontier.clone());
             if is_requested {
                 self.unconfirmed.get_or_insert_with(|| (number, frontier.clone()));
             }
@@ -301,13 +322,20 @@ impl RedundancyMonitor {
         let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.poll.take_replies());
         let (mut has_single_copy, mut has_failed) = (false, !has_majority);
         for region in audit.regions.iter() {
-            let missing = disks.find_missing_copies(region, &audit.frontier);
+            let mut missing = disks.find_missing_copies(region, &audit.frontier);
             if missing.is_empty() && audit.current_regions.contains(region) {
                 self.verified.insert(region);
                 self.is_majority_unverified |= region == view.region && !has_majority;
             }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
-            if self.list_owned_regions(view).contains(region) {
+            if self.list_unsaved_regions(view).contains(region) {
+                let is_running = region != view.region && !view.membership.get_region_members(region).is_empty();
+                if let Some(frontier) = self.inherited_frontier.as_ref().filter(|_| is_running) {
+                    missing = disks.find_missing_copies(region, frontier);
+                    if missing.is_empty() {
+                        self.verified_inheritances.insert(region);
+                    }
+                }
                 has_failed |= !missing.is_empty();
                 has_single_copy |= missing.iter().any(|(_, copy)| is_second_copy(copy));
                 for (writer, copy) in missing {
@@ -344,6 +372,11 @@ impl RedundancyMonitor {
             region == view.region || (has_lost_initial_members(view, region) && !self.rebuilt_regions.contains(region))
         };
         view.membership.list_regions().filter(is_owned).collect()
+    }
+
+    /// Returns the owned regions without the running ones whose inherited entries are verified.
+    fn list_unsaved_regions(&self, view: &ClusterView) -> RegionSet {
+        self.list_owned_regions(view).difference(self.verified_inheritances)
     }
 
     /// A new member opens a stream only once it has caught up, and its report then covers the region's earlier entries.

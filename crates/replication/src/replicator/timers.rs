@@ -81,7 +81,7 @@ impl Replicator {
         self.begin_rotation();
         self.update_role();
         self.update_readiness();
-        let relays = self.broadcaster.list_remote_peers(&self.view);
+        let relays = self.broadcaster.list_remote_peers(&self.view, self.has_probed_peers());
         self.send_probes(&relays);
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
         self.broadcaster.run_timers(&self.view, self.catch_up.has_learned_removals(&self.view));
@@ -154,9 +154,19 @@ impl Replicator {
         self.register_before_activation();
         // Only a process that started during the cut has to estimate what was written since.
         let count_earlier_bytes = || if self.has_reached_majority { 0 } else { self.count_minority_bytes() };
-        self.majority_bytes = (!has_majority && self.catch_up.is_serving()).then(|| {
+        let is_in_minority = !has_majority && !self.lacks_only_one_failure_group();
+        self.majority_bytes = (is_in_minority && self.catch_up.is_serving()).then(|| {
             self.majority_bytes.unwrap_or_else(|| self.get_own_region_bytes().saturating_sub(count_earlier_bytes()))
         });
+    }
+
+    /// Whether most members are reachable, and the others share a failure group. Those commit nothing, even if they have most
+    /// votes because a voter change is unfinished.
+    fn lacks_only_one_failure_group(&self) -> bool {
+        let (view, membership) = (&self.view, &self.view.membership);
+        let first_unreachable = view.list_local_peers().find(|&peer| !view.is_live(peer));
+        membership.is_majority_of_members(view.region, |member| view.is_live(member))
+            && first_unreachable.is_none_or(|first| !membership.spans_failure_groups(first, |peer| !view.is_live(peer)))
     }
 
     /// Returns the size of the logged batches of this region that are newer than all that its unreachable members have

@@ -298,7 +298,11 @@ impl Replicator {
         }
         let peer_reports = surveyed.reports.iter().map(|(&witness, &(_, report))| (witness, report));
         let reports = peer_reports.chain([(view.replica, own_report)]).collect();
-        (is_rollback_witnessed(view.replica, descriptor, &reports)
+        let has_new_log = |replica| {
+            let report = surveyed.reports.get(&replica);
+            report.is_some_and(|&(incarnation, _)| descriptor.has_lost_log(Holder { replica, incarnation }))
+        };
+        (is_rollback_witnessed(view.replica, descriptor, &reports, has_new_log)
             || (surveyed.is_passed_by_watermark && is_close_undecided(&view.membership, descriptor, &reports)))
         .then_some(process)
     }

@@ -6,16 +6,18 @@
 //!
 //! The two need a common wire version. The catalog selects the one in use, which can change while a connection is open.
 //!
-//! A replica with an empty disk may know none of the present members. Its rejection of an unknown dialer then asks for the
+//! A replica with an empty or old disk may know none of the present members. Its rejection of an unknown dialer then asks for the
 //! catalog, which is the only message that it reads from that connection. It asks a known member in the same way if it cannot
 //! dial that one, whose address may have changed.
+//!
+//! After the rejection of a removed dialer, the acceptor reads only the report of its last updates, and then closes the connection.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use latchdb_command::{ClusterId, ReplicaId};
-use latchdb_replica::{Input, Lane, WireVersions, is_catalog_message};
+use latchdb_replica::{Input, Lane, WireVersions, decode_last_updates, is_catalog_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -210,19 +212,26 @@ pub(super) async fn accept_handshake(
         Ok(()) => Ok((stream, preamble)),
         Err(reason) => {
             if is_catalog_requested {
-                receive_catalog(stream, transport).await?;
+                let message =
+                    receive_message(stream, |message| is_catalog_message(&message).then_some(message)).await?;
+                transport.engine.push_event(Event::Input(Input::UnknownPeerCatalog { message }));
+            } else if reason == REMOVED_VERDICT
+                && let Ok(last_updates) = receive_message(stream, |message| decode_last_updates(&message)).await
+            {
+                let report = Input::RemovedPeerReport { peer: preamble.source, last_updates };
+                transport.engine.push_event(Event::Input(report));
             }
             Err(build_error(reason))
         }
     }
 }
 
-async fn receive_catalog(stream: Stream, transport: &Transport) -> io::Result<()> {
+/// Discards the messages before the first one that `decode` accepts.
+async fn receive_message<T>(stream: Stream, decode: impl Fn(Bytes) -> Option<T>) -> io::Result<T> {
     let mut reader = FrameReader::new(stream);
     loop {
-        if let Some(message) = reader.read_messages().await?.into_iter().find(is_catalog_message) {
-            transport.engine.push_event(Event::Input(Input::UnknownPeerCatalog { message }));
-            return Ok(());
+        if let Some(decoded) = reader.read_messages().await?.into_iter().find_map(&decode) {
+            return Ok(decoded);
         }
     }
 }

@@ -140,7 +140,7 @@ impl Transport {
         self.members.borrow().get(usize::from(id.0)).is_some_and(Option::is_none)
     }
 
-    /// Whether this replica has an empty disk, and cannot dial `peer`. Its catalog may then predate the address of `peer`.
+    /// Whether this replica has an empty or old disk, and cannot dial `peer`. Its catalog may then predate the address of `peer`.
     fn may_lack_address(&self, peer: ReplicaId) -> bool {
         if self.empty_catalog_version.lock().unwrap().is_none() {
             return false;

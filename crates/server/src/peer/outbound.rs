@@ -208,9 +208,14 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
     let monitor = AcknowledgementMonitor::default();
     let mut wait_for_failure = std::pin::pin!(async {
         if let Err(error) = timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await? {
-            if let Some(&CatalogRequested { version }) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
-                transport.engine.push_event(Event::Input(Input::CatalogRequested { peer: link.destination, version }));
-                // The acceptor closes the connection once it has read the catalog.
+            let peer = link.destination;
+            let request = error.get_ref().and_then(|cause| match cause.downcast_ref() {
+                Some(&CatalogRequested { version }) => Some(Input::CatalogRequested { peer, version }),
+                None => cause.is::<DialerRemoved>().then_some(Input::RemovalAnnounced { peer }),
+            });
+            if let Some(request) = request {
+                transport.engine.push_event(Event::Input(request));
+                // The acceptor closes the connection once it has read the answer.
                 let _ = timeout(HANDSHAKE_TIMEOUT, reader.read_u8()).await;
             }
             return Err(error);

@@ -270,9 +270,13 @@ impl ClosingModel {
             _ => {}
         }
         let is_ignored = matches!(self.mutant, Some(Mutant::IgnoreWitnessedRollback | Mutant::IgnoreWitnessedBatches));
+        let has_new_log = |replica| {
+            let mut identities = state.processes.iter().map(|&id| self.processes[id].identity);
+            identities.any(|process| process.replica == replica && descriptor.has_lost_log(process))
+        };
         Survey {
             witnessed,
-            is_rolled_back: !is_ignored && is_rollback_witnessed(identity.replica, descriptor, &reports),
+            is_rolled_back: !is_ignored && is_rollback_witnessed(identity.replica, descriptor, &reports, has_new_log),
         }
     }
 

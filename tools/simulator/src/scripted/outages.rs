@@ -6,6 +6,7 @@ use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, StopKind};
+use crate::scenario::define_members;
 use crate::time::{MILLISECOND, SECOND};
 
 fn submit_update(script: &mut Script, node: NodeIndex, key: &str, operation: Operation<'_>) -> RequestId {
@@ -217,4 +218,19 @@ fn broken_link_within_a_region_refuses_no_round() {
             }
         });
     }
+}
+
+fn seal_beside_isolated_pair(pair: [NodeIndex; 2], others: &[NodeIndex]) {
+    let schema = "keyspaces.best.type = 'max'".to_owned();
+    let mut script = Script::new(0, define_members(&[6, 3]), schema, &Settings::default());
+    script.start_processes();
+    script.isolate_pair(pair, others);
+    script.wait_until(|script| script.run_update(pair[0], "best:ada", Operation::Max(1)).is_none());
+    let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+    script.wait_until(|script| script.run_admin_request(2, seal.clone()).is_ok());
+}
+
+#[test]
+fn keyspace_seal_finishes_while_a_pair_is_reachable_only_through_another_region() {
+    seal_beside_isolated_pair([1, 5], &[0, 2, 3, 4]);
 }

@@ -6,6 +6,7 @@
 //!
 //! No stream is missed, even if one disk is lost: a stream carries updates only after a mirror has synced its empty first
 //! batch. That mirror either reports the stream, or has given the catalog to the origin with its reply.
+//! An origin omits a stream that it has abandoned before such a reply, since it may reach no mirror that could close it.
 //!
 //! If both disks are lost, the members that found the two unreachable report that pair. The barrier then waits until one of the
 //! two has reported from the log that it had, or until the loss record of their stream is closed.
@@ -153,9 +154,12 @@ fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamRe
     (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state)).then(|| {
         let held_streams =
             state.get_replicator().get_held_streams().list_streams().chain(state.get_pair_status().loss_record);
+        let may_have_updates = |&stream: &StreamId| {
+            !state.get_table().is_closed(stream) && !state.get_replicator().has_abandoned_empty_stream(stream)
+        };
         StreamReport {
             frontier: state.get_visible_frontier(),
-            held_streams: held_streams.filter(|&stream| !state.get_table().is_closed(stream)).collect(),
+            held_streams: held_streams.filter(may_have_updates).collect(),
             last_appended: state.get_replicator().get_last_appended(),
         }
     })
