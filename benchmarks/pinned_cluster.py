@@ -41,10 +41,19 @@ def assign_cores(cores_per_replica: int, replica_count: int = REPLICA_COUNT) -> 
 
 def read_thread_cpu_ns(pid: int) -> Counter[str]:
     """Returns the CPU time of the process by thread name."""
+    return read_scheduler_ns(pid, 0)
+
+
+def read_thread_queue_ns(pid: int) -> Counter[str]:
+    """Returns the time for which the threads of the process were runnable without a core, by thread name."""
+    return read_scheduler_ns(pid, 1)
+
+
+def read_scheduler_ns(pid: int, field_index: int) -> Counter[str]:
     times: Counter[str] = Counter()
     for task in Path(f"/proc/{pid}/task").iterdir():
         try:
-            times[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0])
+            times[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[field_index])
         except OSError:
             continue  # The thread has exited.
     return times
