@@ -1,0 +1,10 @@
+# A brace in a name hides a player from a ban
+
+**Found by** an independent tester (a model). It is open.
+
+**Symptom.** After `MAX bans:{clan}eve 1`, the prize of `wins:{{clan}eve}` was paid. The template `wins:{{{winner}}}` gives that key.
+
+**Cause.** `remove_hash_tag` in `crates/connect/src/sink/ban_keys.rs` ends the tag at the first closing brace, and so reads
+`bans:eve}`. It never tries the name without its outer braces.
+
+**Tests.** `connectors/brace_in_name_escapes_ban`.
