@@ -11,8 +11,8 @@ at a replica that lacks those of other calls.
 **Fix.** A late `FILL` ends as `UNKNOWN` while its round is not final. Neither library retries an unknown `Fill` after an
 acknowledged one of its key.
 
-A `Fill` that was refused, or whose whole reply was lost, is still retried elsewhere. So is one that the caller submits again:
-separate calls have no order across a failover.
+A `Fill` that was refused is still retried elsewhere. So is one that the caller submits again:
+separate calls have no order across a failover. A lost reply has [its own rule](short_origin_pause_disputes_closed_round.md).
 
 **Cost.** Such a `Fill` is reported as unknown after one attempt.
 

@@ -13,6 +13,6 @@ contradict one of an earlier batch. Such a request still marks a stalled replica
 
 **Cost.** A request with two fills of one round waits for `silence_timeout` (2 s) at a frozen replica.
 
-**Limit.** If the first attempt loses its whole reply, both fills are retried together. The library cannot know that the first had closed the round.
+The retry after a lost reply has [its own rule](short_origin_pause_disputes_closed_round.md).
 
 **Tests.** `clients/rust_hedge_disputes_closed_round`.

@@ -1,7 +1,11 @@
-# A merged Rust update gives other sessions the token of the other side
+# A merged Rust update gave other sessions the token of the other side
 
-**Found by** a tester (a model), in the fix of [`rust_failover_splits_other_sessions`](rust_failover_splits_other_sessions.md). It is open, and no fix was attempted.
+**Found by** a tester (a model), in the fix of [`rust_failover_splits_other_sessions`](rust_failover_splits_other_sessions.md).
 
-**Cause.** Each caller of a merged request gets the join of the tokens of all its attempts.
+**Symptom.** One update of a shared request failed over across a cut. The sessions of the others then got `LAGGING` until the heal.
 
-**Test.** `rust_merged_update_splits_other_sessions`, which is expected to fail.
+**Cause.** Each caller of a merged request got the join of the tokens of all its attempts.
+
+**Fix.** Each gets only the token of the reply that decided its own update, as in Python.
+
+**Test.** `clients/rust_merged_update_splits_other_sessions`.

@@ -168,3 +168,25 @@ def test_fill_of_a_later_request_is_refused_by_a_replica_that_lacks_the_earlier_
     failures = list_failures(transport.create_client(), [latchdb.Fill("rounds:a", 0, "x"), *padding, *last])
     assert failures == {8192: latchdb.RefusedError}
     assert transport.requests[1:] == [build_request(last[1])]
+
+
+def test_contradicting_fill_is_not_retried_after_the_loss_of_a_whole_reply() -> None:
+    transport = ScriptedTransport(lambda request_index: dict.fromkeys(range(3), UNKNOWN) if request_index == 0 else {})
+    slots = [(0, "x"), (1, "y"), (1, "z")]
+    fills: list[latchdb.Update] = [latchdb.Fill("rounds:a", index, value) for index, value in slots]
+    assert list_failures(transport.create_client(), fills) == {2: latchdb.UnknownOutcomeError}
+    assert transport.requests[1:] == [build_request(*fills[:2])]
+
+
+@pytest.mark.parametrize("is_lagging", [False, True])
+def test_fill_after_an_unknown_one_is_retried_only_at_a_replica_that_covers_the_session(is_lagging: bool) -> None:
+    transport = ScriptedTransport(lambda request_index: {0: UNKNOWN, 1: UNKNOWN} if request_index == 1 else {})
+    client, transport.is_lagging = transport.create_client(), is_lagging
+    run_coroutine(client.fill_slot("rounds:a", 0, "x"))
+    fills: list[latchdb.Update] = [latchdb.Fill("rounds:a", 1, "y"), latchdb.Fill("rounds:a", 0, "z")]
+    if is_lagging:
+        assert list_failures(client, fills) == {1: latchdb.UnknownOutcomeError}
+    else:
+        run_coroutine(client.submit_updates(fills))
+    assert transport.query_tokens == [TOKEN]
+    assert transport.requests[2:] == [build_request(*fills[: 1 if is_lagging else 2])]

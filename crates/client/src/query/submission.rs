@@ -96,12 +96,22 @@ impl ShardClient {
         // A lagging replica holds a waiting query for its whole wait. So while other replicas are left to try, one that
         // is not known to cover the session first gets a probe: the same queries with no wait, which can be hedged.
         let mut probes_left = if wait.is_zero() { 0 } else { pool.get_options().addresses.len() - 1 };
-        let mut lagging_results = None;
+        let (mut lagging_results, mut first_region) = (None, None);
+        let is_feed_read = queries.get_count() > 0 && queries.iter().all(|query| matches!(query, Query::Feed { .. }));
         loop {
-            let results = match pool.select_route(&mut schedule, |_| true).await {
+            let route = pool.select_route(&mut schedule, |_| true).await;
+            let is_remote_feed_read = is_feed_read
+                && route.as_ref().is_ok_and(|route| {
+                    let region = &route.get_identity().region;
+                    first_region.get_or_insert_with(|| region.clone()) != region
+                });
+            let deadline = schedule.deadline;
+            let exchange_queries =
+                |route, wait| self.exchange_queries(route, &queries, wait, deadline, is_final, is_remote_feed_read);
+            let results = match route {
                 Ok(route) if probes_left > 0 && !route.is_known_to_cover(self.session.get_token().as_deref()) => {
                     probes_left -= 1;
-                    match self.exchange_queries(route, &queries, Duration::ZERO, schedule.deadline, is_final).await {
+                    match exchange_queries(route, Duration::ZERO).await {
                         Ok(results) if has_undecided_answer(&results) => {
                             probes_left = 0;
                             schedule.forget_last_attempt();
@@ -112,10 +122,7 @@ impl ShardClient {
                 }
                 Ok(route) => {
                     let remaining_wait = wait_end.saturating_duration_since(Instant::now());
-                    match self
-                        .exchange_queries(route.clone(), &queries, remaining_wait, schedule.deadline, is_final)
-                        .await
-                    {
+                    match exchange_queries(route.clone(), remaining_wait).await {
                         results if !is_final(&results) => results,
                         // Only an isolated or lagging replica ends a wait early. The margin allows for its clock rate.
                         Ok(results)
@@ -142,6 +149,7 @@ impl ShardClient {
         }
     }
 
+    /// `is_remote_feed_read` means that `queries` are feed reads, and that `route` has left the region of their first attempt.
     async fn exchange_queries(
         &self,
         route: Route,
@@ -149,6 +157,7 @@ impl ShardClient {
         wait: Duration,
         deadline: Instant,
         is_final: ResultTest,
+        is_remote_feed_read: bool,
     ) -> QueryResults {
         let sent_token = self.session.get_token();
         let session = Some(sent_token.clone().map_or(SessionStart::New, SessionStart::After));
@@ -162,7 +171,11 @@ impl ShardClient {
                 Ok(BatchReply::Response(Response { body: ResponseBody::Queries(results), token }))
                     if results.len() == queries.get_count() as usize =>
                 {
-                    self.session.advance_token(sent_token.as_ref(), &token);
+                    // An empty page from across a partition reveals no event, and its token would split the session.
+                    let is_empty_page = |result: &Result<Answer, _>| result.as_ref().is_ok_and(Answer::is_undecided);
+                    if !(is_remote_feed_read && results.iter().all(is_empty_page)) {
+                        self.session.advance_token(sent_token.as_ref(), &token);
+                    }
                     Ok(results)
                 }
                 result => {

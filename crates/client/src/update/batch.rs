@@ -27,8 +27,8 @@ pub(super) struct ItemHistory {
     pub(super) dot_source: DotSource,
     /// Whether some attempt was not refused. From then on the dot is fixed, and the outcome cannot be refused.
     pub(super) may_have_effect: bool,
-    /// Whether `list_late_fills` has returned it, or it is the retry of an update after an acknowledged `SEAL`. That
-    /// makes it subject to `UpdateBatch::required_token`.
+    /// Whether `list_late_fills` or `list_fills_after_unknown` has returned it, or it is the retry of an update after an
+    /// acknowledged `SEAL`. That makes it subject to `UpdateBatch::required_token`.
     pub(super) is_late_fill: bool,
 }
 
@@ -50,6 +50,8 @@ pub struct UpdateBatch {
     pub(super) required_token: ShardedToken,
     /// The token that the session of each update had at its submission.
     pub(super) session_tokens: UpdateTokens,
+    /// Whether the updates are those of concurrent calls, which can belong to different sessions.
+    pub(super) is_merged: bool,
 }
 
 impl UpdateBatch {

@@ -106,7 +106,7 @@ impl ShardClient {
         };
         batch.session_tokens = UpdateTokens::from_token(self.session.get_token());
         let outcome = run_submission(&self.shared, batch).await;
-        self.observe_outcome(&outcome);
+        outcome.token.get_parts().iter().for_each(|token| self.record_update_token(token));
         outcome
     }
 
@@ -121,7 +121,7 @@ impl ShardClient {
         let permit = self.shared.request_limit.acquire_permit(1, byte_count).await;
         let build_executor = || {
             let shared = self.shared.clone();
-            |batch| async move { run_submission(&shared, batch).await }
+            |batch| async move { run_submission(&shared, UpdateBatch { is_merged: true, ..batch }).await }
         };
         let token = self.session.get_token();
         let push_update = |batch: &mut UpdateBatch| {
@@ -133,14 +133,9 @@ impl ShardClient {
             Err(error) => return UpdateOutcome::Refused(error),
         };
         let outcome = ticket.wait_for_result().await;
-        self.observe_outcome(outcome);
-        outcome.get_outcome(ticket.item_index)
-    }
-
-    /// Must run before the caller sees `outcome`, so that the caller's next query includes it.
-    fn observe_outcome(&self, outcome: &BatchOutcome) {
-        for token in outcome.token.get_parts() {
+        if let Some(token) = &outcome.item_tokens[ticket.item_index as usize] {
             self.record_update_token(token);
         }
+        outcome.get_outcome(ticket.item_index)
     }
 }

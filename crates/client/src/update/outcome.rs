@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ShardedToken};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, SessionToken, ShardedToken};
 
 use super::batch::{ItemHistory, pack_selection};
 use super::seal_order::SealOrder;
@@ -74,6 +74,8 @@ pub struct BatchOutcome {
     pub(super) failures: Vec<UpdateFailure>,
     /// Covers everything that the outcome reveals.
     pub(super) token: ShardedToken,
+    /// If `UpdateBatch::is_merged`, what the outcome of each update reveals. The others may have ended across a partition.
+    pub(super) item_tokens: Vec<Option<Arc<SessionToken>>>,
     /// The `UpdateBatch::required_token` of a retry.
     pub(super) required_token: ShardedToken,
 }
@@ -144,6 +146,7 @@ impl BatchOutcome {
             increment_count: 0,
             session_tokens: Default::default(),
             required_token,
+            is_merged: false,
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A `SEAL` is held until the earlier updates of its key need no further attempt. A later update is sent only behind the
 //! `SEAL`, in one request, since another replica may not have applied that yet. Any `FILL` may have closed its round, so
-//! the retry of a later one repeats it too.
+//! the retry of a later one repeats it too, and goes only to a replica at which that repetition closes the round again.
 
 use std::collections::{HashMap, HashSet};
 
@@ -124,4 +124,33 @@ pub(super) fn list_late_fills(
         }
     }
     indexes
+}
+
+/// Returns the retryable `FILL`s after a `FILL` or `SEAL` of their key that has had an unknown attempt, each as its index and
+/// whether it contradicts an earlier `FILL` of `updates`.
+///
+/// That attempt may have closed the round, and no token covers it. Its repetition closes the round again at a replica that
+/// has the earlier fills, so these need one that covers their session. Other sessions may have filled slots too, so a
+/// contradiction gets no further attempt.
+pub(super) fn list_fills_after_unknown(
+    updates: &PackedUpdates,
+    has_unknown_attempt: impl Fn(usize) -> bool,
+    is_retryable: impl Fn(usize) -> bool,
+) -> Vec<(usize, bool)> {
+    let (mut unknown_keys, mut first_values, mut fills) = (HashSet::new(), HashMap::new(), Vec::new());
+    if !(0..updates.get_count() as usize).any(&has_unknown_attempt) {
+        return fills;
+    }
+    for (index, update) in updates.iter().enumerate() {
+        if let Operation::Fill { index: slot_index, value } = update.operation {
+            let first_value = *first_values.entry((update.key, update.path, slot_index)).or_insert(value);
+            if is_retryable(index) && unknown_keys.contains(update.key) {
+                fills.push((index, value != first_value));
+            }
+        }
+        if matches!(update.operation, Operation::Fill { .. } | Operation::Seal) && has_unknown_attempt(index) {
+            unknown_keys.insert(update.key);
+        }
+    }
+    fills
 }

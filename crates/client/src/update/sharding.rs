@@ -41,6 +41,7 @@ pub(super) fn merge_outcomes(mut parts: Vec<BatchOutcome>, shard_indexes: &[usiz
         writers: Vec::new(),
         failures: Vec::new(),
         token: join_tokens(|part| &part.token),
+        item_tokens: Vec::new(),
         required_token: join_tokens(|part| &part.required_token),
     };
     let mut readers =

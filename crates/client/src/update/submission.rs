@@ -16,7 +16,7 @@ use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
-use super::seal_order::{SealOrder, add_fills, list_late_fills, may_have_late_fill};
+use super::seal_order::{SealOrder, add_fills, list_fills_after_unknown, list_late_fills, may_have_late_fill};
 use super::writers::Writer;
 use crate::session::join_optional_token;
 use crate::shards::Shared;
@@ -65,7 +65,7 @@ struct Submission {
     order: SealOrder,
     /// The result of `SealOrder::list_held_indexes` for `statuses`.
     held_indexes: Vec<usize>,
-    /// The unknown updates among the result of `list_late_fills` for `statuses`. They get no further attempt.
+    /// The ascending indexes of the fills that get no further attempt, because that could dispute a closed round.
     late_fills: Vec<usize>,
     /// The region that has replied that seals wait. Another one could accept such an update, and the session would then
     /// cover both sides of a partition.
@@ -73,6 +73,9 @@ struct Submission {
     /// Whether another wait for seals would end within `request_timeout`. A replica that is cut short looks stalled.
     can_await_finality: bool,
     token: Option<Arc<SessionToken>>,
+    /// See `BatchOutcome::item_tokens`. It is empty unless `is_merged`.
+    item_tokens: Vec<Option<Arc<SessionToken>>>,
+    is_merged: bool,
     required_token: Option<Arc<SessionToken>>,
 }
 
@@ -91,6 +94,8 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         can_await_finality: true,
         order,
         statuses: vec![ItemStatus::Unsent; batch.histories.len()],
+        item_tokens: vec![None; if batch.is_merged { batch.histories.len() } else { 0 }],
+        is_merged: batch.is_merged,
         histories: batch.histories,
         writers: batch.writers,
         token: None,
@@ -225,6 +230,12 @@ impl Submission {
         if indexes.iter().any(|&index| self.statuses[index].is_awaiting_finality()) {
             self.finality_region = Some(region);
         }
+        self.restrict_late_fills();
+        self.update_held_indexes();
+    }
+
+    /// Sets `late_fills`, and makes the other fills that may follow the close of their round subject to `required_token`.
+    fn restrict_late_fills(&mut self) {
         let is_acknowledged = |index: usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
         self.late_fills = list_late_fills(&self.updates, is_acknowledged, |index| self.statuses[index].is_retryable());
         if let Some(token) = self.token.as_ref().filter(|_| !self.late_fills.is_empty()) {
@@ -234,7 +245,19 @@ impl Submission {
         self.late_fills.retain(
             |&index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
         );
-        self.update_held_indexes();
+        if self.is_merged {
+            return;
+        }
+        let has_unknown_attempt = |index: usize| self.histories[index].may_have_effect;
+        let is_retryable = |index: usize| self.statuses[index].is_retryable();
+        for (index, is_contradiction) in list_fills_after_unknown(&self.updates, has_unknown_attempt, is_retryable) {
+            if let Some(token) = self.session_tokens.find_token(index as u32) {
+                join_optional_token(&mut self.required_token, token);
+                self.histories[index].is_late_fill = true;
+            }
+            self.late_fills.extend(is_contradiction.then_some(index));
+        }
+        self.late_fills.sort_unstable();
     }
 
     fn update_held_indexes(&mut self) {
@@ -337,7 +360,11 @@ impl Submission {
                 // Under overload, most items have the same error.
                 let mut last_error: Option<Arc<CommandError>> = None;
                 for (position, &index) in indexes.iter().enumerate() {
-                    match failures.next_if(|failure| failure.0 as usize == position) {
+                    let failure = failures.next_if(|failure| failure.0 as usize == position);
+                    if failure.as_ref().is_none_or(|failure| failure.1.code.reveals_state()) {
+                        self.record_item_token(index, &token);
+                    }
+                    match failure {
                         Some((_, error)) => {
                             last_error.take_if(|last| **last != error);
                             self.record_failure(index, last_error.get_or_insert_with(|| Arc::new(error)))
@@ -349,6 +376,7 @@ impl Submission {
             result => {
                 if let Some(token) = find_failure_token(&result) {
                     join_optional_token(&mut self.token, token);
+                    indexes.iter().for_each(|&index| self.record_item_token(index, token));
                 }
                 let error = Arc::new(extract_error(result));
                 indexes.iter().for_each(|&index| self.record_failure(index, &error));
@@ -356,6 +384,13 @@ impl Submission {
         }
         let is_acknowledged = |&index: &usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
         if indexes.iter().all(is_acknowledged) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Call it before the status of the item changes. The repetition of an acknowledged item reveals nothing to its caller.
+    fn record_item_token(&mut self, index: usize, token: &Arc<SessionToken>) {
+        if self.is_merged && !matches!(self.statuses[index], ItemStatus::Acknowledged) {
+            join_optional_token(&mut self.item_tokens[index], token);
+        }
     }
 
     fn record_failure(&mut self, index: usize, error: &Arc<CommandError>) {
@@ -401,7 +436,7 @@ impl Submission {
                     ItemStatus::Failed(Arc::new(CommandError::new_refused(ReasonCode::EarlierUpdate, message)));
             }
         }
-        let Submission { updates, histories, writers, statuses, token, required_token, .. } = self;
+        let Submission { updates, histories, writers, statuses, token, item_tokens, required_token, .. } = self;
         let mut failures = Vec::new();
         if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
             for ((index, update), (status, history)) in
@@ -422,7 +457,7 @@ impl Submission {
             }
         }
         let (token, required_token) = (token.into_iter().collect(), required_token.into_iter().collect());
-        BatchOutcome { updates, histories, writers, failures, token, required_token }
+        BatchOutcome { updates, histories, writers, failures, token, item_tokens, required_token }
     }
 }
 

@@ -335,6 +335,29 @@ async fn unknown_fill_after_an_acknowledged_one_of_its_key_is_not_retried() {
 }
 
 #[tokio::test]
+async fn fill_after_an_unknown_one_is_retried_only_if_it_is_no_contradiction_and_the_replica_covers_the_session() {
+    let build_fill =
+        |index, value| Update { key: b"rounds:a", path: Path::ROOT, operation: Operation::Fill { index, value } };
+    let fills = [build_fill(1, b"x"), build_fill(0, b"y"), build_fill(1, b"z")];
+    for (is_lagging, sent_count) in [(false, 2), (true, 1)] {
+        let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+        let client = connect_client(&replicas, |options| options.max_retry_count = 1).await;
+        client.fill_slot("rounds:a", 0, "w").await.into_result().unwrap();
+        replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+        replicas[1].set_script(move |request| match request {
+            BatchRequest::Queries { .. } if is_lagging => fail_with(ErrorCode::Lagging),
+            _ => Reaction::Succeed,
+        });
+        let mut batch = UpdateBatch::default();
+        fills.iter().for_each(|fill| batch.push(fill).unwrap());
+        let outcome = client.submit_updates(batch).await;
+        let failures = outcome.get_failures().iter().map(|failure| (failure.index as usize, failure.is_unknown));
+        assert!(failures.eq((sent_count..fills.len()).map(|index| (index, true))), "{outcome:?}");
+        assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), fills[..sent_count]);
+    }
+}
+
+#[tokio::test]
 async fn retry_of_a_late_fill_is_sent_only_to_a_replica_that_has_the_earlier_fills() {
     let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
     replicas[0].set_reaction(fail_items(&[(1, ErrorCode::Unknown)]));

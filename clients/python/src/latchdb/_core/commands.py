@@ -73,7 +73,7 @@ class Commands:
 
         If an update exceeds a limit, none is sent.
         """
-        items = [UpdateItem(update, self._session) for update in batch]
+        items = [UpdateItem(update, self._session, is_ordered=True) for update in batch]
         await run_sharded_updates(self._table, items)
         if failures := {index: error for index, item in enumerate(items) if (error := item.build_error()) is not None}:
             raise BatchError(failures)

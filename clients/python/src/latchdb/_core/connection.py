@@ -9,6 +9,8 @@ from ..options import ClientOptions
 from .batch import BatchCodec, Reply, Request
 from .resp import RespReply, pack_command, parse_reply
 
+_MIN_PING_DELAY_SECONDS = 0.05
+
 
 @dataclass(frozen=True)
 class ReplicaIdentity:
@@ -31,7 +33,11 @@ class ConnectionState:
         self._codec = BatchCodec()
         self._buffer = bytearray()
         self._silence_start = 0.0
-        self._is_ping_sent = False
+        self._ping_time: float | None = None
+        """When the unanswered `PING` was sent."""
+        # A request that times out must have had the time for one `PING`.
+        half_timeout_seconds = max(options.request_timeout_seconds / 2, _MIN_PING_DELAY_SECONDS)
+        self._ping_delay_seconds = min(options.silence_timeout_seconds / 2, half_timeout_seconds)
 
     def build_hello(self) -> bytes:
         auth_token = self._options.auth_token
@@ -40,13 +46,13 @@ class ConnectionState:
     def build_request(self, request: Request, now: float) -> tuple[int, bytes]:
         """Returns the request ID and the bytes to send."""
         if not self._codec.has_open_requests():
-            self._silence_start, self._is_ping_sent = now, False
+            self._silence_start, self._ping_time = now, None
         request_id, payload = self._codec.encode_request(request)
         return request_id, pack_command(b"BATCH", payload)
 
     def handle_data(self, data: bytes, now: float) -> list[tuple[int, Reply]]:
         """Returns the replies that `data` completes. Raises `CommandError` if the replica rejects the connection."""
-        self._silence_start, self._is_ping_sent = now, False
+        self._silence_start, self._ping_time = now, None
         self._buffer += data
         replies = []
         while self._buffer and (parsed := parse_reply(self._buffer)) is not None:
@@ -67,16 +73,22 @@ class ConnectionState:
         """Returns when to call `poll_heartbeat`, or `None` if no request is in flight."""
         if not self._codec.has_open_requests():
             return None
-        return self._silence_start + self._options.silence_timeout_seconds / 2
+        if self._ping_time is None:
+            return self._silence_start + self._ping_delay_seconds
+        return self._ping_time + self._options.silence_timeout_seconds - self._ping_delay_seconds
+
+    def is_silent(self, now: float) -> bool:
+        """Whether the reply to a `PING` is overdue. It is meaningful only while a request is in flight."""
+        return now - self._silence_start >= 1.5 * self._ping_delay_seconds
 
     def poll_heartbeat(self, now: float) -> bytes:
         """Returns the bytes to send, if any. Raises `TimeoutError` if the replica has not answered a `PING` in time."""
         deadline = self.get_heartbeat_deadline()
         if deadline is None or now < deadline:
             return b""
-        if self._is_ping_sent:
+        if self._ping_time is not None:
             raise TimeoutError(f"no data for silence_timeout_seconds {self._options.silence_timeout_seconds}")
-        self._silence_start, self._is_ping_sent = now, True
+        self._ping_time = now
         return pack_command(b"PING")
 
 

@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 
 from ..answers import NOT_YET_KNOWN, FeedPage, Page, Sealed
 from ..errors import CommandError, InvalidRequestError, LaggingError, ProtocolError, RefusedError, UnknownOutcomeError
-from ..queries import Final, Outcome, Query
+from ..queries import Feed, Final, Outcome, Query
 from .batch import AdminRequest, QueryRequest, split_into_chunks
 from .connection import ReplicaIdentity
 from .encoding import MAX_WAIT_SECONDS
@@ -70,8 +70,11 @@ class _AdminOperation(_ReadOperation):
 
 
 class _QueryOperation(_ReadOperation):
-    def __init__(self, router: Router, session: Session, items: Sequence[bytes], wait_end: float) -> None:
+    def __init__(
+        self, router: Router, session: Session, items: Sequence[bytes], wait_end: float, *, is_feed_read: bool
+    ) -> None:
         super().__init__(len(items))
+        self._is_feed_read = is_feed_read
         self._router = router
         self._session = session
         self._items = items
@@ -81,13 +84,17 @@ class _QueryOperation(_ReadOperation):
     async def run_until_decided(self) -> None:
         """Repeats the undecided queries until the wait ends or an error occurs."""
         while True:
-            may_skip_region = self._router.transport.get_time() < self._session.failover_end
+            now = self._router.transport.get_time()
+            may_skip_region = now < self._session.failover_end or self._is_feed_failed_over(now)
             await self._router.run_operation(self, self._get_remaining_seconds(), may_skip_region=may_skip_region)
             if not self.is_finished() or self._get_remaining_seconds() == 0:
                 return
             self._open_indexes = [index for index, result in enumerate(self.results) if _is_undecided(result)]
             if self.is_finished():
                 return
+
+    def _is_feed_failed_over(self, now: float) -> bool:
+        return self._is_feed_read and now < self._session.feed_failover_end
 
     def _get_remaining_seconds(self) -> float:
         return max(self._wait_end - self._router.transport.get_time(), 0.0)
@@ -98,12 +105,19 @@ class _QueryOperation(_ReadOperation):
         wait_ms = math.ceil(min(self._get_remaining_seconds(), _MAX_REQUEST_WAIT_SECONDS) * 1000)
         start_time = self._router.transport.get_time()
         reply = await route.exchange_request(QueryRequest(items, len(self._open_indexes), wait_ms, sent_token))
-        if reply.token is not None:
-            self._session.advance_token(sent_token, reply.token)
         self._record_results(reply.results)
         self._first_region = self._first_region or route.identity.region
-        if self.is_finished() and route.identity.region != self._first_region:
-            self._session.failover_end = self._router.transport.get_time() + _FAILOVER_SECONDS
+        has_left_region = route.identity.region != self._first_region
+        failover_end = self._router.transport.get_time() + _FAILOVER_SECONDS
+        # An empty page from across a partition reveals no event, and its token would split the session.
+        is_empty_page = self._is_feed_read and all(map(_is_undecided, reply.results))
+        if is_empty_page and has_left_region:
+            self._session.feed_failover_end = failover_end
+        elif not (is_empty_page and self._is_feed_failed_over(start_time)):
+            if reply.token is not None:
+                self._session.advance_token(sent_token, reply.token)
+            if self.is_finished() and has_left_region:
+                self._session.failover_end = failover_end
         # Only an isolated or lagging replica ends a wait early. The margin allows for its clock rate.
         elapsed_ms = (self._router.transport.get_time() - start_time) * 1000
         if elapsed_ms < 0.99 * wait_ms and any(map(_is_undecided, reply.results)):
@@ -146,7 +160,8 @@ async def run_queries(
     """Returns one answer per query, or raises the first error. `items` are the packed `queries`."""
     answers: list[_Answer] = []
     for chunk in split_into_chunks([len(item) for item in items]):
-        operation = _QueryOperation(router, session, items[chunk], wait_end)
+        is_feed_read = all(isinstance(query, Feed) for query in queries[chunk])
+        operation = _QueryOperation(router, session, items[chunk], wait_end, is_feed_read=is_feed_read)
         await operation.run_until_decided()
         for query, result in zip(queries[chunk], operation.results, strict=True):
             if isinstance(query, (Final, Outcome)) and isinstance(result, Page):

@@ -53,7 +53,7 @@ class _Endpoint:
     has_failed: bool = False
     """Whether the last attempt failed. Once the demotion ends, the first attempt of a request probes the address."""
     has_refused: bool = False
-    """Whether the last failure was an error in a reply, which may concern only the keys or the session of its request."""
+    """Whether the last failure may concern only its request: an error in a reply, or a timeout at a responsive replica."""
     unanswered_since: float = math.inf
     """When the first update or admin request was sent since the last exchange ended."""
 
@@ -253,7 +253,7 @@ class Router:
             try:
                 reply = await connection.exchange_request(request, deadline)
             except CONNECTION_ERRORS as error:
-                demote_endpoint()
+                demote_endpoint(has_refused=isinstance(error, TimeoutError) and not connection.is_silent())
                 return Reply([UnknownOutcomeError(f"no reply from {endpoint.address}: {error}")] * request.item_count)
             finally:
                 endpoint.unanswered_since = math.inf

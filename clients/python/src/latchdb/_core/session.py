@@ -113,6 +113,8 @@ class Session:
         self._stream_count_before_compaction = 0
         self.failover_end = -math.inf
         """Until this time, its requests skip a region whose replicas are demoted, because its own query has left one."""
+        self.feed_failover_end = -math.inf
+        """The same for its feed reads only, because one has left a region for an empty page."""
 
     def begin_compaction(self, reply: SessionToken) -> bool:
         """Whether the token has several more streams than `reply`, and than at the last compaction if that failed."""

@@ -47,6 +47,9 @@ class Connection(Protocol):
     async def exchange_request(self, request: Request, deadline: float) -> Reply:
         """Sends `request` and returns its reply. After an exception, the request may or may not have been received."""
 
+    def is_silent(self) -> bool:
+        """After a `TimeoutError` of `exchange_request`, whether the replica has also left a `PING` unanswered."""
+
     def release_connection(self) -> None:
         """Ends the caller's use of the connection."""
 

@@ -6,7 +6,8 @@ the region of its writer decides about it, unless its keyspace has a home region
 Each update is retried by itself, yet a key's updates keep their order. A `Seal` is held until the earlier ones are
 finished. A later one is sent only behind the `Seal`, in one request, since a replica may not have applied that yet.
 Any `Fill` may have closed its round, so the retry of a later one repeats it too. That retry, the caller's own, and a
-`Fill` of a later chunk go only to a replica whose state covers the acknowledgement of the earlier ones.
+`Fill` of a later chunk go only to a replica whose state covers the acknowledgement of the earlier ones. A `Fill`
+whose outcome is unknown may have closed its round too: see `_find_fills_after_unknown`.
 """
 
 from __future__ import annotations
@@ -54,6 +55,7 @@ class UpdateItem:
         "has_unknown_attempt",
         "is_dot_unique",
         "is_finished",
+        "is_ordered",
         "keyspace",
         "may_have_effect",
         "packed",
@@ -65,7 +67,7 @@ class UpdateItem:
         "wrong_regions",
     )
 
-    def __init__(self, update: Update, session: ShardedSession) -> None:
+    def __init__(self, update: Update, session: ShardedSession, *, is_ordered: bool = False) -> None:
         if not isinstance(update, Update):
             raise TypeError(f"update must be an Update, not {type(update).__name__}")
         self.may_have_effect = isinstance(update, Retry)
@@ -81,6 +83,8 @@ class UpdateItem:
         self.update = update
         self.packed = update.pack_item()
         self.session = session
+        self.is_ordered = is_ordered
+        """Whether the items of its request are those of one call, and not of concurrent ones."""
         self.is_finished = False
         self.error: CommandError | None = _UNSENT_ERROR
         """The last error, or `None` once the update is acknowledged."""
@@ -221,6 +225,28 @@ def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     return late_fills
 
 
+def _find_fills_after_unknown(items: Sequence[UpdateItem]) -> dict[UpdateItem, bool]:
+    """Returns the unfinished `Fill` items after a `Fill` or `Seal` of their key that has had an unknown attempt.
+
+    That attempt may have closed the round, and no token covers it. Its repetition closes the round again at a replica
+    that has the earlier fills, so such an item needs one that covers its session. Other sessions may have filled slots
+    too, so an item gets no further attempt if it contradicts an earlier one, which its value in the result tells.
+    """
+    if all(item.is_finished for item in items) or not items[0].is_ordered:
+        return {}
+    unknown_keys, fills = set(), {}
+    first_items: dict[bytes, bytes] = {}
+    for item in (item for item in items if isinstance(item.update, Fill | Seal)):
+        if isinstance(item.update, Fill):
+            slot = replace(item.update, value=b"").pack_item()
+            is_contradiction = first_items.setdefault(slot, item.packed) != item.packed
+            if not item.is_finished and item.get_key() in unknown_keys:
+                fills[item] = is_contradiction
+        if item.may_have_effect:
+            unknown_keys.add(item.get_key())
+    return fills
+
+
 def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem]) -> list[UpdateItem]:
     """Returns `items`, which are among `chunk_items`, behind the acknowledged updates that may have closed their keys."""
     if len(items) == len(chunk_items) and not any(item.seal for item in items):
@@ -291,8 +317,8 @@ class _UpdateOperation:
         self._writers = writers
         self._on_progress = on_progress
         self.held_items = _find_held_items(items)
-        self._unknown_late_fills: set[UpdateItem] = set()
-        """They get no further attempt."""
+        self._abandoned_fills: set[UpdateItem] = set()
+        """They get no further attempt, because that could dispute a closed round."""
         self._finality_region: str | None = None
         """The region that has replied that seals wait. Another one could accept such an update, and the session would
         then cover both sides of a partition."""
@@ -320,7 +346,7 @@ class _UpdateOperation:
             region != self._finality_region or self._router.transport.get_time() > self._finality_retry_end
         ):
             return False
-        return item.is_sendable(region) and item not in self.held_items and item not in self._unknown_late_fills
+        return item.is_sendable(region) and item not in self.held_items and item not in self._abandoned_fills
 
     def record_connect_error(self, error: CommandError) -> None:
         for item in self._items:
@@ -338,6 +364,7 @@ class _UpdateOperation:
     async def _send_items(self, route: Route, candidates: Sequence[UpdateItem]) -> None:
         items = await self._prepare_items(route, candidates)
         grown_sessions = []
+        session_token = self._items[0].session.get_part(route.identity.cluster_id).token
         if items:
             sent_items = _add_repetitions(self._items, items)
             packed = pack_updates((item.packed, item.dot) for item in sent_items)
@@ -361,7 +388,11 @@ class _UpdateOperation:
                         grown_sessions.append(parts[session])
         late_fills = _find_late_fills(self._items)
         self._require_fills(late_fills)
-        self._unknown_late_fills = {item for item in late_fills if isinstance(item.error, UnknownOutcomeError)}
+        self._abandoned_fills = {item for item in late_fills if isinstance(item.error, UnknownOutcomeError)}
+        for item, is_contradiction in _find_fills_after_unknown(self._items).items():
+            item.required_token = _join_tokens(item.required_token, session_token)
+            if is_contradiction:
+                self._abandoned_fills.add(item)
         if self.held_items:
             self.held_items = _find_held_items(self._items)
         self._on_progress()

@@ -72,6 +72,9 @@ class BlockingConnection:
                 self._is_reusable = True
                 return replies[0][1]
 
+    def is_silent(self) -> bool:
+        return self._state.is_silent(time.monotonic())
+
     def release_connection(self) -> None:
         if not self._is_reusable:
             # The idle connections have probably failed too, and each would take a silence timeout to show it.

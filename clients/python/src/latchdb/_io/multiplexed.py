@@ -103,6 +103,9 @@ class MultiplexedConnection(asyncio.Protocol):
         finally:
             del self._reply_waiters[request_id]
 
+    def is_silent(self) -> bool:
+        return self._state.is_silent(time.monotonic())
+
     def release_connection(self) -> None:
         """Has no effect, because the connection is shared."""
 
