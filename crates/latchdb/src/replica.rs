@@ -392,14 +392,14 @@ fn change_topology(
     change: &TopologyChange,
     default_index: Option<usize>,
     build_request: fn(&Topology) -> AdminRequest,
-    apply: fn(&Connection, &Topology, &Path) -> anyhow::Result<()>,
+    apply: fn(&Shards<'_>, &Connection, &Topology, &Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<TopologyReplica>> {
     let (topology, path) = (Topology::load(&InputFile::open(&change.topology)?.path)?, &change.cluster_directory);
     ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", change.topology);
     let parts = divide_topology(shards, topology, default_index)?;
     if parts.len() > 1 {
         let plans = shards.run_on_shards(parts.keys().copied(), |index, connection| {
-            plan_members(connection, &parts[&index], path).map(drop)
+            plan_members(shards, connection, &parts[&index], path).map(drop)
         });
         plans.require_success().context("nothing was changed")?;
     }
@@ -407,13 +407,14 @@ fn change_topology(
         check_new_regions(shards, &parts).context("nothing was changed")?;
     }
     shards
-        .run_on_shards(parts.keys().copied(), |index, connection| apply(connection, &parts[&index], path))
+        .run_on_shards(parts.keys().copied(), |index, connection| apply(shards, connection, &parts[&index], path))
         .require_success()?;
     Ok(parts.into_values().flat_map(|part| part.replicas).collect())
 }
 
 /// Validates `topology` together with the current members. Returns all of them, the directory at `path` and its lock.
 fn plan_members(
+    shards: &Shards<'_>,
     connection: &Connection,
     topology: &Topology,
     path: &Path,
@@ -423,24 +424,25 @@ fn plan_members(
     wait_for_recorded_changes(connection, &directory)?;
     let status = connection.get_status()?;
     let member_names = Vec::from_iter(status.members.iter().map(|member| member.name.as_str()));
-    Ok((directory.plan_members(&member_names, topology)?, directory, lock))
+    Ok((directory.plan_members(&member_names, |name| shards.is_name_removed(name), topology)?, directory, lock))
 }
 
 /// Changes the cluster only after `plan_members`. Returns the directory at `path` and its lock.
 fn apply_topology(
+    shards: &Shards<'_>,
     connection: &Connection,
     topology: &Topology,
     path: &Path,
     build_request: fn(&Topology) -> AdminRequest,
 ) -> anyhow::Result<(ClusterDirectory, File)> {
-    let (members, directory, lock) = plan_members(connection, topology, path)?;
+    let (members, directory, lock) = plan_members(shards, connection, topology, path)?;
     apply_change(connection, &build_request(topology))?;
     directory.record_members(&members)?;
     Ok((directory, lock))
 }
 
-fn set_addresses(connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
-    let (directory, _lock) = apply_topology(connection, topology, path, build_address_request)?;
+fn set_addresses(shards: &Shards<'_>, connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
+    let (directory, _lock) = apply_topology(shards, connection, topology, path, build_address_request)?;
     for replica in &topology.replicas {
         let ListenConfig { resp, http, peer } = replica.get_listen_config()?;
         println!("Before you restart {}:", replica.name);
@@ -455,8 +457,8 @@ fn set_addresses(connection: &Connection, topology: &Topology, path: &Path) -> a
     write_join_catalog(&directory, &fetch_join_catalog(connection)?.0)
 }
 
-fn add_replicas(connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
-    let (directory, _lock) = apply_topology(connection, topology, path, build_addition_request)?;
+fn add_replicas(shards: &Shards<'_>, connection: &Connection, topology: &Topology, path: &Path) -> anyhow::Result<()> {
+    let (directory, _lock) = apply_topology(shards, connection, topology, path, build_addition_request)?;
     let (catalog, initial_members) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
         let options = JoinOptions {
