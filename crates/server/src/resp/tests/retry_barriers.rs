@@ -37,14 +37,32 @@ fn every_seal_is_refused_after_a_transient_error_of_its_key() {
 #[test]
 fn seal_and_its_successors_run_only_once_the_failed_update_is_settled() {
     let gateway = create_gateway();
-    for (next_input, stored_value, expected_count) in [("MAX a 2\r\n", 0, 0), ("MAX a 1\r\n", 0, 2), ("", 2, 0)] {
+    let cases = [("MAX a 2\r\n", 0, 0, 2), ("MAX a 1\r\n", 0, 2, 1), ("", 2, 0, 2)];
+    for (next_input, stored_value, expected_count, expected_value) in cases {
         let mut harness = Harness::new(&gateway);
         harness.fail_first_request("MAX a 2\r\n", UNKNOWN);
         assert_eq!(harness.count_blocked_commands("SEAL a\r\n"), 1);
         // Another connection has written it.
         harness.values.insert(b"a".to_vec(), stored_value);
-        assert_eq!(harness.count_blocked_commands(&format!("{next_input}SEAL a\r\nMAX a 3\r\n")), expected_count);
-        assert_ne!(harness.values[&b"a"[..]], 3);
+        harness.send_input(&format!("{next_input}SEAL a\r\nMAX a 3\r\n"));
+        let replies = harness.take_replies();
+        let counts = ["-REFUSED", "[reason=earlier_update]"].map(|text| replies.matches(text).count());
+        assert_eq!(counts, [expected_count; 2], "{replies:?}");
+        assert_eq!(harness.values[&b"a"[..]], expected_value);
+        assert_eq!(harness.sealed_keys.contains(&b"a"[..]), expected_count == 0);
+    }
+}
+
+#[test]
+fn seal_and_its_successors_run_directly_after_the_retry_of_the_failed_update() {
+    let gateway = create_gateway();
+    for (next_value, expected_refusal_count) in [(1, 0), (2, 2)] {
+        let mut harness = Harness::new(&gateway);
+        harness.fail_first_request("MAX a 1\r\n", UNKNOWN);
+        assert_eq!(harness.count_blocked_commands(&format!("MAX a {next_value}\r\n")), 0);
+        harness.send_input("SEAL a\r\nMAX a 3\r\n");
+        assert_eq!(harness.take_replies().matches("-REFUSED").count(), expected_refusal_count);
+        assert_eq!(harness.values[&b"a"[..]], next_value);
     }
 }
 
