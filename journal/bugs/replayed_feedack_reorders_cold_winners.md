@@ -1,7 +1,16 @@
-# One replayed `FEEDACK` ranks its cold keys last
+# One replayed `FEEDACK` ranked its cold keys last
 
-**Found by** a tester (a model), in the fix of [`replay_gives_race_position_twice`](replay_gives_race_position_twice.md). It is open, and no fix was attempted.
+**Found by** a tester (a model), in the fix of [`replay_gives_race_position_twice`](replay_gives_race_position_twice.md).
 
-**Cause.** A cold key is validated after its load, and its claim has that later time.
+**Symptom.** After a restore, one `FEEDACK` named the winners in their order. A cold one got a later position.
 
-**Test.** `replayed_feedack_reorders_cold_winners`, which is expected to fail.
+**Cause.** A cold key is validated after its load, and its claim had that later time.
+
+**Fix.** Once a replayed acknowledgement of a race leaves the batch, the later ones of its keyspace are blocked, and their keys are loaded meanwhile.
+A connection holds a `FEEDACK` of a keyspace with an undecided race like a finisher, so the requests of a pipeline keep their order too.
+
+**Cost.** While a race is undecided, a connection has one request with acknowledgements of its keyspace in flight.
+
+**Limit.** A refused `FEEDACK` does not stop the later ones, since its key may never finish.
+
+**Test.** `backup/replayed_feedack_reorders_cold_winners`.

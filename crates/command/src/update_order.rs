@@ -23,6 +23,12 @@ impl Operation<'_> {
         use Operation::{ConcurrentFill, FeedAck, Fill, Rule, Seal};
         matches!(self, Seal | Rule(_) | Fill { .. } | ConcurrentFill { .. } | FeedAck { .. })
     }
+
+    /// Whether it can give its key a rank in a race: as a finisher, or as a `FEEDACK` that is replayed after a loss.
+    #[inline]
+    pub fn can_rank_key(&self) -> bool {
+        !self.is_order_sensitive() || matches!(self, Operation::FeedAck { .. })
+    }
 }
 
 /// The error of an update that a `RetryBarrier` blocks.

@@ -205,9 +205,7 @@ impl SubRequest {
         }
         let updates = packer.finish();
         let has_race_update = |keyspaces: &Arc<RaceKeyspaces>| {
-            updates
-                .iter()
-                .any(|update| !update.operation.is_order_sensitive() && keyspaces.contains(get_keyspace(update.key)))
+            updates.iter().any(|update| update.operation.can_rank_key() && keyspaces.contains(get_keyspace(update.key)))
         };
         SubRequest {
             race_report_id: None,

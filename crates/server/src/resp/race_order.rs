@@ -31,7 +31,7 @@ impl RaceOrder {
     #[inline]
     pub fn record_update(&mut self, update: &Update<'_>) {
         if let Some(triggers) = &self.triggers
-            && !update.operation.is_order_sensitive()
+            && update.operation.can_rank_key()
             && let keyspace = get_keyspace(update.key)
             && triggers.race_keyspaces.contains(keyspace)
             && !self.open_keyspaces.contains(keyspace)

@@ -27,6 +27,7 @@ pub use self::context::{MemoryPressure, OriginContext};
 use self::finisher_order::FinisherOrder;
 pub use self::finisher_order::{RaceContext, Ranking};
 pub use self::outcome::ValidationOutcome;
+use self::replayed_positions::ReplayOrder;
 use crate::codec::payload::PayloadBuilder;
 use crate::deduplication::writers::DotValidator;
 use crate::finality::decision::RankGroup;
@@ -42,6 +43,7 @@ struct Preparation<'a> {
     dots: DotValidator<'a>,
     order: RequestOrder<'a>,
     finishers: FinisherOrder<'a>,
+    replay_order: ReplayOrder,
     /// The index of the update that is being validated.
     update_index: u32,
     /// The keyspace index and the name of each key whose marks are in the batch. No division of a request separates the
@@ -90,6 +92,7 @@ impl Store {
             dots: DotValidator::new(&self.writers, context),
             order: RequestOrder::new(updates, context.is_baseline),
             finishers: FinisherOrder::new(race_context, has_multiple_updates),
+            replay_order: ReplayOrder::new(race_context.batch_timestamp),
             update_index: 0,
             marked_keys: HashSet::new(),
         };
@@ -141,17 +144,20 @@ impl<'a> Preparation<'a> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         self.update_index = index;
         let is_remainder_blocked = self.finishers.is_remainder_blocked(update, keyspace);
-        let mut result = match is_remainder_blocked || self.order.is_blocked(update, keyspace, target) {
-            true => Err(ValidationOutcome::Blocked),
-            false
-                if keyspace.cold.has_files()
-                    && !self.is_closed_by_move(keyspace)
-                    && !self.is_forwarded(update, keyspace) =>
-            {
-                self.prepare_unless_cold(update, keyspace, target)
-            }
-            false => self.prepare_update(update, target),
-        };
+        let is_replayed = self.store.is_replayed_acknowledgement(update, keyspace) && self.can_replay_positions();
+        let is_replay_blocked = is_replayed && self.is_replay_blocked(keyspace, target);
+        let mut result =
+            match is_remainder_blocked || is_replay_blocked || self.order.is_blocked(update, keyspace, target) {
+                true => Err(ValidationOutcome::Blocked),
+                false
+                    if keyspace.cold.has_files()
+                        && !self.is_closed_by_move(keyspace)
+                        && !self.is_forwarded(update, keyspace) =>
+                {
+                    self.prepare_unless_cold(update, keyspace, target)
+                }
+                false => self.prepare_update(update, target),
+            };
         let mut is_postponed_in_race = false;
         if let Err(outcome) = &mut result
             && !is_remainder_blocked
@@ -164,6 +170,9 @@ impl<'a> Preparation<'a> {
         // The acknowledgements of a baseline must stay in one request with its rows. Their receiver orders them.
         if !(self.context.is_baseline && matches!(result, Err(ValidationOutcome::Forward(_)))) {
             self.order.record_result((index, update), keyspace, target, &mut result);
+        }
+        if is_replayed && let Err(outcome) = &mut result {
+            self.record_replay_outcome(keyspace, outcome);
         }
         if is_postponed_in_race && result == Err(ValidationOutcome::Blocked) {
             self.block_finishers(keyspace);

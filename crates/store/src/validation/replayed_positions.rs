@@ -3,16 +3,88 @@
 //! A replay repeats updates in any order, but not their claims. An acknowledgement shows that its key had won, so until
 //! `accept-loss`, it comes with a claim below every other undecided one. Like any replayed update, that claim needs a globally
 //! admitted stream, which keeps the suspension from ending before it is applied.
+//!
+//! These claims rank like those of finishers: by the timestamp of their batch, which exceeds that of each batch that their session
+//! or their sender has seen, and then by their order in the request.
 
-use latchdb_command::Path;
+use hashbrown::HashMap;
+use latchdb_command::{Operation, Path, Timestamp, Update};
 use latchdb_schema::Trigger;
 
 use super::{Preparation, ValidationOutcome};
+use crate::Store;
 use crate::codec::payload::Change;
 use crate::finality::decision::Proposal;
-use crate::keyspace::{Keyspace, Target};
+use crate::keyspace::{Keyspace, Requirement, Target};
+
+/// Why the earlier replayed acknowledgements of a keyspace are not in the batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Postponement {
+    /// All go to the home region in one request, which keeps their order.
+    Forwarded,
+    Waiting,
+}
+
+/// Keeps the order of the replayed acknowledgements of one request.
+#[derive(Default)]
+pub(super) struct ReplayOrder {
+    batch_timestamp: Timestamp,
+    /// By keyspace index.
+    postponements: HashMap<u32, Postponement>,
+}
+
+impl ReplayOrder {
+    pub fn new(batch_timestamp: Timestamp) -> ReplayOrder {
+        ReplayOrder { batch_timestamp, ..ReplayOrder::default() }
+    }
+}
+
+impl Store {
+    /// Returns the timestamp of the claims that acknowledgements get in the races of `keyspace`.
+    fn find_replayed_claim_timestamp(&self, keyspace: &Keyspace) -> Option<Timestamp> {
+        self.gate.find_replay_timestamp(keyspace, self.get_release_timestamp()).filter(|_| !keyspace.is_moving)
+    }
+
+    /// Whether `update` is an acknowledgement that may come with a claim, if a client has sent it.
+    #[inline(always)]
+    pub(crate) fn is_replayed_acknowledgement(&self, update: &Update<'_>, keyspace: &Keyspace) -> bool {
+        matches!(update.operation, Operation::FeedAck { trigger: name, .. }
+            if keyspace.triggers.iter().any(|trigger| trigger.winner_count.is_some() && trigger.name == name))
+            && self.find_replayed_claim_timestamp(keyspace).is_some()
+    }
+}
 
 impl Preparation<'_> {
+    /// Whether the acknowledgements of this request show that their keys have won.
+    #[inline(always)]
+    pub(super) fn can_replay_positions(&self) -> bool {
+        !self.context.is_privileged && !self.context.is_baseline
+    }
+
+    /// Whether a replayed acknowledgement has to wait for an earlier one. Its key is loaded meanwhile.
+    #[cold]
+    pub(super) fn is_replay_blocked(&self, keyspace: &Keyspace, target: &Target<'_>) -> bool {
+        let is_blocked = self.replay_order.postponements.get(&keyspace.index) == Some(&Postponement::Waiting);
+        if is_blocked && keyspace.cold.has_files() {
+            keyspace.request_if_cold(target, Requirement::Value);
+        }
+        is_blocked
+    }
+
+    /// Records the `outcome` of a replayed acknowledgement. Replaces it if that could overtake an earlier one.
+    #[cold]
+    pub(super) fn record_replay_outcome(&mut self, keyspace: &Keyspace, outcome: &mut ValidationOutcome) {
+        let postponement = match outcome {
+            ValidationOutcome::Rejected(_) => return,
+            ValidationOutcome::Forward(_) => Postponement::Forwarded,
+            _ => Postponement::Waiting,
+        };
+        let earlier = self.replay_order.postponements.insert(keyspace.index, postponement);
+        if earlier.is_some_and(|earlier| earlier != postponement) {
+            *outcome = ValidationOutcome::Blocked;
+        }
+    }
+
     /// Adds that claim, if updates are being replayed, and `target` has finished the race of `trigger` without a decision. Its
     /// event may be acknowledged already, by an import. Returns whether it has added one.
     pub(super) fn put_replayed_claim(
@@ -21,15 +93,10 @@ impl Preparation<'_> {
         trigger: &Trigger,
         target: &Target<'_>,
     ) -> Result<bool, ValidationOutcome> {
-        if trigger.winner_count.is_none()
-            || self.context.is_privileged
-            || self.context.is_baseline
-            || keyspace.is_moving
-        {
+        if trigger.winner_count.is_none() || !self.can_replay_positions() {
             return Ok(false);
         }
-        let Some(timestamp) = self.store.gate.find_replay_timestamp(keyspace, self.store.get_release_timestamp())
-        else {
+        let Some(timestamp) = self.store.find_replayed_claim_timestamp(keyspace) else {
             return Ok(false);
         };
         let (decisions, name) = (&self.store.observers.decisions, target.key.name);
@@ -44,8 +111,10 @@ impl Preparation<'_> {
         if !(self.is_admitted(keyspace) && self.context.is_admitted_globally) {
             return Err(ValidationOutcome::Deferred);
         }
+        self.check_claim_permission(keyspace)?;
         // All these claims have one timestamp, so their content ranks them in the order of the acknowledgements.
-        let content = [self.store.wall_clock.to_be_bytes(), (self.builder.get_size() as u64).to_be_bytes()].concat();
+        let content =
+            [self.replay_order.batch_timestamp, self.builder.get_size() as u64].map(u64::to_be_bytes).concat();
         let claim = Proposal { trigger_index: Some(trigger.index), timestamp, content: &content };
         self.builder.put_record(keyspace.index, name, Path::ROOT, &Change::Proposal(claim), None);
         self.builder.mark_sealable();

@@ -216,7 +216,7 @@ impl Store {
     }
 
     /// Returns the home region of the keyspace of `update` if an origin in `region` validates it, and it could finish its
-    /// key in an open race, possibly together with updates that this store lacks.
+    /// key in an open race, possibly together with updates that this store lacks. A replayed acknowledgement ranks its key too.
     pub fn find_race_scope(&self, update: &Update<'_>, region: RegionId) -> Option<Option<RegionId>> {
         let target = self.keyspaces.locate_key(update.key, false)?;
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
@@ -225,7 +225,8 @@ impl Store {
                 && keyspace.may_finish_key(trigger, update)
         };
         let is_validated_here = keyspace.home_region.is_none_or(|home_region| home_region == region);
-        (is_validated_here && keyspace.triggers.iter().any(may_finish)).then_some(keyspace.home_region)
+        let may_rank = keyspace.triggers.iter().any(may_finish) || self.is_replayed_acknowledgement(update, keyspace);
+        (is_validated_here && may_rank).then_some(keyspace.home_region)
     }
 
     /// Whether a key that finishes now could still win a race of `keyspace`.
