@@ -216,15 +216,21 @@ def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook
     with latchdb.Client(cluster.list_addresses("us")) as us_client:
         fire_prizes(client, ["wins:ada", "wins:eve"])
         us_client.join_session(client.export_session())
-        verdict_keys = [f"verdicts:{event.event_id}" for event in list_pending_events(us_client)]
+        verdict_keys = {event.key: f"verdicts:{event.event_id}" for event in list_pending_events(us_client)}
+        ada_key, eve_key = verdict_keys[b"wins:ada"], verdict_keys[b"wins:eve"]
         cluster.run_action("partition", "eu", "us")
         us_client.raise_max("bans:eve", 1)
         for connector in [start_connector(config, region) for region in ["eu", "us"]]:
             wait_until(lambda: "sinks.payout.verdicts" in connector.list_failing_components(), "the verdicts wait")
-        assert any(map(us_client.get_filled_slots, verdict_keys))
+        wait_until(lambda: us_client.get_filled_slots(eve_key), "us proposes to withhold the prize of eve")
+        assert us_client.get_filled_slots(ada_key) == []
+        assert [client.get_filled_slots(key) for key in (ada_key, eve_key)] == [[], []]
+        # A sink proposes this if it has read the ban just before the partition.
+        client.fill_slot(eve_key, 0, "pay")
     assert webhook.requests == []
     cluster.run_action("heal")
     wait_until_handled(client)
+    assert client.get_disputed_slots(eve_key) == [0]
     assert set(webhook.list_keys()) == {"wins:ada"}
 
 
