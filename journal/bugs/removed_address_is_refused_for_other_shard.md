@@ -6,9 +6,9 @@
 
 **Cause.** A removal does not update `members.toml`, and an addition dropped only the former members of its own shard from it.
 
-**Fix.** It also drops those that the listing of the shards reports as removed. Asking the other shards for their members instead would drop an entry
-that a concurrent command has just added.
+**Fix.** If the validation fails, the command asks every shard for its members, and validates again without the former ones. It holds the directory's
+lock, and waits until each shard has the recorded changes, so it drops no entry that another command has just added.
 
-**Limit.** The replica at `--address` must have heard of the removal. Until then, repeat the command.
+**Wrong at first.** The list of removed names in the address book lags behind a removal that has just returned.
 
 **Test.** `shards/removed_address_is_refused_for_other_shard`.

@@ -421,10 +421,32 @@ fn plan_members(
 ) -> anyhow::Result<(Topology, ClusterDirectory, File)> {
     let directory = open_cluster_directory(connection, path)?;
     let lock = directory.lock_directory()?;
-    wait_for_recorded_changes(connection, &directory)?;
-    let status = connection.get_status()?;
-    let member_names = Vec::from_iter(status.members.iter().map(|member| member.name.as_str()));
-    Ok((directory.plan_members(&member_names, |name| shards.is_name_removed(name), topology)?, directory, lock))
+    let members = fetch_current_members(connection, &directory)?;
+    let member_names = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
+    // The other shards are asked only if one of their recorded replicas may be in the way.
+    let plan = directory.plan_members(&member_names, &[], topology).or_else(|error| match shards.get_map() {
+        Some(_) => directory.plan_members(&member_names, &list_former_members(shards, path), topology),
+        None => Err(error),
+    });
+    Ok((plan?, directory, lock))
+}
+
+fn fetch_current_members(connection: &Connection, directory: &ClusterDirectory) -> anyhow::Result<Vec<MemberStatus>> {
+    wait_for_recorded_changes(connection, directory)?;
+    Ok(connection.get_status()?.members)
+}
+
+/// Returns the names that the locked directory at `path` records, and that a reachable shard has removed since.
+fn list_former_members(shards: &Shards<'_>, path: &Path) -> Vec<String> {
+    let names = shards.run_on_shards(shards.list_indexes(), |index, connection| {
+        let directory = open_cluster_directory(connection, path)?;
+        let (members, mut recorded) =
+            (fetch_current_members(connection, &directory)?, directory.load_members()?.replicas);
+        recorded
+            .retain(|replica| replica.shard == Some(index) && members.iter().all(|member| member.name != replica.name));
+        Ok(recorded)
+    });
+    names.values.into_iter().flat_map(|(_, replicas)| replicas).map(|replica| replica.name).collect()
 }
 
 /// Changes the cluster only after `plan_members`. Returns the directory at `path` and its lock.

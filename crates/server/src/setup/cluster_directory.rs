@@ -196,16 +196,16 @@ impl ClusterDirectory {
 
     /// Returns the topology of the current members `member_names` with the new or moved replicas of `change`. Fails if
     /// `initialize_cluster` would reject it, or if no certificate can be issued. The recorded replicas of the other shards
-    /// count as members, unless `is_name_removed`.
+    /// count as members, unless they are among `removed_names`.
     pub fn plan_members(
         &self,
         member_names: &[&str],
-        is_name_removed: impl Fn(&str) -> bool,
+        removed_names: &[String],
         change: &Topology,
     ) -> Result<Topology, ServerError> {
         let mut members = self.load_members()?;
         members.replicas.retain(|member| {
-            !self.is_in_shard(member) && !is_name_removed(&member.name)
+            !self.is_in_shard(member) && !removed_names.contains(&member.name)
                 || member_names.contains(&member.name.as_str())
                     && change.replicas.iter().all(|replica| replica.name != member.name)
         });
@@ -489,7 +489,7 @@ mod tests {
             replicas: vec![added.clone()],
             ..Topology::default()
         };
-        directory.record_members(&directory.plan_members(&["eu-0", "eu-1"], |_| false, &change).unwrap()).unwrap();
+        directory.record_members(&directory.plan_members(&["eu-0", "eu-1"], &[], &change).unwrap()).unwrap();
         for (path, expected) in [
             (directory.get_replica_directory("eu-0"), [true, false]),
             (directory.create_replica_directory(&added, &JoinOptions::default()).unwrap(), [true, true]),
