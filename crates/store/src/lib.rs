@@ -34,7 +34,7 @@ pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
 pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, InstallPreview, Spool, SpoolRange, Task};
 pub use deduplication::writers::{StreamSuccession, UnappliedDots, WriterOwner};
-pub use feed::Shard;
+pub use feed::{Shard, find_redelivery_time};
 pub use finality::decision::{FinisherRanks, RankGroup, UnappliedIncrements};
 pub use finality::gate::{FinalityWatermarks, LossWatermarks};
 pub use finality::outcome::RoundOutcome;

@@ -16,7 +16,7 @@ use latchdb_command::{
     Answer, CommandError, ErrorCode, PackedQueries, ReasonCode, Response, ResponseBody, SessionToken, StreamId,
 };
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_store::{FeedWait, QueryBudget, WatchId, find_unknown_name_error};
+use latchdb_store::{FeedWait, QueryBudget, WatchId, find_redelivery_time, find_unknown_name_error};
 
 use self::lagging::{LaggingQueries, LaggingQuery, find_empty_page_error, has_outdated_result};
 use self::pass::Pass;
@@ -29,7 +29,7 @@ use crate::timing::REQUEST_TIMEOUT;
 
 /// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
 const LAG_TIMEOUT: Micros = 2 * SECOND;
-/// No watch reports that a feed has an event to deliver again, or that this replica was cut off.
+/// No watch reports that this replica was cut off, or that a cursor has other events to deliver again next.
 const FEED_POLL_INTERVAL: Micros = SECOND;
 /// Paces the repetitions of a query that this replica may be unable to answer.
 const SHORT_WAIT: Micros = 250 * MILLISECOND;
@@ -105,6 +105,18 @@ impl EvaluationQueues {
 /// Returns `None` if the request of `entry` was cancelled.
 fn find_request(open: &mut BTreeMap<RequestId, OpenQuery>, entry: QueueEntry) -> Option<&mut OpenQuery> {
     open.get_mut(&entry.0).filter(|request| request.serial_number == entry.1)
+}
+
+/// Returns the time until a request with empty pages is evaluated again, which is no later than their next redelivery.
+fn compute_feed_poll_delay(results: &[Result<Answer, CommandError>], wall_clock: Micros) -> Micros {
+    let redelivery_times = results.iter().filter_map(|result| match result {
+        Ok(Answer::Feed { cursor, .. }) => find_redelivery_time(cursor),
+        _ => None,
+    });
+    redelivery_times
+        .filter(|time| *time > wall_clock)
+        .map(|time| time - wall_clock)
+        .fold(FEED_POLL_INTERVAL, Micros::min)
 }
 
 pub(crate) struct QueryPipeline {
@@ -447,7 +459,11 @@ impl QueryPipeline {
             Some(_) => load_until.min(state.get_time() + SHORT_WAIT),
             None => request.wait_until,
         };
-        let deadline = if has_empty_page { deadline.min(state.get_time() + FEED_POLL_INTERVAL) } else { deadline };
+        let deadline = if has_empty_page {
+            deadline.min(state.get_time() + compute_feed_poll_delay(&results, state.read_wall_clock()))
+        } else {
+            deadline
+        };
         self.last_wait_number += 1;
         (request.deadline, request.wait_number) = (Some(deadline), self.last_wait_number);
         self.deadlines.insert((deadline, id));

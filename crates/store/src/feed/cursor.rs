@@ -30,12 +30,20 @@ pub struct Cursor<'a> {
     position: Position,
 }
 
+fn parse_fields(text: &[u8]) -> Option<Vec<u64>> {
+    str::from_utf8(text).ok()?.split_terminator('-').map(|field| u64::from_str_radix(field, 16).ok()).collect()
+}
+
+/// Returns the wall clock time at which the events that `cursor_text` delivers again next are due, if it has passed any.
+pub fn find_redelivery_time(cursor_text: &[u8]) -> Option<Timestamp> {
+    let [.., redelivery_start, redelivery_end, delivered_at_ms] = parse_fields(cursor_text)?[..] else { return None };
+    (redelivery_start < redelivery_end)
+        .then(|| delivered_at_ms.saturating_add(REDELIVERY_TIMEOUT_MS).saturating_mul(1000))
+}
+
 impl<'a> Cursor<'a> {
     pub fn parse(text: &[u8], feed: Feed<'a>, shard: Shard) -> Result<Cursor<'a>, CommandError> {
-        let parse_fields = |text: &str| -> Option<Vec<u64>> {
-            text.split_terminator('-').map(|field| u64::from_str_radix(field, 16).ok()).collect()
-        };
-        let fields = str::from_utf8(text).ok().and_then(parse_fields).ok_or_else(|| {
+        let fields = parse_fields(text).ok_or_else(|| {
             CommandError::new_malformed(format!("cursor {} was not returned by FEED", quote_bytes(text)))
         })?;
         let mut cursor = Cursor { feed, shard, position: Position::default() };

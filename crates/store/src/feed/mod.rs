@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use acknowledgements::Acknowledgements;
 pub use activation::{InactiveGroup, MARK_PAYLOAD};
-pub use cursor::Cursor;
+pub use cursor::{Cursor, find_redelivery_time};
 pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
 use lazy_box::LazyBox;
