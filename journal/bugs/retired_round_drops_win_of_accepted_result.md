@@ -8,15 +8,17 @@ never counted.
 **Cause.** Each attempt starts at the fills, and stopped at `RETIRED`.
 
 **Fix.** `RETIRED` stops the other updates only in a message's first attempt, or if this instance has seen a round reject the
-message. NATS counts the deliveries. For Kafka, the instance knows its own retries. The message becomes a dead letter in each
-case.
+message. The message becomes a dead letter in each case. NATS counts the deliveries. For Kafka, the metadata of each committed
+offset tells the next consumer which messages have had an attempt.
 
 **What remains.** The retirement deletes the only record of the round's answer. After a crash between a fill and its reply, an
-accepted and a rejected result therefore look the same. Kafka does not even record the attempt, so after a crash its message is a
-dead letter without a win, as before. An exact rule needs a durable record for each message before its fill, which was not built.
+accepted and a rejected result therefore look the same. Kafka's metadata is committed every 250 ms, so an earlier crash still
+leaves a dead letter without a win. An exact rule needs a durable record for each message before its fill, which was not built.
 
 **Cost.** A result that contradicts its round counts as a win if the round's keyspace is retired, and the message is delivered
-again before this instance has seen it rejected. In release 0.4.0, every such result counted.
+again before this instance has seen it rejected. In release 0.4.0, every such result counted. The first messages of a Kafka
+partition wait for its metadata, for about 250 ms.
 
 **Tests.** `connectors/retired_round_drops_win_of_accepted_result`, `connectors/rejected_result_counts_as_win`,
+`test_win_of_an_accepted_result_counts_after_a_crash_and_a_retirement`,
 `test_first_attempt_after_the_retirement_of_its_round_is_no_win`.

@@ -17,6 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::attempt_marks::AttemptMarks;
 use super::ingester::{AttemptResult, Ingester, QueueMessage};
 use super::offset_committer::OffsetCommitter;
 use super::offsets::OffsetTracker;
@@ -69,7 +70,6 @@ struct KafkaMessage {
     offset: i64,
     key: Option<Vec<u8>>,
     payload: Vec<u8>,
-    /// Kafka does not record the attempts of an earlier consumer.
     is_retry: bool,
 }
 
@@ -127,6 +127,7 @@ pub struct KafkaSource {
 /// What the tasks of all batches share.
 struct Subscription {
     offsets: Mutex<OffsetTracker>,
+    marks: AttemptMarks,
     dead_letters: Publisher,
     ingester: Arc<Ingester>,
     /// Ends the retries.
@@ -164,6 +165,7 @@ impl KafkaSource {
         let producer = create_producer(&self.producer_config)?;
         let subscription = Arc::new(Subscription {
             offsets: Mutex::default(),
+            marks: AttemptMarks::default(),
             dead_letters: Publisher::Kafka { producer, topic: self.dead_letter_topic.clone() },
             ingester: ingester.clone(),
             stop: shutdown.child_token(),
@@ -182,10 +184,10 @@ impl KafkaSource {
             while !(tasks.is_closed() && tasks.is_empty()) {
                 _ = tokio::time::timeout(COMMIT_INTERVAL, tasks.wait()).await;
                 let offsets = subscription.lock_offsets().take_finished_offsets();
-                committer.commit_offsets(offsets).await?;
+                committer.commit_offsets(offsets, &subscription.marks).await?;
             }
             let offsets = subscription.lock_offsets().take_finished_offsets();
-            committer.commit_offsets(offsets).await
+            committer.commit_offsets(offsets, &subscription.marks).await
         };
         // If the topic was replaced, the tasks keep retrying its messages, which nothing would deliver again.
         let result = futures::future::try_join(async { anyhow::Ok(consumption.await) }, commits).await;
@@ -217,6 +219,7 @@ impl KafkaSource {
         let mut stream = stream.filter_map(|result| ready(result.inspect_err(record_failure).ok())).fuse().boxed();
         while let Some((messages, permit)) = subscription.ingester.receive_batch(&mut stream).await {
             let offsets = messages.iter().map(|message| (message.partition, message.offset + 1)).collect();
+            subscription.marks.record_reception(messages.iter().map(|message| (message.partition, message.offset)));
             let batch_id = subscription.lock_offsets().add_batch(offsets);
             tasks.spawn(subscription.clone().process_batch(batch_id, messages, permit));
         }
@@ -245,7 +248,11 @@ impl Subscription {
         mut messages: Vec<KafkaMessage>,
         mut permit: OwnedSemaphorePermit,
     ) {
-        let mut backoff = Backoff::default();
+        let partitions = Vec::from_iter(messages.iter().map(|message| message.partition));
+        let (marks, mut backoff) = (self.marks.wait_for_earlier_marks(&partitions).await, Backoff::default());
+        for message in &mut messages {
+            message.is_retry = marks.get(&message.partition).is_some_and(|mark| message.offset < *mark);
+        }
         loop {
             let AttemptResult { finished, unfinished } =
                 self.ingester.ingest_messages(messages, Some(&self.dead_letters)).await;
