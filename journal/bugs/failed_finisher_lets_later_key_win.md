@@ -1,0 +1,12 @@
+# A failed increment lets a later finisher of its pipeline win
+
+**Found by** an independent tester (a model). It is open.
+
+**Symptom.** A pipeline had an increment of ada that failed at the owner of its writer, an acknowledged one that finished ada,
+and the finisher of bob. bob won. A crash, a partial cut or a reused dot causes that failure.
+
+**Cause.** `list_finished_races` in `validation/finisher_order.rs` applies a forwarded increment to the copy of its key, as if it
+could not fail. The next increment of that key is blocked, but does not count as a possible finisher, so `order_update` does not
+block the later finishers.
+
+**Test.** `races/failed_finisher_lets_later_key_win`.

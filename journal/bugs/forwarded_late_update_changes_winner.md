@@ -1,0 +1,12 @@
+# A forwarded late update changes the winner of a race
+
+**Found by** an independent tester (a model). It is open.
+
+**Symptom.** In a cut-off region, a late increment held the next finisher of its connection for 3.5 s. A finisher that another
+connection sent 2 s later won, as in [`race_hold_changes_winner`](race_hold_changes_winner.md).
+
+**Cause.** `begin_finality_wait` releases the connection only at the replica where the update waits. A sub-request that goes to
+the owner of its writer, or from a learner to an origin, keeps its `race_keyspaces` until the reply. [The
+design](../race-order.md) names only the learner, and the documents name neither.
+
+**Test.** `races/forwarded_late_update_changes_winner`.

@@ -1,0 +1,12 @@
+# A retried finisher keeps an unconfirmed rank, and a later one passes it
+
+**Found by** an independent tester (a model). It is open.
+
+**Symptom.** A replica crashed after it had divided a request. The client sent its two finishers again at another replica,
+followed by a third. All were acknowledged, and the third won.
+
+**Cause.** The owners had logged provisional claims of the first attempt, 2 s ahead. Under `Ranking::Assigned`,
+`order_repetition` blocks nothing, and `is_awaiting_claim` does not wait for a confirmation. The second origin confirms only the
+claims of its own group, which thus rank first.
+
+**Test.** `races/retried_finisher_keeps_unconfirmed_rank`.
