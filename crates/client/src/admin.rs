@@ -26,15 +26,46 @@ impl Client {
         shard_index: usize,
         request: AdminRequest,
     ) -> Result<AdminResponse, CommandError> {
+        let request = self.build_shard_request(shard_index, request)?;
+        run_admin_request(&self.shards.get_shared(shard_index).pool, request).await
+    }
+
+    /// Returns the names of the connected replicas of the shard at `shard_index`, most preferred first.
+    pub fn list_connected_replicas(&self, shard_index: usize) -> Result<Vec<String>, CommandError> {
+        self.check_shard_index(shard_index)?;
+        let routes = self.shards.get_shared(shard_index).pool.list_connected_routes();
+        Ok(routes.iter().map(|route| route.get_identity().name.clone()).collect())
+    }
+
+    /// Like `send_shard_request`, but makes one attempt, at the connected replica `replica_name`.
+    pub async fn send_replica_request(
+        &self,
+        shard_index: usize,
+        replica_name: &str,
+        request: AdminRequest,
+    ) -> Result<AdminResponse, CommandError> {
+        let request = self.build_shard_request(shard_index, request)?;
+        let pool = &self.shards.get_shared(shard_index).pool;
+        let route = (pool.list_connected_routes().into_iter())
+            .find(|route| route.get_identity().name == replica_name)
+            .ok_or_else(|| CommandError::new(ErrorCode::Refused, format!("replica {replica_name} is not connected")))?;
+        exchange_admin_request(pool, route, request, None, Instant::now() + pool.get_options().request_timeout).await
+    }
+
+    fn check_shard_index(&self, shard_index: usize) -> Result<(), CommandError> {
         let shard_count = self.get_shard_count();
         if shard_index >= shard_count {
             return Err(CommandError::new_malformed(format!("shard_index {shard_index} is not below {shard_count}")));
         }
-        let request = match shard_count > 1 && request.needs_shard_index() {
+        Ok(())
+    }
+
+    fn build_shard_request(&self, shard_index: usize, request: AdminRequest) -> Result<AdminRequest, CommandError> {
+        self.check_shard_index(shard_index)?;
+        Ok(match self.get_shard_count() > 1 && request.needs_shard_index() {
             true => AdminRequest::InShard { shard: shard_index, inner: Box::new(request) },
             false => request,
-        };
-        run_admin_request(&self.shards.get_shared(shard_index).pool, request).await
+        })
     }
 }
 

@@ -4,16 +4,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use latchdb_client::{AdminRequest, AdminResponse, Client, ClientOptions, ConnectError};
+use anyhow::{Context, ensure};
+use latchdb_client::{Client, ClientOptions, ConnectError};
 use latchdb_schema::Schema;
 use serde::Deserialize;
 use tokio::sync::watch;
 
 use crate::backoff::Backoff;
 use crate::monitoring::Health;
+use crate::schema_reader::SchemaReader;
 
 const SCHEMA_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,13 +86,6 @@ impl Cluster {
     }
 }
 
-pub async fn fetch_schema_text(client: &Client, shard_index: usize) -> anyhow::Result<String> {
-    match client.send_shard_request(shard_index, AdminRequest::GetSchema).await? {
-        AdminResponse::Schema(text) => Ok(text),
-        _ => bail!("the replica sent an unexpected response"),
-    }
-}
-
 /// `health` is shared, so it fails only if no shard replies.
 async fn poll_schema(
     client: Client,
@@ -98,10 +93,10 @@ async fn poll_schema(
     sender: watch::Sender<Vec<Option<Arc<Schema>>>>,
     health: Arc<Health>,
 ) {
-    let mut previous_text = None;
+    let (mut reader, mut previous_text) = (SchemaReader::new(client, shard_index), None);
     loop {
         let refresh = async {
-            let text = fetch_schema_text(&client, shard_index).await?;
+            let text = reader.fetch_text().await?;
             if previous_text.as_ref() != Some(&text) {
                 let schema = Arc::new(Schema::parse_formatted(&text)?);
                 sender.send_modify(|schemas| schemas[shard_index] = Some(schema));
@@ -110,6 +105,12 @@ async fn poll_schema(
             anyhow::Ok(())
         };
         health.record_result(&refresh.await.with_context(|| format!("cannot read the schema of shard {shard_index}")));
-        tokio::time::sleep(SCHEMA_POLL_INTERVAL).await;
+        let comparison = async {
+            if let Some(text) = &previous_text {
+                // A replica that fails or times out is compared again in the next cycle.
+                let _ = tokio::time::timeout(COMPARISON_TIMEOUT, reader.compare_next_replica(text)).await;
+            }
+        };
+        tokio::join!(comparison, tokio::time::sleep(SCHEMA_POLL_INTERVAL));
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use latchdb_encoding::TextPosition;
-use latchdb_template::{Template, parse_template};
+use latchdb_template::{Template, iter_columns, parse_template};
 use serde::Deserialize;
 
 use crate::cluster::ClusterConfig;
@@ -90,11 +90,12 @@ pub fn read_secret(parameter: &str, path: &Path) -> anyhow::Result<String> {
     Ok(secret.to_owned())
 }
 
-/// Rejects the placeholders of other template languages, which would otherwise be taken as literal text.
+/// Rejects the placeholders of other template languages, which would otherwise be taken as literal text. In a
+/// template that has a field, `{{cup}}` is a constant hash tag.
 pub fn parse_setting_template(text: &str) -> anyhow::Result<Template<String>> {
     let template = parse_template(text)?;
-    let has_literal_braces_only =
-        text.split("{{").skip(1).any(|rest| rest.split_once("}}").is_some_and(|(inner, _)| !inner.contains('{')));
+    let has_literal_braces_only = iter_columns(&template).next().is_none()
+        && text.split("{{").skip(1).any(|rest| rest.split_once("}}").is_some_and(|(inner, _)| !inner.contains('{')));
     ensure!(
         !text.contains("${") && !has_literal_braces_only,
         "the template {text:?} has ${{..}} or {{{{..}}}}: write a field as {{name}}"

@@ -10,6 +10,7 @@ mod kafka;
 mod monitoring;
 mod nats;
 mod publisher;
+mod schema_reader;
 mod sink;
 mod source;
 

@@ -142,6 +142,11 @@ impl Pool {
         entries.filter(|entry| matches!(entry.1, EndpointState::Failed(_))).map(|entry| entry.0).collect()
     }
 
+    /// Returns the open connections, in the order of their addresses.
+    pub(crate) fn list_connected_routes(&self) -> Vec<Route> {
+        list_routes(&lock_mutex(&self.endpoints.states)).collect()
+    }
+
     pub(crate) fn count_connections(&self) -> usize {
         list_routes(&lock_mutex(&self.endpoints.states)).count()
     }

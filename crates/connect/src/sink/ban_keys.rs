@@ -31,10 +31,14 @@ fn remove_hash_tag(name: &[u8]) -> Vec<u8> {
 
 /// Returns the player in a `name` whose tag is separated by colons, and any other `name` unchanged. The player is the
 /// tag, as in `{ada}:solo`, unless that is `keyspace_tag`, which all keys share. It is then the rest, as in `{cup}:ada`.
-fn select_player(name: &[u8], keyspace_tag: Option<&[u8]>, keeps_braces: bool) -> Vec<u8> {
-    let Some((tag, start)) = find_hash_tag(name).zip(name.iter().position(|byte| *byte == b'{')) else {
+/// The tag ends at the closing brace at `end`.
+fn select_player(name: &[u8], end: Option<usize>, keyspace_tag: Option<&[u8]>, keeps_braces: bool) -> Vec<u8> {
+    let Some((start, end)) =
+        name.iter().position(|byte| *byte == b'{').zip(end).filter(|(start, end)| start + 1 < *end)
+    else {
         return name.to_vec();
     };
+    let tag = &name[start + 1..end];
     let (before, rest) = name.split_at(start);
     let (braced_tag, after) = rest.split_at(tag.len() + 2);
     if before.last().into_iter().chain(after.first()).any(|byte| *byte != b':') {
@@ -46,6 +50,18 @@ fn select_player(name: &[u8], keyspace_tag: Option<&[u8]>, keeps_braces: bool) -
             .strip_prefix(b":")
             .map_or(before.strip_suffix(b":").unwrap_or(name).to_vec(), |after| [before, after].concat())
     }
+}
+
+/// Returns `name` unchanged, and then each interpretation of its hash tag, always in the same order.
+fn list_interpretations(name: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<Vec<u8>> {
+    let mut names = vec![name.to_vec(), remove_hash_tag(name)];
+    // A player's name can contain braces, so the text that a template has enclosed can extend to the last one.
+    let start = name.iter().position(|byte| *byte == b'{').unwrap_or(name.len());
+    let ends = (start..name.len()).filter(|index| name[*index] == b'}');
+    for end in [ends.clone().min(), ends.max()] {
+        names.extend([false, true].map(|keeps_braces| select_player(name, end, keyspace_tag, keeps_braces)));
+    }
+    names
 }
 
 pub struct BanKeyTemplate(Template<KeyPart>);
@@ -72,13 +88,10 @@ impl BanKeyTemplate {
     /// `keyspace_tag` is the setting `hash_tag` of the event's keyspace.
     pub fn list_keys(&self, event_key: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<Vec<u8>> {
         let (name, mut keys) = (skip_prefix(event_key, b':'), Vec::new());
-        for suffix in [skip_prefix(name, b'/'), name] {
-            keys.push(self.render_key(name, suffix));
-            keys.push(self.render_key(&remove_hash_tag(name), &remove_hash_tag(suffix)));
-            for keeps_braces in [false, true] {
-                let [name, suffix] = [name, suffix].map(|part| select_player(part, keyspace_tag, keeps_braces));
-                keys.push(self.render_key(&name, &suffix));
-            }
+        let suffixes = list_interpretations(skip_prefix(name, b'/'), keyspace_tag);
+        for (name, suffix) in list_interpretations(name, keyspace_tag).iter().zip(&suffixes) {
+            // The slash can precede the tag, as in `09/{ada}`, or be inside it, as in `{09/ada}`.
+            keys.extend([suffix, skip_prefix(name, b'/'), name].map(|suffix| self.render_key(name, suffix)));
         }
         keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
         keys.sort();
@@ -112,6 +125,11 @@ mod tests {
             ("b:{name}", "wins:{clan}ada", "b:ada b:{clan}ada"),
             ("b:{name}", "race:{cup}:ada", "b::ada b:ada b:{cup}:ada"),
             ("b:{name}", "race:ada:{cup}", "b:ada b:ada: b:ada:{cup}"),
+            ("b:{name}", "wins:{{clan}eve}", "b:eve} b:{clan}eve b:{{clan}eve}"),
+            ("b:{name}", "wins:{}eve}", "b:{}eve} b:}eve"),
+            ("b:{name}", "wins:{e}ve}:solo", "b:e}ve b:ve}:solo b:{e}ve} b:{e}ve}:solo"),
+            ("b:{suffix}", "quests:{09/ada}", "b:09/ada b:ada b:ada} b:{09/ada}"),
+            ("b:{suffix}", "quests:09/{e}ve}", "b:09/ve} b:09/{e}ve} b:e}ve b:ve} b:{e}ve}"),
             ("b:{suffix}", "quests:AC/DC", "b:AC/DC b:DC"),
             ("b:{suffix}", "quests:09/{ada}", "b:09/ b:09/{ada} b:ada b:{ada}"),
             ("b:{suffix}", "quests:09/", "b:09/"),

@@ -2,6 +2,7 @@
 //!
 //! The election only avoids duplicate calls. Correctness rests on the idempotency key, so an instance that sees no
 //! heartbeat delivers, even if it cannot write its own. Each side of a partition has a leader. No clocks are compared.
+//! A heartbeat does not prove that the leader can deliver every event, so a standby also watches the feeds: see `standby`.
 
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,9 @@ use latchdb_schema::Schema;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, fetch_schema_text};
+use crate::cluster::Cluster;
 use crate::monitoring::format_single_line;
+use crate::schema_reader::SchemaReader;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,7 +42,7 @@ impl Default for FailoverConfig {
 impl FailoverConfig {
     /// Returns the table of the keyspace, if the shard at `shard_index` has it.
     async fn fetch_definition(&self, client: &Client, shard_index: usize) -> anyhow::Result<Option<String>> {
-        let text = timeout(REQUEST_TIMEOUT, fetch_schema_text(client, shard_index)).await??;
+        let text = timeout(REQUEST_TIMEOUT, SchemaReader::new(client.clone(), shard_index).fetch_text()).await??;
         let schema = Schema::parse_formatted(&text)?;
         Ok(schema.find_keyspace(self.keyspace.as_bytes()).map(|keyspace| schema.format_keyspace_table(keyspace)))
     }

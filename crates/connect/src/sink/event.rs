@@ -59,11 +59,13 @@ impl EventBody<'_> {
 }
 
 /// What the events of a round carry besides their key.
+#[derive(Clone)]
 enum RoundDetail {
     Outcome,
     Conflicts,
 }
 
+#[derive(Clone)]
 pub struct EventSource {
     pub trigger: String,
     round_detail: Option<RoundDetail>,

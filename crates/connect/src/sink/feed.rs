@@ -24,6 +24,7 @@ const FEED_WAIT: Duration = Duration::from_secs(2);
 /// After this many attempts, a task ends, and the feed returns its event again within 20 s.
 const MAX_ATTEMPT_COUNT: usize = 6;
 
+#[derive(Clone)]
 pub struct FeedReader {
     cluster: Cluster,
     source: EventSource,
@@ -49,9 +50,22 @@ impl FeedReader {
         Arc::new(FeedReader { cluster, source, group, shard_index, deliverer, shard_health, sink_health, stop })
     }
 
+    /// Returns a reader of the same feed that stops with this one, and can also be stopped alone.
+    pub fn create_child(&self) -> Arc<FeedReader> {
+        Arc::new(FeedReader { stop: self.stop.child_token(), ..self.clone() })
+    }
+
+    pub fn get_stop_token(&self) -> &CancellationToken {
+        &self.stop
+    }
+
+    pub fn get_trigger_name(&self) -> &str {
+        &self.source.trigger
+    }
+
     /// Returns after `stop`, once the deliveries in progress are acknowledged.
-    pub async fn read_events(self: Arc<Self>) {
-        let (mut client, mut cursor, mut backoff) = (self.cluster.create_session(), Vec::new(), Backoff::default());
+    pub async fn read_events(self: Arc<Self>, mut client: Client) {
+        let (mut cursor, mut backoff) = (Vec::new(), Backoff::default());
         let (mut tasks, mut pending_ids) = (JoinSet::<String>::new(), HashSet::new());
         let mut failure = None;
         loop {
@@ -92,7 +106,7 @@ impl FeedReader {
         tasks.join_all().await;
     }
 
-    async fn read_page(&self, client: &Client, cursor: &mut Vec<u8>) -> anyhow::Result<Vec<FeedEvent>> {
+    pub async fn read_page(&self, client: &Client, cursor: &mut Vec<u8>) -> anyhow::Result<Vec<FeedEvent>> {
         let (trigger, group) = (self.source.trigger.as_str(), self.group.as_str());
         let (shard_index, shard_count) = (self.shard_index as u32, client.get_shard_count() as u32);
         let query = Query::Feed { trigger, group, shard_index, shard_count, cursor, count: PAGE_SIZE };
@@ -106,19 +120,30 @@ impl FeedReader {
         }
     }
 
+    /// Returns whether the cluster has accepted the acknowledgement.
+    async fn acknowledge_event(&self, client: &Client, event: &FeedEvent) -> bool {
+        let operation = Operation::FeedAck { trigger: &self.source.trigger, group: &self.group };
+        let result = client.submit_update(&Update { key: &event.key, path: Path::ROOT, operation }).await.into_result();
+        result
+            .inspect_err(|error| self.deliverer.record_failure(event, &format_args!("cannot acknowledge it: {error}")))
+            .is_ok()
+    }
+
+    /// Makes one attempt, and returns whether `event` is acknowledged.
+    pub async fn retry_event(&self, client: &Client, event: &FeedEvent) -> bool {
+        let FeedReader { deliverer, cluster, source, stop, .. } = self;
+        deliverer.attempt_delivery(cluster, client, source, event, true, stop).await
+            && self.acknowledge_event(client, event).await
+    }
+
     async fn handle_event(&self, client: &Client, event: &FeedEvent) {
         let (mut backoff, mut is_handled) = (Backoff::default(), false);
-        let operation = Operation::FeedAck { trigger: &self.source.trigger, group: &self.group };
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             let FeedReader { deliverer, cluster, source, stop, .. } = self;
             is_handled =
                 is_handled || deliverer.attempt_delivery(cluster, client, source, event, attempt_index > 0, stop).await;
-            if is_handled {
-                match client.submit_update(&Update { key: &event.key, path: Path::ROOT, operation }).await.into_result()
-                {
-                    Ok(()) => return,
-                    Err(error) => self.deliverer.record_failure(event, &format_args!("cannot acknowledge it: {error}")),
-                }
+            if is_handled && self.acknowledge_event(client, event).await {
+                return;
             }
             if attempt_index + 1 == MAX_ATTEMPT_COUNT
                 || self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none()

@@ -9,6 +9,7 @@ mod event;
 mod feed;
 mod postgres;
 mod postgres_connection;
+mod standby;
 mod tls;
 mod verdict;
 mod webhook;
@@ -30,6 +31,7 @@ use self::election::{Election, HEARTBEAT_INTERVAL};
 use self::event::EventSource;
 use self::feed::FeedReader;
 use self::postgres::PostgresConfig;
+use self::standby::FeedWatcher;
 use self::verdict::VerdictConfig;
 use self::webhook::WebhookConfig;
 use crate::cluster::Cluster;
@@ -102,7 +104,8 @@ impl Sink {
         join_all(shard_indexes.map(|index| self.consume_shard(&cluster, index, failover.clone(), &shutdown))).await;
     }
 
-    /// Runs a reader for each matching trigger while this instance is the leader for the shard at `shard_index`.
+    /// Runs a reader for each matching trigger while this instance is the leader for the shard at `shard_index`, and
+    /// a watcher otherwise.
     async fn consume_shard(
         &self,
         cluster: &Cluster,
@@ -113,6 +116,7 @@ impl Sink {
         let Sink { name, trigger_pattern, group, .. } = self;
         let mut election = Election::new(cluster.clone(), failover, &format!("{group}/{trigger_pattern}"), shard_index);
         let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());
+        let mut watchers = HashMap::<String, FeedWatcher>::new();
         let (shard_health, mut was_active) = (self.feed_health.create_unlisted_copy(), None);
         while !shutdown.is_cancelled() {
             let can_deliver = !shard_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
@@ -135,16 +139,31 @@ impl Sink {
                 }
             }
             readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
-            for trigger in triggers.into_values().filter(|_| is_active) {
+            watchers.retain(|name, _| triggers.contains_key(name.as_str()));
+            for trigger in triggers.into_values() {
+                let create_reader = || {
+                    let (source, health) = (EventSource::new(&schemas[shard_index], trigger), shard_health.clone());
+                    FeedReader::new(self, cluster.clone(), source, shard_index, health, shutdown.child_token())
+                };
+                if !is_active {
+                    let spawn_watcher = || FeedWatcher::spawn_task(&tasks, cluster.clone(), create_reader());
+                    watchers.entry(trigger.name.clone()).or_insert_with(spawn_watcher);
+                    continue;
+                }
                 readers.entry(trigger.name.clone()).or_insert_with(|| {
-                    let (stop, health) = (shutdown.child_token(), shard_health.clone());
-                    let source = EventSource::new(&schemas[shard_index], trigger);
-                    let reader = FeedReader::new(self, cluster.clone(), source, shard_index, health, stop.clone());
-                    tasks.spawn(reader.read_events());
-                    stop.drop_guard()
+                    let (reader, client) = (create_reader(), cluster.create_session());
+                    let stop_guard = reader.get_stop_token().clone().drop_guard();
+                    let watcher_task = watchers.remove(&trigger.name).map(FeedWatcher::stop_task);
+                    tasks.spawn(async move {
+                        // The reader would otherwise repeat the watcher's calls in progress.
+                        join_all(watcher_task).await;
+                        reader.read_events(client).await;
+                    });
+                    stop_guard
                 });
             }
-            self.record_active_triggers(shard_index, readers.keys().cloned().collect());
+            let watched_names = watchers.iter().filter(|(_, watcher)| watcher.is_delivering()).map(|(name, _)| name);
+            self.record_active_triggers(shard_index, readers.keys().chain(watched_names).cloned().collect());
             shutdown.run_until_cancelled(tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
         }
         // Heartbeats continue until the last delivery has ended, so that the next leader repeats none.

@@ -1,0 +1,141 @@
+//! Delivers the events that the leader leaves pending.
+//!
+//! A leader can send heartbeats although it does not receive the events of this region, or cannot reach their verdicts.
+//! So a standby watches the first page of each feed, and attempts the events that are overdue. An event that the
+//! destination rejects fails here too. A success shows that the leader is at fault, and the standby then delivers the
+//! whole feed for `TAKEOVER_DURATION`.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use latchdb_client::{Client, FeedEvent};
+use tokio::task::JoinHandle;
+use tokio_util::sync::DropGuard;
+use tokio_util::task::TaskTracker;
+
+use super::feed::FeedReader;
+use crate::cluster::Cluster;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Also the interval between the attempts. It exceeds the duration of an election.
+const OVERDUE_TIMEOUT: Duration = Duration::from_secs(10);
+const TAKEOVER_DURATION: Duration = Duration::from_secs(30);
+
+/// The first page of a feed. Each event has the time since which it and all of its predecessors have been pending.
+///
+/// A leader starts the events in the order of the feed, so those of a backlog that it is reducing are not overdue.
+#[derive(Default)]
+struct PendingEvents(Vec<(FeedEvent, Instant)>);
+
+impl PendingEvents {
+    fn record_page(&mut self, mut page: Vec<FeedEvent>, now: Instant) {
+        let mut page_ids: HashSet<_> = page.iter().map(|event| event.event_id.clone()).collect();
+        let unchanged_count = self.0.iter().take_while(|(event, _)| page_ids.remove(&event.event_id)).count();
+        self.0.truncate(unchanged_count);
+        page.retain(|event| page_ids.contains(&event.event_id));
+        self.0.extend(page.into_iter().map(|event| (event, now)));
+    }
+
+    fn list_overdue_events(&self, now: Instant) -> Vec<&FeedEvent> {
+        self.0.iter().filter(|(_, time)| now - *time >= OVERDUE_TIMEOUT).map(|(event, _)| event).collect()
+    }
+}
+
+/// The task of a standby for one feed. Dropping it stops the task.
+pub struct FeedWatcher {
+    task: JoinHandle<()>,
+    is_delivering: Arc<AtomicBool>,
+    _stop_guard: DropGuard,
+}
+
+impl FeedWatcher {
+    pub fn spawn_task(tasks: &TaskTracker, cluster: Cluster, reader: Arc<FeedReader>) -> FeedWatcher {
+        let (is_delivering, _stop_guard) = (Arc::<AtomicBool>::default(), reader.get_stop_token().clone().drop_guard());
+        FeedWatcher {
+            task: tasks.spawn(watch_feed(cluster, reader, is_delivering.clone())),
+            is_delivering,
+            _stop_guard,
+        }
+    }
+
+    /// True while events are overdue, and during a takeover.
+    pub fn is_delivering(&self) -> bool {
+        self.is_delivering.load(Ordering::Relaxed)
+    }
+
+    /// The task ends once its deliveries in progress are acknowledged.
+    pub fn stop_task(self) -> JoinHandle<()> {
+        self.task
+    }
+}
+
+/// Returns once `reader` is stopped.
+async fn watch_feed(cluster: Cluster, reader: Arc<FeedReader>, is_delivering: Arc<AtomicBool>) {
+    let (mut client, mut pending_events) = (cluster.create_session(), PendingEvents::default());
+    let mut next_attempt_time = Instant::now();
+    loop {
+        let request = async {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            reader.read_page(&client, &mut Vec::new()).await
+        };
+        let Some(result) = reader.get_stop_token().run_until_cancelled(request).await else { return };
+        let Ok(page) = result else {
+            is_delivering.store(false, Ordering::Relaxed);
+            client = cluster.create_session();
+            continue;
+        };
+        let now = Instant::now();
+        pending_events.record_page(page, now);
+        let events = pending_events.list_overdue_events(now);
+        is_delivering.store(!events.is_empty(), Ordering::Relaxed);
+        if events.is_empty() || now < next_attempt_time {
+            continue;
+        }
+        if join_all(events.into_iter().map(|event| reader.retry_event(&client, event))).await.contains(&true) {
+            take_over_feed(&reader, &client).await;
+        } else {
+            next_attempt_time = Instant::now() + OVERDUE_TIMEOUT;
+        }
+    }
+}
+
+async fn take_over_feed(reader: &FeedReader, client: &Client) {
+    let (trigger, reader) = (reader.get_trigger_name(), reader.create_child());
+    tracing::warn!(
+        "the active instance left events of {trigger:?} pending, so this one delivers for {TAKEOVER_DURATION:?}"
+    );
+    let stop = reader.get_stop_token().clone();
+    let timer = async {
+        stop.run_until_cancelled(tokio::time::sleep(TAKEOVER_DURATION)).await;
+        stop.cancel();
+    };
+    tokio::join!(reader.read_events(client.clone()), timer);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each character of a page is an event ID. The pages are half of `OVERDUE_TIMEOUT` apart.
+    fn find_overdue_ids(pages: &[&str]) -> String {
+        let (mut pending_events, mut now) = (PendingEvents::default(), Instant::now());
+        for page in pages {
+            now += OVERDUE_TIMEOUT / 2;
+            let build_event = |id: char| FeedEvent { key: Vec::new(), event_id: id.to_string(), position: None };
+            pending_events.record_page(page.chars().map(build_event).collect(), now);
+        }
+        pending_events.list_overdue_events(now).iter().map(|event| event.event_id.as_str()).collect()
+    }
+
+    #[test]
+    fn an_event_is_overdue_once_it_and_its_predecessors_stay_pending() {
+        assert_eq!(find_overdue_ids(&["ab", "ab"]), "");
+        assert_eq!(find_overdue_ids(&["ab", "abc", "cba"]), "ab");
+        assert_eq!(find_overdue_ids(&["abcd", "bcd", "cd"]), "");
+        assert_eq!(find_overdue_ids(&["abcd", "acd", "ad"]), "a");
+        assert_eq!(find_overdue_ids(&["abcd", "bd", "bd", "bd"]), "bd");
+    }
+}
