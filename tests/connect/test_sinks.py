@@ -110,10 +110,23 @@ def test_two_instances_make_one_call_for_each_event_and_fail_over(client, webhoo
 
 def test_instance_that_cannot_reach_its_destination_is_replaced(client, webhook, start_connector):
     wait_until_active(start_connector(build_webhook_sink(f"http://127.0.0.1:{reserve_port()}/")))
-    start_connector(build_webhook_sink(webhook.url))
+    standby = start_connector(build_webhook_sink(webhook.url))
     keys = fire_prizes(client, ["wins:ada"])
     wait_until_handled(client)
+    # A standby delivers an overdue event too, so the delivery alone does not prove the election.
+    wait_until(lambda: "is active for shard 0" in standby.read_log(), "the standby is elected")
     assert webhook.list_keys() == keys
+
+
+def test_standby_attempts_a_rejected_event_and_repeats_no_other(client, webhook, start_connector):
+    webhook.select_status = lambda body: 400 if body["key"] == "wins:eve" else 200
+    wait_until_active(start_connector(build_webhook_sink(webhook.url)))
+    standby = start_connector(build_webhook_sink(webhook.url))
+    fire_prizes(client, ["wins:eve"])
+    wait_until(lambda: standby.get_metric("events_total", "failed"), "the standby has attempted the event")
+    keys = fire_prizes(client, [f"wins:{index}" for index in range(20)])
+    wait_until(lambda: len(list_pending_events(client)) == 1, "only the rejected event is pending")
+    assert [key for key in webhook.list_keys() if key != "wins:eve"] == keys
 
 
 def test_broker_receives_each_event(client, broker, start_connector):
