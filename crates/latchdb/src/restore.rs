@@ -3,12 +3,17 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
+use latchdb_command::RegionSet;
 use latchdb_server::{Backup, BackupSnapshot, InitOptions};
 
 use crate::download::CompletenessArguments;
 use crate::init::{DeploymentArguments, create_deployment};
 use crate::input_file::InputFile;
 use crate::shard_schemas::require_equal_schemas;
+
+/// `verify_records` starts again with an empty store at this size, because a backup can exceed the memory.
+const MAX_VERIFIED_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,6 +26,19 @@ pub struct Arguments {
     completeness: CompletenessArguments,
     #[command(flatten)]
     deployment: DeploymentArguments,
+}
+
+/// Decodes every record against the schema, as the start of a replica will.
+fn verify_records(snapshot: &BackupSnapshot) -> anyhow::Result<()> {
+    let mut store = snapshot.header.create_store()?;
+    let max_bytes = store.measure_memory() + MAX_VERIFIED_BYTES;
+    for chunk in snapshot.iter_chunks() {
+        if store.measure_memory() > max_bytes {
+            store = snapshot.header.create_store()?;
+        }
+        store.install_chunk(&chunk?, RegionSet::ALL)?;
+    }
+    Ok(())
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -36,6 +54,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         backup.fill_missing_shards(Backup::open(&fallback.path)?)?;
     }
     arguments.completeness.check_snapshots(&backup)?;
+    backup.iter_snapshots().try_for_each(verify_records).context("no replica could start from the backup")?;
     backup.begin_partial_moves()?;
     let mut schemas = Vec::new();
     for BackupSnapshot { header, .. } in backup.iter_snapshots() {
