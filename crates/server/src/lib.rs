@@ -31,6 +31,7 @@ mod testing;
 pub use cluster_files::read_genesis;
 pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig, PeerTlsConfig};
 pub use error::ServerError;
+pub use memory::UsableMemory;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
 pub use server::{ServeOptions, run_server};
 pub use setup::{

@@ -8,6 +8,10 @@ use latchdb_replica::Settings;
 
 use crate::Limits;
 
+/// What a process needs at any size, mostly for its threads, its queues to peers and the allocator's partly used pages. It
+/// comes out of the store's half of a machine with less than four times this much.
+const FIXED_OVERHEAD_BYTES: u64 = 128 << 20;
+
 fn read_usable_bytes(root: &Path) -> Option<u64> {
     let memory_info = fs::read_to_string(root.join("proc/meminfo")).ok()?;
     let total = memory_info.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
@@ -32,9 +36,10 @@ fn read_usable_bytes(root: &Path) -> Option<u64> {
     Some(usable_bytes)
 }
 
-/// The memory that this process may use. Each default budget is at most a fixed fraction of it. The default has no limit.
+/// The memory that this process may use. Half is for the store, and the default budgets of everything else add up to less than
+/// the other half. The default has no limit.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct UsableMemory {
+pub struct UsableMemory {
     byte_count: Option<u64>,
 }
 
@@ -44,15 +49,29 @@ impl UsableMemory {
         UsableMemory { byte_count: read_usable_bytes(Path::new("/")) }
     }
 
-    /// Returns `default`, or the usable bytes divided by `divisor` if that is less.
-    pub fn fit_limit(self, default: usize, divisor: u64) -> usize {
+    /// Returns `None` if the limit is unknown.
+    pub fn get_byte_count(self) -> Option<u64> {
+        self.byte_count
+    }
+
+    fn fit_quotient(self, default: usize, divisor: u64) -> usize {
         self.byte_count.map_or(default, |byte_count| default.min((byte_count / divisor) as usize))
     }
 
-    /// Gives the store half of the memory. The other half is for the untruncated log, which is also in memory, and for
+    /// Returns `default`, or the half of the memory that is not the store's divided by `divisor` if that is less.
+    pub(crate) fn fit_limit(self, default: usize, divisor: u64) -> usize {
+        self.fit_quotient(default, 2 * divisor)
+    }
+
+    fn compute_store_limit(self) -> Option<u64> {
+        let usable_bytes = self.byte_count?;
+        Some((usable_bytes / 4 * 3).saturating_sub(FIXED_OVERHEAD_BYTES).clamp(usable_bytes / 8, usable_bytes / 2))
+    }
+
+    /// Gives the store its half of the memory. The other half is for the untruncated log, which is also in memory, and for
     /// the inbox, the batch caches, a staged state delta and the clients. A value that is not the default is kept.
-    pub fn fit_settings(self, mut settings: Settings) -> Settings {
-        settings.memory_limit_bytes = settings.memory_limit_bytes.or(self.byte_count.map(|byte_count| byte_count / 2));
+    pub(crate) fn fit_settings(self, mut settings: Settings) -> Settings {
+        settings.memory_limit_bytes = settings.memory_limit_bytes.or(self.compute_store_limit());
         let (replication, defaults) = (&mut settings.replication, Settings::default());
         // The log has to last for a few checkpoints, whose duration grows with the store.
         let min_log_bytes = self.fit_limit((settings.memory_limit_bytes.unwrap_or(0) / 4) as usize, 4);
@@ -73,15 +92,15 @@ impl UsableMemory {
     }
 
     /// Only the number of connections bounds their small buffers. A value that is not the default is kept.
-    pub fn fit_connection_limits(self, mut limits: Limits) -> Limits {
+    pub(crate) fn fit_connection_limits(self, mut limits: Limits) -> Limits {
         let defaults = Limits::default();
         for (value, default, bytes_per_connection) in [
             (&mut limits.max_resp_connections, defaults.max_resp_connections, 512 << 10),
             (&mut limits.max_http_connections, defaults.max_http_connections, 1 << 20),
         ] {
             if *value == default {
-                *value =
-                    NonZeroUsize::new(self.fit_limit(default.get(), bytes_per_connection)).unwrap_or(NonZeroUsize::MIN);
+                *value = NonZeroUsize::new(self.fit_quotient(default.get(), bytes_per_connection))
+                    .unwrap_or(NonZeroUsize::MIN);
             }
         }
         limits
@@ -117,7 +136,10 @@ mod tests {
     fn scales_defaults_and_keeps_configured_values() {
         let memory = UsableMemory { byte_count: Some(1 << 30) };
         let fitted = memory.fit_settings(Settings::default());
-        assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(512 << 20), 256 << 20));
+        assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(512 << 20), 128 << 20));
+
+        let fitted = UsableMemory { byte_count: Some(256 << 20) }.fit_settings(Settings::default());
+        assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(64 << 20), 32 << 20));
 
         let fitted = UsableMemory { byte_count: Some(64 << 30) }.fit_settings(Settings::default());
         assert_eq!((fitted.memory_limit_bytes, fitted.replication.log_limit_bytes), (Some(32 << 30), 8 << 30));
