@@ -9,7 +9,6 @@ was later taken for a retry.
 
 **Fix.** The barrier ends at the amount of input that had been read when the error was written. Whatever blocks the parser no longer matters.
 
-**Limit.** An update that is still in the network or in the socket at that time looks like a new one. Refusing every later update until the retry
-would also refuse the other players' results on a shared connection.
+Input that is still in the socket has [its own barrier](unread_update_passes_failed_seal.md).
 
 **Tests.** `ordering/update_behind_query_passes_failed_seal`, `update_that_was_read_before_the_error_of_a_seal_was_written_is_refused`.

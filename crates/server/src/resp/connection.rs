@@ -3,10 +3,11 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{self, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use latchdb_command::{CommandError, ReasonCode};
+use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -27,6 +28,8 @@ const MAX_READ_BYTES: usize = 64 << 10;
 const MAX_RETAINED_BYTES: usize = 256 << 10;
 /// The memory that a connection may use without a share of `Gateway::client_buffers`.
 const UNBUDGETED_BYTES: usize = 256 << 10;
+/// A client whose input has filled the buffers may take this long to send the rest, so an empty socket proves nothing before.
+const SENDER_RESUME_TIMEOUT: Duration = Duration::from_secs(1);
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Connection<'a> {
@@ -41,6 +44,10 @@ struct Connection<'a> {
     is_input_closed: bool,
     /// The client has closed its side, but the socket may have input that is not read.
     is_half_closed: bool,
+    /// When the connection was last blocked without room for input.
+    input_full_at: Option<Instant>,
+    /// Whether `poll_backlog` has found no input since the last read.
+    is_socket_drained: bool,
     /// The length of the prefix of the output that the stream has accepted.
     written_bytes: usize,
     needs_flush: bool,
@@ -60,6 +67,8 @@ pub(super) async fn serve_connection(stream: Stream, gateway: &Gateway, connecti
         stop: Stop::NeedsInput,
         is_input_closed: false,
         is_half_closed: false,
+        input_full_at: None,
+        is_socket_drained: false,
         written_bytes: 0,
         needs_flush: false,
         reservation: Reservation::new(&gateway.client_buffers),
@@ -131,6 +140,9 @@ impl Connection<'_> {
     /// Returns the size of the commands that it executed.
     fn execute_commands(&mut self, gateway: &Gateway) -> usize {
         let input_length = self.input.len();
+        if self.stop == Stop::Blocked && !self.has_input_room() {
+            self.input_full_at = Some(Instant::now());
+        }
         if self.handler.should_reconnect(input_length > 0) {
             self.stop = Stop::Closing;
         }
@@ -208,13 +220,16 @@ impl Connection<'_> {
 
     /// Is ready when `execute_commands` has work.
     fn poll_events(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
+        // This precedes the write of an error, after which its client may send new updates at once.
+        let has_input = self.handler.is_awaiting_drained_input() && self.poll_backlog(task)?.is_ready();
         let output_length = self.handler.context.output.len();
         self.poll_output(task)?;
         let has_made_room = self.handler.context.output.len() < output_length;
         // A large output holds a reservation, and may hold queries back.
         let depends_on_output =
             self.stop != Stop::NeedsInput || self.handler.context.output.capacity() > MAX_RETAINED_BYTES;
-        let mut has_work = has_made_room && depends_on_output || self.is_finished() || self.is_socket_unused();
+        let mut has_work =
+            has_input || has_made_room && depends_on_output || self.is_finished() || self.is_socket_unused();
 
         while let Poll::Ready(Some(reply)) = self.completions.poll_recv(task) {
             self.handle_reply(reply)?;
@@ -227,6 +242,23 @@ impl Connection<'_> {
         if has_work { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
+    /// Like `poll_input`, but tells the handler once the client has no backlog.
+    fn poll_backlog(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
+        let has_sender_resumed = self.input_full_at.is_none_or(|full_at| full_at.elapsed() >= SENDER_RESUME_TIMEOUT);
+        let mut result = Poll::Pending;
+        // Input that ends a long gap is new.
+        if !(has_sender_resumed && self.is_socket_drained) {
+            result = self.poll_input(task);
+            // A read is also pending if the runtime has not noticed the input yet, or makes this task yield.
+            self.is_socket_drained =
+                result.is_pending() && self.has_input_room() && ioctl_fionread(self.stream.get_socket())? == 0;
+        }
+        if has_sender_resumed && std::mem::take(&mut self.is_socket_drained) {
+            self.handler.record_drained_input();
+        }
+        result
+    }
+
     fn poll_input(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
         if !self.has_input_room() || self.is_input_closed {
             return Poll::Pending;
@@ -236,7 +268,7 @@ impl Connection<'_> {
         if byte_count >= self.read_bytes {
             self.read_bytes = MAX_READ_BYTES.min(self.read_bytes * 4);
         }
-        self.is_input_closed = byte_count == 0;
+        (self.is_input_closed, self.is_socket_drained) = (byte_count == 0, false);
         Poll::Ready(Ok(()))
     }
 

@@ -10,6 +10,7 @@ use latchdb_command::{
     get_keyspace,
 };
 
+use super::backlog_barriers::BacklogBarriers;
 use super::group::GroupIndex;
 use crate::engine::TriggerIndex;
 
@@ -41,7 +42,7 @@ pub(super) struct FailedUpdates {
 
 impl FailedUpdates {
     pub fn is_empty(&self) -> bool {
-        self.key_barriers.groups.is_empty() && self.seal_barriers.failures.is_empty()
+        self.key_barriers.is_empty() && self.seal_barriers.failures.is_empty()
     }
 
     pub fn get_heap_size(&self) -> usize {
@@ -51,7 +52,7 @@ impl FailedUpdates {
     /// Records that the update at `index` of the open group starts at `input_offset` of the connection.
     #[inline]
     pub fn record_open_update(&mut self, index: u32, input_offset: u64) {
-        if !self.key_barriers.groups.is_empty() {
+        if !self.key_barriers.is_empty() {
             self.key_barriers.input_offsets.push_back((index, input_offset));
         }
     }
@@ -60,10 +61,16 @@ impl FailedUpdates {
     /// `submitted_bytes` is the offset before which every update is submitted, if that is known.
     #[inline]
     pub fn record_written_groups(&mut self, group_end: GroupIndex, read_bytes: u64, submitted_bytes: Option<u64>) {
-        if !self.key_barriers.groups.is_empty() {
+        if !self.key_barriers.is_empty() {
             self.key_barriers.end_barriers(group_end, read_bytes);
             submitted_bytes.into_iter().for_each(|offset| self.key_barriers.remove_barriers_before(offset));
         }
+    }
+
+    /// Returns the barriers that wait for the end of the unread input, if there are any.
+    #[inline]
+    pub fn find_open_barriers(&mut self) -> Option<&mut BacklogBarriers> {
+        Some(&mut self.key_barriers.backlog).filter(|backlog| backlog.has_open_barrier())
     }
 
     /// Records the outcomes of the `updates` of `group`. `errors` is sorted.
@@ -110,6 +117,12 @@ impl FailedUpdates {
             if self.key_barriers.is_blocked(id.0, input_offset) {
                 return Some(RetryBarrier::AllUpdates);
             }
+            // The client of a retry has read the error, so it has sent the rest of the input after that.
+            if self.seal_barriers.failures.contains_key(&id) {
+                self.key_barriers.backlog.remove_barrier(id.0);
+            } else if self.key_barriers.backlog.is_blocked(id.0, input_offset) {
+                return Some(RetryBarrier::AllUpdates);
+            }
             if update.operation != Operation::Seal {
                 // The replica lets a later `SEAL` of the request wait for the outcome of this attempt.
                 retried_ids.extend(self.seal_barriers.failures.contains_key(&id).then_some(id));
@@ -137,6 +150,7 @@ struct KeyBarriers {
     groups: BTreeMap<GroupIndex, FailedGroup>,
     /// The index and the input offset of each update of the open group that was parsed while a barrier existed.
     input_offsets: VecDeque<(u32, u64)>,
+    backlog: BacklogBarriers,
 }
 
 #[derive(Default)]
@@ -147,8 +161,13 @@ struct FailedGroup {
 }
 
 impl KeyBarriers {
+    #[inline]
+    fn is_empty(&self) -> bool {
+        self.groups.is_empty() && self.backlog.is_empty()
+    }
+
     fn get_heap_size(&self) -> usize {
-        3 * size_of::<(u64, GroupIndex)>() * self.last_groups.len()
+        3 * size_of::<(u64, GroupIndex)>() * self.last_groups.len() + self.backlog.get_heap_size()
     }
 
     fn insert_barrier(&mut self, key_hash: u64, group: GroupIndex) {
@@ -165,12 +184,14 @@ impl KeyBarriers {
 
     fn end_barriers(&mut self, group_end: GroupIndex, end_offset: u64) {
         let written_groups = self.groups.range_mut(..group_end).rev().map(|entry| entry.1);
-        written_groups
-            .take_while(|group| group.end_offset.is_none())
-            .for_each(|group| group.end_offset = Some(end_offset));
+        for group in written_groups.take_while(|group| group.end_offset.is_none()) {
+            group.end_offset = Some(end_offset);
+            group.key_hashes.iter().for_each(|&key_hash| self.backlog.insert_barrier(key_hash, end_offset));
+        }
     }
 
     fn remove_barriers_before(&mut self, input_offset: u64) {
+        self.backlog.remove_barriers_before(input_offset);
         while let Some(entry) = self.groups.first_entry()
             && entry.get().end_offset.is_some_and(|end_offset| end_offset <= input_offset)
         {

@@ -131,6 +131,18 @@ impl<'a> Handler<'a> {
         });
     }
 
+    /// Whether an error in the output blocks updates until `record_drained_input`.
+    pub fn is_awaiting_drained_input(&mut self) -> bool {
+        self.pipeline.find_open_barriers().is_some()
+    }
+
+    /// Records that `handle_input` has seen all input that has arrived.
+    pub fn record_drained_input(&mut self) {
+        if let Some(barriers) = self.pipeline.find_open_barriers() {
+            barriers.record_drained_input(self.context.arrivals.get_read_bytes());
+        }
+    }
+
     /// Executes the commands at the start of `input`, and returns their size in bytes.
     pub fn handle_input(&mut self, parsers: &mut Parsers, input: &[u8]) -> (usize, Stop) {
         self.context.arrivals.record_input(input.len(), Instant::now);

@@ -4,6 +4,7 @@
 //! `pipeline`, which replies in order, and `BATCH` requests through `batches`, which replies as soon as it can.
 
 mod arrivals;
+mod backlog_barriers;
 mod batches;
 mod cluster;
 mod connection;

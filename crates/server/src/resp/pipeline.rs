@@ -25,6 +25,7 @@ use latchdb_command::{
 use latchdb_protocol::{ReplyWriter, RespVersion};
 use latchdb_replica::{Input, RequestId, UpdateContext};
 
+use super::backlog_barriers::BacklogBarriers;
 use super::context::Context;
 use super::failed_updates::{Barriers, FailedUpdates};
 use super::group::{Group, GroupIndex, GroupState};
@@ -414,6 +415,12 @@ impl Pipeline {
     pub fn record_written_groups(&mut self, context: &Context<'_>) {
         let submitted_bytes = self.open_updates.is_none().then(|| context.arrivals.get_executed_bytes());
         self.failed_updates.record_written_groups(self.first_group, context.arrivals.get_read_bytes(), submitted_bytes);
+    }
+
+    /// See `FailedUpdates::find_open_barriers`.
+    #[inline]
+    pub fn find_open_barriers(&mut self) -> Option<&mut BacklogBarriers> {
+        self.failed_updates.find_open_barriers()
     }
 
     /// Returns the unanswered requests of queries.

@@ -33,6 +33,7 @@ struct Harness<'a> {
     overdue_count: usize,
     last_delay: u64,
     last_tokens: UpdateTokens,
+    has_unread_input: bool,
     /// By request, the keys whose `failed_updates` the model does not contain.
     unsettled_keys: HashMap<RequestId, HashSet<Vec<u8>>>,
     values: HashMap<Vec<u8>, i64>,
@@ -56,6 +57,7 @@ impl Harness<'_> {
             overdue_count: 0,
             last_delay: 0,
             last_tokens: UpdateTokens::default(),
+            has_unread_input: false,
             unsettled_keys: HashMap::new(),
             values: HashMap::new(),
             sealed_keys: HashSet::new(),
@@ -66,6 +68,9 @@ impl Harness<'_> {
         self.input.extend(text.as_bytes());
         let (byte_count, stop) = self.handler.handle_input(&mut self.parsers, &self.input);
         self.input.drain(..byte_count);
+        if !self.has_unread_input {
+            self.handler.record_drained_input();
+        }
         for event in self.handler.context.gateway.engine.take_events() {
             match event {
                 Event::Request { id, input: Input::Request { request, .. }, .. } => {

@@ -101,3 +101,18 @@ fn update_that_was_read_before_the_error_of_a_seal_was_written_is_refused() {
     harness.send_response(id, ResponseBody::Failed(UNKNOWN));
     assert_eq!([(); 2].map(|()| harness.count_blocked_commands("MAX a 1\r\n")), [1, 0]);
 }
+
+#[test]
+fn update_that_was_unread_at_the_error_of_a_seal_is_refused_until_a_retry_or_the_end_of_the_input() {
+    let gateway = create_gateway();
+    for has_retry in [true, false] {
+        let mut harness = Harness::new(&gateway);
+        harness.has_unread_input = true;
+        harness.fail_first_request("SEAL a\r\n", UNKNOWN);
+        assert_eq!(harness.count_blocked_commands("MAX a 1\r\nMAX b 1\r\n"), 1);
+        assert!(!harness.values.contains_key(&b"a"[..]));
+        harness.has_unread_input = has_retry;
+        assert_eq!(harness.count_blocked_commands(if has_retry { "SEAL a\r\n" } else { "" }), 0);
+        assert_eq!(harness.count_blocked_commands("MAX a 2\r\n"), 0);
+    }
+}
