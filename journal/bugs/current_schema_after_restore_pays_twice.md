@@ -1,6 +1,6 @@
 # Applying the current schema file after a restore changed event IDs
 
-**Found by** an independent tester (a model), at `75b4de3f`. It is fixed only for clusters that release 0.5.0 or later has initialized.
+**Found by** an independent tester (a model), at `75b4de3f`. Clusters that an earlier release than 0.5.0 has initialized get a refusal instead of the fix.
 
 **Symptom.** A keyspace was created and moved after the backup. The operator applied the file with its new name, and every prize came again under another ID.
 
@@ -14,8 +14,11 @@
 |---|---|
 | Change all IDs at the activation of wire version 7 | Every event in flight would be paid twice. |
 | Change only those of later triggers | A backup from before the activation does not show which IDs a later trigger had. An operator who follows the manual would then pay twice. |
-| Refuse a new keyspace with a trigger during the replay | The file of the mistake has the same form as that of the correct step. |
+| A setting in the schema file with the original name | The files of the moves that have already happened lack it. |
 
-Left to try: a setting in the schema file with the original name, which `schema move` demands.
+**Existing clusters.** The file of the mistake has the same form as that of the correct step. Between a restore and `accept-loss`, `schema apply` therefore refuses
+every new keyspace with a trigger, and explains why, until the operator passes `--original-keyspace-names`.
 
-**Tests.** `backup/current_schema_after_restore_pays_twice`. `upgrade/current_schema_after_restore_pays_twice_in_old_cluster` is expected to fail.
+**Cost.** The correct step needs that option too. An operator who passes it with the wrong file, or sends the admin request directly, still gets other IDs.
+
+**Tests.** `backup/current_schema_after_restore_pays_twice`, `upgrade/current_schema_after_restore_pays_twice_in_old_cluster`.

@@ -102,11 +102,16 @@ pub enum AdminRequest {
     ImportUpdates { updates: Binary },
     /// Fails if `keyspace` is part of an unfinished move, which prevents its seal and its retirement. Returns `Done`.
     CheckKeyspace { keyspace: String },
+    /// Validates like `AddReplicas`, and changes nothing. Returns `Done`.
+    CheckAdditions { replicas: Vec<MemberDefinition> },
+    /// Validates like `SetAddresses`, and changes nothing. Returns `Done`.
+    CheckAddresses { replicas: Vec<MemberDefinition> },
     /// Runs `inner`, if this replica belongs to the shard at index `shard`. See `needs_shard_index`.
     InShard { shard: usize, inner: Box<AdminRequest> },
 }
 
-/// The first wire version whose replicas know `CheckKeyspace`, `PlanMoveCancellation`, `CancelNamedMove` and `InShard`.
+/// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `PlanMoveCancellation`,
+/// `CancelNamedMove` and `InShard`.
 pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
 
 impl AdminRequest {
@@ -211,6 +216,9 @@ pub struct Status {
     /// Whether the cluster was restored from a backup, and `replica accept-loss` has not succeeded since.
     #[serde(default)]
     pub is_restore_unaccepted: bool,
+    /// Whether event IDs are independent of the names of keyspaces, as in a cluster that release 0.5.0 or later has initialized.
+    #[serde(default)]
+    pub has_trigger_event_ids: bool,
     /// Whether the alarm `logs_lost` is on.
     #[serde(default)]
     pub has_unaccepted_loss: bool,

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use latchdb_command::admin::{MemberDefinition, MemberStatus};
+use latchdb_command::admin::{AdminRequest, MemberDefinition, MemberStatus};
 use latchdb_command::shards::ShardMap;
 use latchdb_server::Topology;
 
+use crate::connection::Connection;
 use crate::shards::{ShardResults, Shards, format_shards};
 
 fn fetch_members(shards: &Shards<'_>) -> ShardResults<Vec<MemberStatus>> {
@@ -71,6 +72,19 @@ pub fn divide_topology(
         parts.entry(index).or_insert_with(|| topology.clone()).replicas.push(replica);
     }
     Ok(parts)
+}
+
+/// Fails if the shard of `connection` would reject the addition or the new addresses of `request`. It changes nothing.
+pub fn check_member_change(connection: &Connection, request: AdminRequest) -> anyhow::Result<()> {
+    let check = match request {
+        AdminRequest::AddReplicas { replicas } => AdminRequest::CheckAdditions { replicas },
+        AdminRequest::SetAddresses { replicas } => AdminRequest::CheckAddresses { replicas },
+        _ => return Ok(()),
+    };
+    if connection.supports_shard_requests()? {
+        connection.retry_request(&check)?;
+    }
+    Ok(())
 }
 
 /// Fails if the addition of `parts` creates a region that lacks a shard. It may complete a region that some shard has.

@@ -1,6 +1,7 @@
-//! Keeps a repeated `schema apply --no-backfill` from preceding the replay after a restore.
+//! Refuses a `schema apply` after a restore if it could deliver an event that the lost cluster has skipped or delivered.
 
 use anyhow::ensure;
+use latchdb_command::admin::Status;
 use latchdb_schema::Schema;
 
 use crate::shards::Shards;
@@ -10,10 +11,7 @@ use crate::shards::Shards;
 pub fn check_no_replay_is_pending(shards: &Shards<'_>, text: &str) -> anyhow::Result<()> {
     // The change itself reports an invalid file and an unreachable shard.
     let Ok(requested) = Schema::parse_formatted(text) else { return Ok(()) };
-    let restored_schemas = shards.run_on_all(|_, connection| {
-        connection.get_status()?.is_restore_unaccepted.then(|| connection.fetch_schema()).transpose()
-    });
-    for current in restored_schemas.values.iter().filter_map(|(_, schema)| schema.as_ref()) {
+    for current in list_schemas(shards, |status| status.is_restore_unaccepted) {
         for group in requested.get_groups() {
             let trigger = &requested.get_triggers()[group.trigger_index as usize];
             let keyspace = &requested.get_keyspaces()[trigger.keyspace_index as usize];
@@ -29,4 +27,36 @@ pub fn check_no_replay_is_pending(shards: &Shards<'_>, text: &str) -> anyhow::Re
         }
     }
     Ok(())
+}
+
+/// Fails if the schema file `text` adds a keyspace with a trigger to a restored cluster that awaits `accept-loss`, and whose
+/// event IDs contain the first name of their keyspace. Nothing tells whether the lost cluster created it under that name.
+pub fn check_event_ids_are_kept(shards: &Shards<'_>, text: &str) -> anyhow::Result<()> {
+    let Ok(requested) = Schema::parse_formatted(text) else { return Ok(()) };
+    if requested.get_triggers().is_empty()
+        || shards.get_connection(shards.get_addressed_index())?.get_status()?.has_trigger_event_ids
+    {
+        return Ok(());
+    }
+    for current in list_schemas(shards, |status| status.is_restore_unaccepted && !status.has_trigger_event_ids) {
+        for trigger in requested.get_triggers() {
+            let name = &requested.get_keyspaces()[trigger.keyspace_index as usize].name;
+            ensure!(
+                current.find_keyspace(name.as_bytes()).is_some(),
+                "nothing was changed: this cluster is restored, and its event IDs depend on the name under which a keyspace was \
+                 created. If {name:?} was the destination of a move, trigger {:?} would deliver its events again under other \
+                 IDs. Use the file that first created each keyspace, and repeat this command with --original-keyspace-names",
+                trigger.name
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns the schemas of the reachable shards whose status `is_selected`.
+fn list_schemas(shards: &Shards<'_>, is_selected: fn(&Status) -> bool) -> Vec<Schema> {
+    let schemas = shards.run_on_all(|_, connection| {
+        is_selected(&connection.get_status()?).then(|| connection.fetch_schema()).transpose()
+    });
+    schemas.values.into_iter().filter_map(|(_, schema)| schema).collect()
 }

@@ -18,7 +18,7 @@ use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
 use crate::loss_scope::select_accepting_shards;
-use crate::member_shards::{check_new_regions, divide_names, divide_topology};
+use crate::member_shards::{check_member_change, check_new_regions, divide_names, divide_topology};
 use crate::shards::{Shards, format_shards};
 
 /// A replica probes every member of a healthy region within this time, so the first status is normally fresh enough.
@@ -399,7 +399,8 @@ fn change_topology(
     let parts = divide_topology(shards, topology, default_index)?;
     if parts.len() > 1 {
         let plans = shards.run_on_shards(parts.keys().copied(), |index, connection| {
-            plan_members(shards, connection, &parts[&index], path).map(drop)
+            plan_members(shards, connection, &parts[&index], path)?;
+            check_member_change(connection, build_request(&parts[&index]))
         });
         plans.require_success().context("nothing was changed")?;
     }

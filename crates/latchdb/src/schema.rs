@@ -11,7 +11,7 @@ use latchdb_schema::Schema;
 use crate::confirmation::require_confirmation;
 use crate::connection::ConnectionArguments;
 use crate::input_file::InputFile;
-use crate::replay_order::check_no_replay_is_pending;
+use crate::replay_order::{check_event_ids_are_kept, check_no_replay_is_pending};
 use crate::rotation;
 use crate::schema_change::{ChangeReport, change_schema, copy_missing_keyspace};
 use crate::shard_schemas::{ShardSchema, fetch_shard_schemas, require_equal_schemas};
@@ -42,6 +42,10 @@ enum Action {
         /// Allow --no-backfill between a restore and `accept-loss`: the updates that preceded the group have been sent again.
         #[arg(long, requires = "no_backfill")]
         earlier_updates_replayed: bool,
+        /// Between a restore and `accept-loss` in a cluster from before release 0.5.0: each new keyspace has the name under
+        /// which the lost cluster created it, and not that of a later move.
+        #[arg(long)]
+        original_keyspace_names: bool,
         /// Validate the file against the cluster's schema, print the changes, and make none.
         #[arg(long)]
         dry_run: bool,
@@ -92,15 +96,20 @@ pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let request = match arguments.action {
         Action::Show => return show_schema(&Shards::discover(&arguments.connection)?),
-        Action::Apply { file, backfill, no_backfill, earlier_updates_replayed, dry_run } => {
+        Action::Apply { file, backfill, no_backfill, earlier_updates_replayed, original_keyspace_names, dry_run } => {
             let (schema, backfill) = (read_schema_file(&file)?, (backfill || no_backfill).then_some(backfill));
+            let shards = Shards::discover(&arguments.connection)?;
             if no_backfill && !earlier_updates_replayed {
-                check_no_replay_is_pending(&Shards::discover(&arguments.connection)?, &schema)?;
+                check_no_replay_is_pending(&shards, &schema)?;
             }
-            match dry_run {
+            if !original_keyspace_names {
+                check_event_ids_are_kept(&shards, &schema)?;
+            }
+            let request = match dry_run {
                 true => AdminRequest::PlanSchema { schema, backfill },
                 false => AdminRequest::ApplySchema { schema, backfill },
-            }
+            };
+            return send_request(&shards, &request);
         }
         Action::Rotate(rotation) => return rotation::run_command(&arguments.connection, rotation),
         Action::Move { source, destination, schema, yes } => {
@@ -130,8 +139,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             AdminRequest::RetireKeyspace { keyspace, discard_events }
         }
     };
-    let shards = Shards::discover(&arguments.connection)?;
-    change_schema(&shards, select_pending_shards(&shards, &request)?, &request, print_report)?;
+    send_request(&Shards::discover(&arguments.connection)?, &request)
+}
+
+fn send_request(shards: &Shards<'_>, request: &AdminRequest) -> anyhow::Result<ExitCode> {
+    change_schema(shards, select_pending_shards(shards, request)?, request, print_report)?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -461,6 +461,8 @@ impl Replica {
                 Ok(updates) => return self.updates.submit_request(state, outbox, Requester::Import(id), updates),
                 Err(error) => Err(error),
             },
+            AdminRequest::CheckAdditions { replicas } => Operations::check_additions(state, &replicas),
+            AdminRequest::CheckAddresses { replicas } => Operations::check_addresses(state, &replicas),
             AdminRequest::ApplySchema { .. }
             | AdminRequest::PlanSchema { .. }
             | AdminRequest::CheckKeyspace { .. }

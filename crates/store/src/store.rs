@@ -107,6 +107,10 @@ impl Store {
         self.has_trigger_event_ids = true;
     }
 
+    pub fn has_trigger_event_ids(&self) -> bool {
+        self.has_trigger_event_ids
+    }
+
     /// Replaces the random seed of the key tables' indexes, for a deterministic run. `index_seed` must be secret, and the
     /// store must have no key.
     pub fn set_index_seed(&mut self, index_seed: u64) {

@@ -35,7 +35,8 @@ def check_event_id(cluster: Cluster) -> Verdict:
     cluster.try_latchdb("bootstrap", "--cluster-directory", "restored")
     cluster.require_readiness(*EU_NAMES)
     file_name, keyspace = ("earlier.toml", "wins") if IS_CONTROL else ("current.toml", "wins_v2")
-    has_succeeded, output = cluster.try_latchdb("schema", "apply", file_name, at="eu-1")
+    options = ["--original-keyspace-names"] if IS_CONTROL else []
+    has_succeeded, output = cluster.try_latchdb("schema", "apply", file_name, *options, at="eu-1")
     if not has_succeeded:
         require_equal(IS_CONTROL, False, f"CONTROL at a failure of schema apply ({output})")
         return Verdict(True, f"schema apply refuses the file: {output}")

@@ -172,6 +172,7 @@ pub(crate) fn build_status(
         has_reached_memory_limit: replicator.has_reached_memory_limit(),
         refusing_keyspaces: list_refusing_keyspaces(state),
         is_restore_unaccepted: state.get_store().get_suspension_release_key().is_some(),
+        has_trigger_event_ids: state.get_store().has_trigger_event_ids(),
         has_unaccepted_loss: state.list_unaccepted_losses().next().is_some()
             || state.list_unclosed_losses().next().is_some(),
         is_routable: replicator.is_routable(),

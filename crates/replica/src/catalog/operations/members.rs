@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::admin::MemberDefinition;
+use latchdb_command::admin::{AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, ErrorCode, SPANNING_REGION_NAME};
 use latchdb_replication::VoterChange;
 use latchdb_stream::Scope;
 
 use super::keyspace_seal::is_finality_held;
 use super::loss_acceptance::plan_fills;
-use super::{CatalogOperation, Step};
+use super::{CatalogOperation, Operations, Step};
 use crate::catalog::spanning_members::check_spanning_members;
 use crate::catalog::{CatalogChange, TIE_LOSER_WIRE_VERSION};
 use crate::membership::region_departure::find_other_region;
@@ -100,6 +100,27 @@ pub(super) fn plan_address_changes(state: &ReplicatedState, replicas: &[MemberDe
     } else {
         Step::Propose(CatalogChange::SetAddresses(addresses), description)
     })
+}
+
+/// These plan a change and discard it, so they need no operation.
+impl Operations {
+    pub fn check_additions(
+        state: &ReplicatedState,
+        replicas: &[MemberDefinition],
+    ) -> Result<AdminResponse, CommandError> {
+        discard_step(plan_additions(state, replicas))
+    }
+
+    pub fn check_addresses(
+        state: &ReplicatedState,
+        replicas: &[MemberDefinition],
+    ) -> Result<AdminResponse, CommandError> {
+        discard_step(plan_address_changes(state, replicas))
+    }
+}
+
+fn discard_step(plan: Result<Step, String>) -> Result<AdminResponse, CommandError> {
+    plan.map(|_| AdminResponse::Done(Vec::new())).map_err(CommandError::new_malformed)
 }
 
 /// Returns the next change that makes the running members of this region its voters, if this replica should propose it.
