@@ -81,6 +81,8 @@ pairs of routes. Now one origin finds the finishers of a request, and each claim
    the wait for the token, which solves the [lagging origin](bugs/lagging_origin_reorders_race_finishers.md). The receiver of a forward also waits for what
    its sender has applied, which orders the requests of a connection whose updates have other tokens, or none.
 3. An update that is postponed, or whose key is cold, blocks the later finishers. The updates of a finishing key at other owners commit before its finisher, or after it.
+   Those [keep their ranks](bugs/divided_finishers_commit_one_by_one.md), since [any of them can be the finisher](bugs/failed_finisher_lets_later_key_win.md).
+   The keys that await a claim [get it first](bugs/pipelined_finisher_passes_unclaimed_keys.md).
 4. Only a writer's owner logs its increments, so the finishers of one request can need several origins:
 
 | Option | Outcome |
@@ -103,5 +105,5 @@ is provisional, since a finisher with that token could rank first.
   not hedge a request whose updates of one keyspace can go to several origins.
 - While a race is undecided, a connection's updates of its keyspace wait for the previous request, which can double their latency. Each key of such a request is copied once.
   Neither cost was measured.
-- A learner forwards a request as a whole, and gets no report. A late update there holds the connection's later race updates for up to 3.5 s.
+- A [forwarded late update](bugs/forwarded_late_update_changes_winner.md) whose key is not closed at its sender holds the connection's later race updates for up to 3.5 s.
 - If an origin fails between its forwards and their confirmation, the updates of those keys wait for up to 2 s, and other finishers can rank before them.

@@ -55,6 +55,8 @@ pub(crate) struct Validation {
     pub depends_on_batch: bool,
     /// Set if the updates have got ranks.
     pub rank_group: Option<RankGroup>,
+    /// See `PreparedUpdates::ranked_block_end`.
+    pub ranked_block_end: u32,
 }
 
 struct AppliedStreams<'a> {
@@ -154,17 +156,20 @@ impl OpenBatch<'_> {
                 self.observed_positions.iter_missing_positions(after, home_region).next().is_some()
             })
         };
-        context.is_counted_globally &= !(is_behind_sender && lacks_sender_claims(None));
-        context.is_counted_regionally &= !(is_behind_sender && lacks_sender_claims(Some(context.region)));
+        let [is_behind_sender_globally, is_behind_sender_regionally] =
+            [None, Some(context.region)].map(|home_region| is_behind_sender && lacks_sender_claims(home_region));
+        context.is_counted_globally &= !is_behind_sender_globally;
+        context.is_counted_regionally &= !is_behind_sender_regionally;
         let unused_group = self.rank_group.map(|group| self.rank_groups.get_unused_group(group));
         let race_context = RaceContext {
             ranking: ranks.map(Ranking::Assigned).or(unused_group.map(Ranking::Available)).unwrap_or_default(),
             batch_timestamp: self.timestamp,
             observed_timestamp: self.observed_positions.replicator.get_max_observed_timestamp(),
-            is_behind_sender: is_behind_sender && lacks_sender_claims(Some(context.region)),
+            is_behind_sender_globally,
+            is_behind_sender_regionally,
         };
         let mut exceptions = Vec::new();
-        let PreparedUpdates { depends_on_batch, rank_group } =
+        let PreparedUpdates { depends_on_batch, rank_group, ranked_block_end } =
             self.store.prepare_ranked_updates(updates, &context, race_context, self.payload, &mut exceptions);
         rank_group.into_iter().for_each(|group| self.rank_groups.record_assignment(group));
         for (_, exception) in exceptions.iter_mut().filter(|_| is_behind_sender) {
@@ -173,7 +178,7 @@ impl OpenBatch<'_> {
             }
         }
         self.is_needed |= depends_on_batch;
-        Validation { exceptions, depends_on_batch, rank_group }
+        Validation { exceptions, depends_on_batch, rank_group, ranked_block_end }
     }
 }
 

@@ -72,7 +72,12 @@ impl ReplicatedState {
 
     /// Whether the acknowledgement of an update of `key` has to wait for the confirmation of a provisional claim.
     pub fn is_awaiting_confirmation(&self, key: &[u8]) -> bool {
-        self.store.is_awaiting_confirmation(key, self.replicator.get_max_observed_timestamp())
+        self.store.is_awaiting_confirmation(key, self.replicator.get_max_observed_timestamp(), None)
+    }
+
+    /// The same for an update with a rank in `own_group`.
+    pub fn is_awaiting_earlier_group(&self, key: &[u8], own_group: RankGroup) -> bool {
+        self.store.is_awaiting_confirmation(key, self.replicator.get_max_observed_timestamp(), Some(own_group))
     }
 
     pub fn has_provisional_claims(&self) -> bool {

@@ -37,8 +37,13 @@ fn cover_claims(state: &mut ReplicatedState, sub_request: &SubRequest) {
 }
 
 /// The origin that has assigned the ranks of `sub_request` waits for their confirmation, which needs this acknowledgement.
+/// That confirmation would pass the claims that an earlier attempt has left, so those are awaited.
 fn is_awaiting_claim(state: &ReplicatedState, sub_request: &SubRequest, key: &[u8]) -> bool {
-    state.get_store().is_awaiting_claim(key) || sub_request.ranks.is_none() && state.is_awaiting_confirmation(key)
+    state.get_store().is_awaiting_claim(key)
+        || match &sub_request.ranks {
+            None => state.is_awaiting_confirmation(key),
+            Some(ranks) => state.is_awaiting_earlier_group(key, ranks.group),
+        }
 }
 
 impl AwaitedClaims {

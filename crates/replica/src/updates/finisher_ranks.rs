@@ -9,10 +9,11 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::SubRequest;
 
-/// Whether an update with `outcome` is resolved before the claims are confirmed, and by an origin of this region.
-fn is_ranked(outcome: &ValidationOutcome) -> bool {
-    use ValidationOutcome::{Deferred, Loading, RepeatsIncrement, Undecided};
+/// Whether the update at `offset` with `outcome` is resolved before the claims are confirmed, and by an origin of this region.
+fn is_ranked((offset, outcome): &(u32, ValidationOutcome), ranked_block_end: u32) -> bool {
+    use ValidationOutcome::{Blocked, Deferred, Loading, RepeatsIncrement, Undecided};
     matches!(outcome, Deferred | Loading | RepeatsIncrement | Undecided(_))
+        || *outcome == Blocked && *offset < ranked_block_end
 }
 
 impl UpdatePipeline {
@@ -24,8 +25,10 @@ impl UpdatePipeline {
         sub_request: &mut SubRequest,
         exceptions: Vec<(u32, ValidationOutcome)>,
         group: RankGroup,
+        ranked_block_end: u32,
     ) {
-        let (ranked, unranked): (Vec<_>, Vec<_>) = exceptions.into_iter().partition(|(_, outcome)| is_ranked(outcome));
+        let (ranked, unranked): (Vec<_>, Vec<_>) =
+            exceptions.into_iter().partition(|exception| is_ranked(exception, ranked_block_end));
         let unranked_offsets = unranked.iter().map(|&(offset, _)| offset).collect();
         self.split_sub_request(state, outbox, sub_request, unranked);
         self.open.await_confirmation(sub_request, group, unranked_offsets);

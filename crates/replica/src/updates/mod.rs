@@ -9,6 +9,7 @@ pub(crate) mod deadlines;
 mod deferred;
 mod finisher_ranks;
 mod forward;
+mod late_forwards;
 pub(crate) mod open_requests;
 mod overdue;
 mod race_reports;
@@ -343,11 +344,12 @@ impl UpdatePipeline {
     fn forward_queued_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
         while let Some(sub_request) = self.dequeue_sub_request(|_| true) {
             if self.open.get_hop_count(&sub_request) < MAX_HOP_COUNT {
-                self.forwarder.send_sub_request(state, outbox, &self.open, sub_request, target);
+                self.forward_by_finality(state, outbox, sub_request, target);
             } else {
                 self.open.fail_sub_request(state, outbox, &sub_request, &Refusal::NoOrigin.to_error());
             }
         }
+        self.race_reports.send_reports(outbox);
     }
 
     fn resume_unblocked_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
@@ -490,7 +492,14 @@ impl UpdatePipeline {
                 self.race_reports.watch_sub_request(state, &mut sub_request);
             }
             if let Some(group) = validation.rank_group {
-                self.split_with_ranks(state, outbox, &mut sub_request, validation.exceptions, group);
+                self.split_with_ranks(
+                    state,
+                    outbox,
+                    &mut sub_request,
+                    validation.exceptions,
+                    group,
+                    validation.ranked_block_end,
+                );
             } else if !validation.exceptions.is_empty() {
                 self.split_sub_request(state, outbox, &mut sub_request, validation.exceptions);
             }
@@ -586,7 +595,7 @@ impl UpdatePipeline {
             match route_increments(state, owner, &self.open, sub_request) {
                 IncrementRoute::Forward(target) => {
                     let selected = self.open.select_updates(sub_request, &offsets);
-                    self.forwarder.send_sub_request(state, outbox, &self.open, selected, target);
+                    self.forward_by_finality(state, outbox, selected, target);
                 }
                 IncrementRoute::Wait(error) => {
                     self.undecided.push((self.open.select_updates(sub_request, &offsets), error))
@@ -600,7 +609,11 @@ impl UpdatePipeline {
             let selected = self.open.select_updates(sub_request, &offsets);
             match home {
                 None => self.deferred.insert_unadmitted_sub_request(state, selected),
-                Some(home) => self.forwarder.forward_sub_request(state, outbox, &mut self.open, selected, home),
+                Some(home) => {
+                    for part in self.separate_late_updates(state, outbox, selected) {
+                        self.forwarder.forward_sub_request(state, outbox, &mut self.open, part, home);
+                    }
+                }
             }
         }
     }

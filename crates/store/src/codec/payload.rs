@@ -120,6 +120,8 @@ pub struct PayloadBuilder {
     /// They outlive `finish`.
     unapplied_gains: UnappliedIncrements,
     has_sealable_update: bool,
+    /// The indexes of the triggers whose candidates all have a claim in the payload.
+    pub(crate) claimed_trigger_indexes: BTreeSet<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -155,6 +157,7 @@ impl PayloadBuilder {
             section.previous_dot = None;
         }
         self.bulk_keyspace_indexes.clear();
+        self.claimed_trigger_indexes.clear();
         (self.cached_keyspace_indexes, self.has_sealable_update) = Default::default();
         payload
     }

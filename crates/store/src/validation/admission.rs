@@ -10,6 +10,25 @@ use crate::Store;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Target};
 
+impl Store {
+    /// Whether `key` is closed and not final. A new update of it waits for finality at any origin, and finishes no race.
+    pub fn is_key_awaiting_finality(&self, key: &[u8]) -> bool {
+        let target = self.keyspaces.locate_key(key, false);
+        target.is_some_and(|target| {
+            self.is_target_awaiting_finality(&self.keyspaces[target.keyspace_index as usize], &target)
+        })
+    }
+
+    pub(super) fn is_target_awaiting_finality(&self, keyspace: &Keyspace, target: &Target<'_>) -> bool {
+        keyspace.definition.is_sealable && {
+            let cell = keyspace.read_key(target);
+            cell.get_close_timestamp().is_some()
+                && !keyspace.is_final(&cell)
+                && !self.accepts_replayed_updates(keyspace, &cell)
+        }
+    }
+}
+
 impl Preparation<'_> {
     pub(super) fn is_admitted(&self, keyspace: &Keyspace) -> bool {
         if keyspace.home_region.is_some() {

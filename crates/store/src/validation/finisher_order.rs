@@ -3,10 +3,11 @@
 //! The origin applies the updates to a copy of each key, which shows the finishers. It logs each with its claim, so no other
 //! origin claims that key. The finishers of one race may leave this validation on several routes only if they have
 //! `FinisherRanks`. Otherwise the later ones are blocked. So is an update that could make its key finish on another route than its
-//! finisher takes: the other updates of a finishing key are applied before that finisher, or after it.
+//! finisher takes: the other updates of a finishing key are applied before that finisher, or after it. Such an update keeps its
+//! rank if it can have one, and then blocks no other key.
 
-use hashbrown::{HashMap, HashSet};
-use latchdb_command::{Dot, Operation, ReasonCode, StreamId, Timestamp, Update};
+use hashbrown::HashMap;
+use latchdb_command::{Operation, ReasonCode, StreamId, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Threshold};
 use latchdb_schema::Trigger;
 
@@ -30,8 +31,10 @@ pub struct RaceContext<'a> {
     pub batch_timestamp: Timestamp,
     /// See `Store::is_awaiting_confirmation`.
     pub observed_timestamp: Timestamp,
-    /// Whether the origin lacks batches that the sender of the request has applied.
-    pub is_behind_sender: bool,
+    /// Whether the origin lacks batches of any region that the sender of the request has applied.
+    pub is_behind_sender_globally: bool,
+    /// The same for the batches of the origin's region.
+    pub is_behind_sender_regionally: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -119,12 +122,21 @@ struct KeyProgress {
     /// Whether one of them is blocked, or takes another route than the first.
     is_divided: bool,
     has_finisher: bool,
+    /// The indexes of the races whose finisher is not in the batch. If that update fails, a later one can finish the key.
+    uncertain_race_indexes: Vec<usize>,
 }
 
 impl KeyProgress {
     fn new(keyspace: &Keyspace, target: &Target<'_>) -> KeyProgress {
         let cell = keyspace.read_key(target).into_owned();
-        KeyProgress { cell, tally_amount: 0, first_route: None, is_divided: false, has_finisher: false }
+        KeyProgress {
+            cell,
+            tally_amount: 0,
+            first_route: None,
+            is_divided: false,
+            has_finisher: false,
+            uncertain_race_indexes: Vec::new(),
+        }
     }
 }
 
@@ -135,11 +147,13 @@ pub(super) struct FinisherOrder<'a> {
     /// By keyspace index, the races that a finisher could still win.
     races: HashMap<u32, Vec<Race<'a>>>,
     keys: HashMap<(u32, &'a [u8]), KeyProgress>,
-    /// The dots of the increments that go to other owners. A repetition of one adds nothing to its key.
-    forwarded_dots: HashSet<Dot>,
     /// The index of the update that was recorded last.
     recorded_index: Option<u32>,
     blocked_count: u32,
+    /// See `PreparedUpdates::ranked_block_end`.
+    ranked_block_end: u32,
+    /// Whether an update is blocked until the ranks are confirmed. Every later blocked update then is, too.
+    has_unranked_block: bool,
     claim_count: u32,
     first_owner: Option<StreamId>,
     has_multiple_owners: bool,
@@ -147,9 +161,9 @@ pub(super) struct FinisherOrder<'a> {
 }
 
 impl<'a> FinisherOrder<'a> {
-    /// Without `has_multiple_updates` or ranks, no order has to be kept, and a finisher gets its claim once it is applied.
-    pub fn new(context: RaceContext<'a>, has_multiple_updates: bool) -> FinisherOrder<'a> {
-        let is_enabled = has_multiple_updates || matches!(context.ranking, Ranking::Assigned(_));
+    /// Without `needs_order` or ranks, a finisher gets its claim once it is applied.
+    pub fn new(context: RaceContext<'a>, needs_order: bool) -> FinisherOrder<'a> {
+        let is_enabled = needs_order || matches!(context.ranking, Ranking::Assigned(_));
         FinisherOrder { context, is_enabled, ..FinisherOrder::default() }
     }
 
@@ -170,14 +184,25 @@ impl<'a> FinisherOrder<'a> {
     pub fn find_used_group(&self) -> Option<RankGroup> {
         let Ranking::Available(group) = self.context.ranking else { return None };
         let is_divided = self.has_multiple_owners || self.first_owner.is_some() && self.claim_count > 0;
-        (is_divided && self.has_finisher).then_some(group)
+        (is_divided && self.has_finisher || self.ranked_block_end > 0).then_some(group)
+    }
+
+    pub fn get_ranked_block_end(&self) -> u32 {
+        self.ranked_block_end
+    }
+
+    /// Records that the update at `offset` has the outcome `Blocked`.
+    pub fn record_block(&mut self, offset: u32) {
+        self.has_unranked_block |= offset >= self.ranked_block_end;
     }
 
     /// Returns the rank of the provisional claim that a finisher at `offset` needs, if it needs one.
     fn find_rank(&self, offset: u32) -> Option<(RankGroup, u32)> {
         match self.context.ranking {
             Ranking::Unavailable => None,
-            Ranking::Available(group) => self.first_owner.map(|_| (group, offset)),
+            Ranking::Available(group) => {
+                (self.first_owner.is_some() || self.ranked_block_end > 0).then_some((group, offset))
+            }
             Ranking::Assigned(ranks) => Some((ranks.group, ranks.indexes[offset as usize])),
         }
     }
@@ -212,7 +237,7 @@ impl<'a> Preparation<'a> {
     #[cold]
     pub(super) fn order_repetition(&mut self, update: &Update<'_>, keyspace: &'a Keyspace) {
         if self.store.is_awaiting_claim(update.key)
-            || self.store.is_awaiting_confirmation(update.key, self.finishers.context.observed_timestamp)
+            || self.store.is_awaiting_confirmation(update.key, self.finishers.context.observed_timestamp, None)
                 && !matches!(self.finishers.context.ranking, Ranking::Assigned(_))
         {
             self.block_finishers(keyspace);
@@ -267,7 +292,11 @@ impl<'a> Preparation<'a> {
         if route == Route::Local && !race_indexes.is_empty() {
             let is_late = rank.is_some_and(|(group, _)| group.timestamp < context.batch_timestamp);
             match self.check_claim_permission(keyspace) {
-                Ok(()) if !is_late => {}
+                Ok(()) if !is_late => {
+                    if !self.claim_candidates(keyspace, &race_indexes) {
+                        route = Route::Loading;
+                    }
+                }
                 Err(ValidationOutcome::Deferred) => route = Route::Deferred,
                 result => {
                     // `KeyProgress::cell` has this update, so it no longer shows the finisher of this key.
@@ -290,12 +319,17 @@ impl<'a> Preparation<'a> {
         let is_key_divided = key.has_finisher && key.is_divided;
         let races = self.finishers.races.entry(keyspace.index).or_default();
         let is_overtaking = |&index: &usize| races[index].routes.add_route(route, has_ranks) == FinisherRoutes::Blocked;
-        if is_key_divided || race_indexes.iter().any(is_overtaking) {
+        let can_keep_rank = has_ranks && route.accepts_ranks() && !self.finishers.has_unranked_block;
+        if is_key_divided && !can_keep_rank || race_indexes.iter().any(is_overtaking) {
             route = Route::Blocked;
         }
-        for race_index in race_indexes {
+        let race_route = route;
+        if is_key_divided && route != Route::Blocked {
+            (route, self.finishers.ranked_block_end) = (Route::Blocked, self.update_index + 1);
+        }
+        for &race_index in &race_indexes {
             let race = &mut races[race_index];
-            race.routes = race.routes.add_route(route, has_ranks);
+            race.routes = race.routes.add_route(race_route, has_ranks);
             self.finishers.has_finisher |= has_ranks && route.accepts_ranks();
             if route == Route::Local && Some(race.claim_count) < race.trigger.winner_count {
                 race.claim_count += 1;
@@ -303,6 +337,11 @@ impl<'a> Preparation<'a> {
                 let rank = rank.filter(|_| has_ranks);
                 self.builder.put_ordered_claim(keyspace, Some(race.trigger.index), target.key.name, rank);
             }
+        }
+        if route != Route::Local && !race_indexes.is_empty() {
+            let uncertain_indexes = &mut self.get_key_progress(keyspace, target).uncertain_race_indexes;
+            uncertain_indexes.retain(|index| !race_indexes.contains(index));
+            uncertain_indexes.extend(race_indexes);
         }
         match route {
             Route::Owner(stream) => {
@@ -318,6 +357,12 @@ impl<'a> Preparation<'a> {
             Route::Deferred if route != original_route => Err(ValidationOutcome::Deferred),
             _ => Ok(()),
         }
+    }
+
+    /// Adds the claims of the keys that have finished the races at `race_indexes` earlier. Returns whether each has one.
+    fn claim_candidates(&mut self, keyspace: &Keyspace, race_indexes: &[usize]) -> bool {
+        let (decisions, races) = (&self.store.observers.decisions, &self.finishers.races[&keyspace.index]);
+        race_indexes.iter().all(|&index| decisions.claim_all_candidates(keyspace, races[index].trigger, self.builder))
     }
 
     fn get_key_progress(&mut self, keyspace: &Keyspace, target: &Target<'a>) -> &mut KeyProgress {
@@ -336,12 +381,11 @@ impl<'a> Preparation<'a> {
     ) -> Vec<usize> {
         let (decisions, context) = (&self.store.observers.decisions, self.finishers.context);
         let is_forwarded = self.is_forwarded(update, keyspace);
-        let is_repeated = matches!((update.operation, *route), (Operation::Increment { dot, .. }, Route::Owner(_))
-            if !self.finishers.forwarded_dots.insert(dot));
+        let is_closed = *route != Route::Local && self.store.is_target_awaiting_finality(keyspace, target);
         let FinisherOrder { races, keys, .. } = &mut self.finishers;
         let races = races[&keyspace.index].iter().map(|race| race.trigger).enumerate();
         let races = races.filter(|(_, trigger)| !decisions.has_claim(trigger, target.key.name));
-        if is_repeated || races.clone().next().is_none() {
+        if is_closed || races.clone().next().is_none() {
             return Vec::new();
         }
         let key = keys.entry((keyspace.index, target.key.name)).or_insert_with(|| KeyProgress::new(keyspace, target));
@@ -353,7 +397,11 @@ impl<'a> Preparation<'a> {
             && !races.clone().all(|(_, trigger)| is_tally_below_bound(keyspace, target, trigger, key.tally_amount))
             && keyspace.request_if_cold(target, Requirement::Value);
         // The sender has applied the earlier updates of a key that this one finishes.
-        let lacks_updates = context.is_behind_sender && matches!(context.ranking, Ranking::Assigned(_));
+        let is_behind_sender = match keyspace.home_region {
+            Some(_) => context.is_behind_sender_regionally,
+            None => context.is_behind_sender_globally,
+        };
+        let lacks_updates = is_behind_sender && matches!(context.ranking, Ranking::Assigned(_));
         let may_be_logged = *route == Route::UnknownOwner(WriterOwner::UnappliedBatch);
         if is_forwarded || is_cold || lacks_updates || may_be_logged || *route == Route::Loading {
             if *route == Route::Local {
@@ -364,7 +412,10 @@ impl<'a> Preparation<'a> {
         let is_met = |trigger, cell: &Cell| is_firing_when_final(keyspace.get_type(), trigger, cell);
         let met_indexes = Vec::from_iter(races.clone().filter(|race| is_met(race.1, &key.cell)).map(|race| race.0));
         keyspace.apply_to_copy(&mut key.cell, update.path, lattice_update);
-        let finished = races.filter(|(index, trigger)| is_met(trigger, &key.cell) && !met_indexes.contains(index));
+        let finished = races.filter(|(index, trigger)| match key.uncertain_race_indexes.contains(index) {
+            true => keyspace.may_finish_key(trigger, update),
+            false => is_met(trigger, &key.cell) && !met_indexes.contains(index),
+        });
         finished.map(|race| race.0).collect()
     }
 }

@@ -56,6 +56,8 @@ pub struct PreparedUpdates {
     pub depends_on_batch: bool,
     /// Set if the updates need the ranks of `Ranking::Available`, wherever they are logged.
     pub rank_group: Option<RankGroup>,
+    /// The `Blocked` updates below this offset keep their ranks, and must be validated again before those are confirmed.
+    pub ranked_block_end: u32,
 }
 
 impl Store {
@@ -83,7 +85,7 @@ impl Store {
     ) -> PreparedUpdates {
         self.advance_race_backfills();
         // The rows of a baseline must stay in one batch with their acknowledgements.
-        let has_multiple_updates = updates.get_count() > 1 && !context.is_baseline;
+        let needs_order = (updates.get_count() > 1 || self.has_claim_backlog()) && !context.is_baseline;
         let initial_size = builder.get_size();
         let mut preparation = Preparation {
             store: self,
@@ -91,7 +93,7 @@ impl Store {
             builder,
             dots: DotValidator::new(&self.writers, context),
             order: RequestOrder::new(updates, context.is_baseline),
-            finishers: FinisherOrder::new(race_context, has_multiple_updates),
+            finishers: FinisherOrder::new(race_context, needs_order),
             replay_order: ReplayOrder::new(race_context.batch_timestamp),
             update_index: 0,
             marked_keys: HashSet::new(),
@@ -129,6 +131,7 @@ impl Store {
         PreparedUpdates {
             depends_on_batch: preparation.builder.get_size() > initial_size,
             rank_group: preparation.finishers.find_used_group(),
+            ranked_block_end: preparation.finishers.get_ranked_block_end(),
         }
     }
 }
@@ -174,8 +177,11 @@ impl<'a> Preparation<'a> {
         if is_replayed && let Err(outcome) = &mut result {
             self.record_replay_outcome(keyspace, outcome);
         }
-        if is_postponed_in_race && result == Err(ValidationOutcome::Blocked) {
-            self.block_finishers(keyspace);
+        if matches!(result, Err(ValidationOutcome::Blocked)) {
+            self.finishers.record_block(index);
+            if is_postponed_in_race {
+                self.block_finishers(keyspace);
+            }
         }
         result
     }

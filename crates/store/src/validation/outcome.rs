@@ -11,7 +11,7 @@ pub enum ValidationOutcome {
     Rejected(CommandError),
     /// The stream is not admitted, or cannot order a race that the update could finish. The caller submits the update again later.
     Deferred,
-    /// The key is being loaded. The caller submits the update again later.
+    /// The key is being loaded, or would finish a race whose earlier finishers lack claims. The caller submits the update again later.
     Loading,
     /// The key is closed but not final. The caller submits the update again once finality has passed `close_timestamp`.
     Late {

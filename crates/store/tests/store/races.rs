@@ -128,12 +128,13 @@ fn retirement_and_activation_wait_for_undecided_claims() {
     assert_eq!(replica.list_old_events(&group_indexes).map(|updates| updates.get_count()), Some(1));
 }
 
-/// An update that follows another of its key is deferred only once that one is applied.
-fn list_deferred_offsets(replica: &mut Replica, updates: &[TestUpdate]) -> Vec<u32> {
-    let (_, exceptions) = replica.prepare_batch(updates, 1);
-    let is_deferred = |exception| matches!(exception, &ValidationOutcome::Deferred | &ValidationOutcome::Blocked);
-    assert!(exceptions.iter().all(|(_, exception)| is_deferred(exception)), "{exceptions:?}");
-    exceptions.into_iter().map(|(offset, _)| offset).collect()
+fn create_double_lap(key: &str) -> TestUpdate {
+    create_update(key, Operation::Tally { event_id: b"double", amount: 2 })
+}
+
+/// A finisher that would be `Deferred` is `Blocked` instead if the batch has an earlier update of its key.
+fn list_exceptions(replica: &mut Replica, updates: &[TestUpdate]) -> Vec<(u32, ValidationOutcome)> {
+    replica.prepare_batch(updates, 1).1
 }
 
 #[test]
@@ -160,11 +161,11 @@ fn uncounted_origin_defers_only_the_update_that_would_finish_a_key_of_any_type()
         let trigger = format!("{{ {condition}, first = 1, groups = ['payer'] }}");
         replica
             .extend_schema(&format!("keyspaces.entries = {{ type = '{lattice_type}', triggers.t = {trigger} }}"), None);
-        assert_eq!(list_deferred_offsets(&mut replica, &updates), []);
+        assert_eq!(list_exceptions(&mut replica, &updates), []);
         replica.context.is_counted_globally = false;
-        assert_eq!(list_deferred_offsets(&mut replica, &updates), [2]);
+        assert_eq!(list_exceptions(&mut replica, &updates), [(2, ValidationOutcome::Blocked)]);
         replica.commit_updates(&updates[..2], 1);
-        assert_eq!(replica.prepare_batch(&updates, 1).1, [(2, ValidationOutcome::Deferred)]);
+        assert_eq!(list_exceptions(&mut replica, &updates), [(2, ValidationOutcome::Deferred)]);
     }
 }
 
@@ -173,11 +174,12 @@ fn uncounted_origin_accepts_a_finisher_once_every_position_has_a_claim() {
     let mut replica = create_replica(&["ada", "bob"]);
     let laps = ["1", "2"].map(|lap| create_update("laps:cy", create_tally(lap)));
     replica.context.is_counted_globally = false;
-    assert_eq!(list_deferred_offsets(&mut replica, &laps), [1]);
+    assert_eq!(list_exceptions(&mut replica, &laps), [(1, ValidationOutcome::Blocked)]);
+    assert_eq!(list_exceptions(&mut replica, &[create_double_lap("laps:cy")]), [(0, ValidationOutcome::Deferred)]);
     assert!(replica.is_awaiting_claim(b"laps:ada") && !replica.is_awaiting_claim(b"laps:cy"));
     let claims = prepare_claims(&replica, 5);
     replica.apply_batches([&claims]);
-    assert_eq!(list_deferred_offsets(&mut replica, &laps), []);
+    assert_eq!(list_exceptions(&mut replica, &laps), []);
     assert!(!replica.is_awaiting_claim(b"laps:ada"));
 }
 
@@ -188,9 +190,11 @@ fn no_key_finishes_until_the_keys_that_preceded_the_race_have_their_claims() {
     let create_laps = |key| ["1", "2"].map(|lap| create_update(key, create_tally(lap)));
     replica.commit_updates(&create_laps("laps:old"), 1);
     replica.extend_schema(SCHEMA, Some(true));
-    assert_eq!(list_deferred_offsets(&mut replica, &create_laps("laps:new")), [1]);
+    assert_eq!(list_exceptions(&mut replica, &create_laps("laps:new")), [(1, ValidationOutcome::Blocked)]);
+    assert_eq!(list_exceptions(&mut replica, &[create_double_lap("laps:new")]), [(0, ValidationOutcome::Deferred)]);
     replica.finish_maintenance();
-    assert_eq!(list_deferred_offsets(&mut replica, &create_laps("laps:new")), [1]);
+    assert_eq!(list_exceptions(&mut replica, &create_laps("laps:new")), [(1, ValidationOutcome::Blocked)]);
+    assert_eq!(list_exceptions(&mut replica, &[create_double_lap("laps:new")]), [(0, ValidationOutcome::Deferred)]);
     let old_claims = prepare_claims(&replica, 5);
     replica.apply_batches([&old_claims]);
     finish_without_claim(&mut replica, "laps:new", 6);
@@ -329,4 +333,25 @@ fn later_finishers_get_their_claims_after_the_load_of_a_cold_key() {
         replica.finalize_keys(5);
         assert_eq!(list_winners(&mut replica), expected);
     }
+}
+
+#[test]
+fn finisher_with_a_claim_in_its_batch_ranks_after_the_candidates() {
+    let mut replica = create_replica(&["zed"]);
+    replica.commit_updates(&["laps:bob", "laps:ada"].map(create_double_lap), 5);
+    replica.finalize_keys(5);
+    assert_eq!(list_winners(&mut replica), ["zed", "bob"]);
+}
+
+#[test]
+fn finisher_waits_while_the_claims_of_the_candidates_exceed_one_batch() {
+    let mut replica = Replica::new(0);
+    replica.extend_schema(&SCHEMA.replacen("first = 2", "first = 2000", 1), None);
+    (0..1001).for_each(|index| _ = replica.commit_updates(&[create_double_lap(&format!("laps:{index}"))], 1));
+    let updates = ["laps:bob", "laps:ada"].map(create_double_lap);
+    assert_eq!(list_exceptions(&mut replica, &updates), [0, 1].map(|offset| (offset, ValidationOutcome::Loading)));
+    assert_eq!(list_exceptions(&mut replica, &updates[..1]), [(0, ValidationOutcome::Loading)]);
+    let claims = prepare_claims(&replica, 5);
+    replica.apply_batches([&claims]);
+    assert_eq!(list_exceptions(&mut replica, &updates), []);
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, Update, UpdatePacker, WriterId};
+use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, StreamId, Update, UpdatePacker, WriterId};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_store::{
     FinisherRanks, OriginContext, PayloadBuilder, RaceContext, RankGroup, Ranking, Store, ValidationOutcome,
     WriterOwner,
 };
 
-use crate::harness::{Replica, create_fill, create_increment, create_tally, create_update};
+use crate::harness::{Batch, Replica, STREAM, TestUpdate, create_fill, create_increment, create_tally, create_update};
 
 const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "prize", group: "payer" };
 
@@ -113,6 +113,89 @@ fn finisher_waits_for_an_earlier_one_with_an_unknown_owner() {
         replica.prepare_batch(&updates, 2).1,
         [(0, ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })), (1, ValidationOutcome::Blocked)]
     );
+}
+
+const REMOTE_STREAM: StreamId = StreamId(STREAM.0 + 1);
+const GROUP: RankGroup = RankGroup { timestamp: 10, origin: ReplicaId(0) };
+
+fn get_remote_writer() -> WriterId {
+    WriterId::new(ReplicaId(0), 2)
+}
+
+fn create_race_replica() -> Replica {
+    let (mut replica, mut builder) = (Replica::new(0), PayloadBuilder::default());
+    replica.extend_schema(RACE_SCHEMA, Some(true));
+    replica.finish_maintenance();
+    builder.register_writer(get_remote_writer(), REMOTE_STREAM);
+    replica.apply_batches([&Batch { region: RegionId(0), timestamp: 1, payload: builder.take_payload() }]);
+    replica
+}
+
+/// Returns the batch, the exceptions and `PreparedUpdates::ranked_block_end`.
+fn prepare_ranked_batch(
+    replica: &mut Replica,
+    updates: &[TestUpdate],
+    race_context: RaceContext<'_>,
+) -> (Batch, Vec<(u32, ValidationOutcome)>, u32) {
+    let (mut packer, context) = (UpdatePacker::default(), OriginContext { ..replica.context });
+    for TestUpdate { key, operation, .. } in updates {
+        packer.push(&Update { key, path: Path::ROOT, operation: *operation }).unwrap();
+    }
+    let (mut builder, mut exceptions) = (PayloadBuilder::default(), Vec::new());
+    let prepared =
+        replica.prepare_ranked_updates(&packer.finish(), &context, race_context, &mut builder, &mut exceptions);
+    (
+        Batch { region: RegionId(0), timestamp: 2, payload: builder.take_payload() },
+        exceptions,
+        prepared.ranked_block_end,
+    )
+}
+
+#[test]
+fn update_after_a_forwarded_finisher_keeps_its_rank_or_blocks_later_finishers() {
+    let updates = [
+        create_update(
+            "kills:ada",
+            Operation::Increment { amount: 2, dot: Dot { writer_id: get_remote_writer(), sequence: 1 } },
+        ),
+        create_update("kills:ada", create_increment(0, 1, 2)),
+        create_update("kills:bob", create_increment(0, 2, 2)),
+    ];
+    let forward = (0, ValidationOutcome::Undecided(WriterOwner::Stream(REMOTE_STREAM)));
+    let [blocked_ada, blocked_bob] = [1, 2].map(|offset| (offset, ValidationOutcome::Blocked));
+    for (ranking, expected) in [
+        (Ranking::Available(GROUP), (vec![forward.clone(), blocked_ada.clone()], 2)),
+        (Ranking::Unavailable, (vec![forward, blocked_ada, blocked_bob], 0)),
+    ] {
+        let race_context = RaceContext { ranking, ..RaceContext::default() };
+        let (_, exceptions, ranked_block_end) =
+            prepare_ranked_batch(&mut create_race_replica(), &updates, race_context);
+        assert_eq!((exceptions, ranked_block_end), expected);
+    }
+}
+
+#[test]
+fn owner_that_lacks_batches_of_another_region_defers_a_ranked_increment() {
+    let ranks = FinisherRanks { group: GROUP, indexes: vec![0] };
+    let race_context =
+        RaceContext { ranking: Ranking::Assigned(&ranks), is_behind_sender_globally: true, ..RaceContext::default() };
+    let updates = [create_update("kills:ada", create_increment(0, 1, 1))];
+    assert_eq!(
+        prepare_ranked_batch(&mut create_race_replica(), &updates, race_context).1,
+        [(0, ValidationOutcome::Deferred)]
+    );
+}
+
+#[test]
+fn ranked_update_awaits_only_the_confirmation_of_an_earlier_group() {
+    let (mut replica, ranks) = (create_race_replica(), FinisherRanks { group: GROUP, indexes: vec![0] });
+    let race_context = RaceContext { ranking: Ranking::Assigned(&ranks), ..RaceContext::default() };
+    let (batch, ..) =
+        prepare_ranked_batch(&mut replica, &[create_update("kills:ada", create_increment(0, 1, 2))], race_context);
+    replica.apply_batches([&batch]);
+    let is_awaiting =
+        |timestamp| replica.is_awaiting_confirmation(b"kills:ada", 2, Some(RankGroup { timestamp, ..GROUP }));
+    assert_eq!([9, 10, 11].map(is_awaiting), [false, false, true]);
 }
 
 #[test]

@@ -162,6 +162,28 @@ impl Decisions {
         }
     }
 
+    /// Adds a claim for each candidate of `trigger` to `builder`, so that a later ordered claim passes none. Returns `false`,
+    /// and adds nothing, if they exceed `MAX_BATCH_CLAIM_COUNT` or a cold key may precede one.
+    pub(crate) fn claim_all_candidates(
+        &self,
+        keyspace: &Keyspace,
+        trigger: &Trigger,
+        builder: &mut PayloadBuilder,
+    ) -> bool {
+        let Some(Selection { candidates, .. }) = self.selections.get(&get_subject(trigger)) else { return true };
+        let candidate_count = candidates.get_key_count();
+        if candidate_count == 0 || builder.claimed_trigger_indexes.contains(&trigger.index) {
+            return true;
+        }
+        if candidate_count > MAX_BATCH_CLAIM_COUNT.into() || candidates.iter_claimable_names().count() < candidate_count
+        {
+            return false;
+        }
+        candidates.iter_names().for_each(|name| builder.put_ordered_claim(keyspace, Some(trigger.index), name, None));
+        builder.claimed_trigger_indexes.insert(trigger.index);
+        true
+    }
+
     /// Returns the position of the key `name`, from 1, if it has won the race of `trigger`.
     pub fn find_position(&self, trigger: &Trigger, name: &[u8]) -> Option<u32> {
         let winner_count = trigger.winner_count?;
@@ -199,6 +221,12 @@ impl Store {
             .filter(|&(&(index, _), _)| self.keyspaces[index as usize].home_region == Some(home_region))
             .map(|(_, selection)| selection.candidates.get_key_count())
             .sum()
+    }
+
+    /// Whether the candidates of some race need more than one batch of claims.
+    pub(crate) fn has_claim_backlog(&self) -> bool {
+        let mut selections = self.observers.decisions.selections.values();
+        selections.any(|selection| selection.candidates.get_key_count() > MAX_BATCH_CLAIM_COUNT.into())
     }
 
     /// Whether `prepare_claims` would add a claim.

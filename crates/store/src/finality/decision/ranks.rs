@@ -82,11 +82,17 @@ fn is_provisional(claim: &StoredProposal, observed_timestamp: Timestamp) -> bool
 /// claim that follows from those batches can then precede it.
 impl Decisions {
     pub(crate) fn has_provisional_claims(&self, trigger: &Trigger, observed_timestamp: Timestamp) -> bool {
-        let selection = self.selections.get(&get_subject(trigger));
-        selection.is_some_and(|selection| {
-            let mut claims = selection.proposals.iter_undecided_from(observed_timestamp.saturating_add(1));
-            claims.any(|claim| is_provisional(claim, observed_timestamp))
-        })
+        self.find_first_provisional_claim(trigger, observed_timestamp).is_some()
+    }
+
+    fn find_first_provisional_claim(
+        &self,
+        trigger: &Trigger,
+        observed_timestamp: Timestamp,
+    ) -> Option<&StoredProposal> {
+        let selection = self.selections.get(&get_subject(trigger))?;
+        let mut claims = selection.proposals.iter_undecided_from(observed_timestamp.saturating_add(1));
+        claims.find(|claim| is_provisional(claim, observed_timestamp))
     }
 
     pub(crate) fn has_claim(&self, trigger: &Trigger, name: &[u8]) -> bool {
@@ -105,15 +111,21 @@ impl Store {
     }
 
     /// Whether a later finisher could still rank before `key`: its claim is provisional, or it has got none because provisional
-    /// ones fill the race.
-    pub fn is_awaiting_confirmation(&self, key: &[u8], observed_timestamp: Timestamp) -> bool {
+    /// ones fill the race. With `own_group`, only the claims of earlier groups count, so no two groups wait for each other.
+    pub fn is_awaiting_confirmation(
+        &self,
+        key: &[u8],
+        observed_timestamp: Timestamp,
+        own_group: Option<RankGroup>,
+    ) -> bool {
+        let is_awaited = |claim: &StoredProposal| own_group.is_none_or(|group| claim.timestamp < group.timestamp);
         let Some(target) = self.keyspaces.locate_key(key, false) else { return false };
         let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
         let mut races = keyspace.triggers.iter().filter(|trigger| decisions.is_race_undecided(trigger));
         races.any(|trigger| match decisions.find_claim(trigger, target.key.name) {
-            Some(claim) => is_provisional(claim, observed_timestamp),
+            Some(claim) => is_provisional(claim, observed_timestamp) && is_awaited(claim),
             None => {
-                decisions.has_provisional_claims(trigger, observed_timestamp)
+                decisions.find_first_provisional_claim(trigger, observed_timestamp).is_some_and(is_awaited)
                     && is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(&target))
             }
         })
