@@ -252,7 +252,11 @@ fn describe_destruction(names: &[String]) -> String {
 }
 
 fn apply_change(connection: &Connection, request: &AdminRequest) -> anyhow::Result<()> {
-    match connection.retry_request(request)? {
+    print_changes(connection.retry_request(request)?)
+}
+
+fn print_changes(response: AdminResponse) -> anyhow::Result<()> {
+    match response {
         AdminResponse::Done(changes) => changes.iter().for_each(|change| println!("{change}")),
         response => return Err(build_response_error(&response)),
     }
@@ -296,8 +300,15 @@ fn remove_members(
     cluster_directory: Option<&Path>,
 ) -> anyhow::Result<Vec<usize>> {
     let remove = |connection: &Connection, names: &[String]| {
-        let neighbour = connect_to_neighbour(shards, connection, names, cluster_directory)?;
-        remove_replicas(neighbour.as_ref().unwrap_or(connection), &[build_request(names)], cluster_directory)
+        let connect = || connect_to_neighbour(shards, connection, names, cluster_directory);
+        let mut neighbour = connect()?;
+        let response = retry_until_timeout(connection.get_timeout(), || {
+            // Another region refuses the request from the moment in which it reaches that of `names` again.
+            neighbour = neighbour.take().or_else(|| connect().ok()?);
+            neighbour.as_ref().unwrap_or(connection).send_request(build_request(names))
+        });
+        print_changes(response?)?;
+        remove_replicas(neighbour.as_ref().unwrap_or(connection), &[], cluster_directory)
     };
     let (mut names_by_shard, mut successes) = (divide_names(shards, names), Vec::new());
     // Only its own shard accepts the name of a removed replica. A misspelled name fails before any member is removed.

@@ -21,3 +21,8 @@ pub(super) fn list_unreachable_regions(state: &ReplicatedState) -> Vec<String> {
 pub(super) fn has_working_origin(state: &ReplicatedState, region: RegionId) -> bool {
     state.list_reachable_members(region).into_iter().any(|member| state.get_replicator().is_working_origin(member))
 }
+
+/// Whether a reachable member of `region` accepts updates to sealable keys too.
+pub(super) fn has_admitted_origin(state: &ReplicatedState, region: RegionId) -> bool {
+    state.list_reachable_members(region).into_iter().any(|member| state.get_replicator().is_admitted_origin(member))
+}

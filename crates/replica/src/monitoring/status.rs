@@ -9,7 +9,7 @@ use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
-use super::outage::{has_working_origin, list_unreachable_regions};
+use super::outage::{has_admitted_origin, has_working_origin, list_unreachable_regions};
 use crate::recovery::disk_losses::DiskLossTracker;
 use crate::state::ReplicatedState;
 
@@ -98,6 +98,8 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
     );
     let is_spanning_region_refusing =
         state.get_membership().get_spanning_region().is_some_and(|region| !has_working_origin(state, region));
+    let is_spanning_region_unadmitted =
+        state.get_membership().get_spanning_region().is_some_and(|region| !has_admitted_origin(state, region));
     let find_reason = |keyspace: &Keyspace| match keyspace {
         _ if keyspace.is_retired => None,
         _ if keyspace.is_receiving_keys() || keyspace.moved_to.is_some() => Some("moving"),
@@ -105,9 +107,9 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
         _ if keyspace.is_sealing() || state.get_store().get_requested_seals().contains(&keyspace.name) => {
             Some("sealing")
         }
-        Keyspace { seal_state: SealState::Open, .. } if keyspace.is_spanning() => {
-            is_spanning_region_refusing.then_some("no_second_region")
-        }
+        Keyspace { seal_state: SealState::Open, .. } if keyspace.is_spanning() => (is_spanning_region_refusing
+            .then_some("no_second_region"))
+        .or((is_spanning_region_unadmitted && keyspace.is_sealable).then_some("not_admitted")),
         Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } => {
             unreachable_regions.contains(&name).then_some("home_region_unreachable")
         }
@@ -205,7 +207,7 @@ pub(crate) fn build_status(
         seal_blockers: list_seal_blockers(state, arrivals, blocked_timestamp, None),
         unreachable_regions: list_unreachable_regions(state),
         spanning: state.get_membership().get_spanning_region().map(|region| SpanningStatus {
-            accepts_updates: has_working_origin(state, region),
+            accepts_updates: has_admitted_origin(state, region),
             seal_blockers: list_seal_blockers(state, arrivals, blocked_timestamp, Some(region)),
         }),
         members: list_member_statuses(state, arrivals),

@@ -22,6 +22,12 @@ impl Replicator {
         is_working_origin(&self.view, replica)
     }
 
+    /// Whether `replica` was a working origin that accepts updates to sealable keys.
+    pub fn is_admitted_origin(&self, replica: ReplicaId) -> bool {
+        self.is_working_origin(replica)
+            && self.view.get_live_status(replica).is_some_and(|status| status.role.is_admitted)
+    }
+
     /// Whether a message to `replica` is likely to be answered.
     pub fn is_responsive(&self, replica: ReplicaId) -> bool {
         self.view.is_live(replica) && !self.view.detector.is_silent(replica, self.view.now)
