@@ -15,3 +15,14 @@ final yet count as pending, since none is before the end of a repair.
 of an empty page until the sweep ends.
 
 **Tests.** `cold/copy_loads_unswept_events` and `pending_events_of_a_repair_move_to_disk_if_nothing_else_can_and_are_all_delivered`.
+
+## A slow repair
+
+The setup of the script failed on a loaded machine. Its longest wait is the repair, which has 20 s and runs at the rate of eviction. The
+failure itself did not recur, but the repair took 11 s, for three reasons:
+
+- A batch freed 1/32 of the threshold, about 1,000 keys here, and waited for three syncs. Far above the threshold, it now frees an eighth of the excess.
+- Urgent eviction wrote its files on the threads with a low priority. It now uses those of repairs.
+- Eviction paused before its first full scan, and the installation ran on meanwhile. A repair now skips that pause.
+
+The repair then took 5 s.

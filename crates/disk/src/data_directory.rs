@@ -161,16 +161,25 @@ impl DataDirectory {
     /// Fails if, and only if, a file was discarded, or another program has deleted, renamed, truncated or replaced one.
     /// The process must then stop, because its memory no longer describes its disk.
     pub fn verify_files(&self) -> io::Result<()> {
-        let files = self.0.files.lock().unwrap().clone();
-        for (name, tracked) in files {
-            // An I/O error, such as a lack of descriptors, proves no loss.
-            let _ = self.0.verify_file(&name, tracked);
-        }
-        self.0.check_no_loss()
+        self.0.verify_files(self.0.select_files(|_, _| true))
     }
 }
 
 impl Shared {
+    fn select_files(&self, is_selected: impl Fn(&str, &TrackedFile) -> bool) -> Vec<(String, TrackedFile)> {
+        let files = self.files.lock().unwrap();
+        let selected = files.iter().filter(|(name, tracked)| is_selected(name, tracked));
+        selected.map(|(name, tracked)| (name.clone(), *tracked)).collect()
+    }
+
+    fn verify_files(&self, files: Vec<(String, TrackedFile)>) -> io::Result<()> {
+        for (name, tracked) in files {
+            // An I/O error, such as a lack of descriptors, proves no loss.
+            let _ = self.verify_file(&name, tracked);
+        }
+        self.check_no_loss()
+    }
+
     fn check_no_loss(&self) -> io::Result<()> {
         self.loss.get().map_or(Ok(()), |description| Err(io::Error::other(description.clone())))
     }
@@ -284,13 +293,20 @@ impl FileSystem for DataDirectory {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        let synced_files = self.0.files.lock().unwrap().clone();
+        let new_files = self.0.select_files(|_, tracked| !tracked.is_name_durable);
         self.0.file_system.sync_directory()?;
-        self.verify_files()?;
+        // There can be thousands of cold files. Only a checkpoint relies on the old ones, and its sync verifies them.
+        let has_only_cold_files = !new_files.is_empty() && new_files.iter().all(|(name, _)| is_cold_file_name(name));
+        let is_skipped = |name: &str, tracked: &TrackedFile| {
+            has_only_cold_files && tracked.is_name_durable && is_cold_file_name(name)
+        };
+        self.0.verify_files(self.0.select_files(|name, tracked| !is_skipped(name, tracked)))?;
         let mut has_new_name = false;
-        for (name, tracked) in self.0.files.lock().unwrap().iter_mut() {
-            if !tracked.is_name_durable && synced_files.get(name).is_some_and(|synced| synced.salt == tracked.salt) {
-                (tracked.is_name_durable, has_new_name) = (true, true);
+        for (name, synced) in new_files {
+            if let Some(tracked) = self.0.files.lock().unwrap().get_mut(&name)
+                && tracked.salt == synced.salt
+            {
+                has_new_name |= !std::mem::replace(&mut tracked.is_name_durable, true);
             }
         }
         if has_new_name { self.0.update_manifest() } else { Ok(()) }

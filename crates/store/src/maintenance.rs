@@ -106,6 +106,7 @@ impl Store {
         newest_keys
             .map(|&(close_timestamp, _)| close_timestamp)
             .chain(self.observers.decisions.find_awaited_timestamp())
+            .chain(self.find_awaited_sweep_timestamp())
             .max()
             .unwrap_or(0)
     }

@@ -17,6 +17,8 @@ use crate::settings::Settings;
 const SEALED_EVICTION_WIRE_VERSION: u16 = 5;
 /// From this one on, that includes the numbers of a `counter`, `max` or `min` keyspace that is not sealable.
 const NUMBER_EVICTION_WIRE_VERSION: u16 = 6;
+/// From this one on, the record of an open tally can have acknowledgements in any keyspace.
+const TALLY_EVICTION_WIRE_VERSION: u16 = 7;
 /// A smaller store is checkpointed and loaded within a fraction of a second, so it gains nothing from cold files.
 const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
 /// About 25,000 keys a second, for 6% of the engine thread. See `journal/background-pacing.md`.
@@ -111,6 +113,9 @@ impl ReplicatedState {
         if self.get_wire_version() >= NUMBER_EVICTION_WIRE_VERSION {
             self.store.enable_sealed_number_eviction();
         }
+        if self.get_wire_version() >= TALLY_EVICTION_WIRE_VERSION {
+            self.store.enable_acknowledged_tally_eviction();
+        }
     }
 
     pub fn measure_memory(&mut self) -> u64 {
@@ -126,8 +131,10 @@ impl ReplicatedState {
         self.store.take_cold_jobs()
     }
 
+    /// For the start of a replica, during which no turn runs and the clock of the store stands still.
     pub fn finish_cold_work(&mut self) {
         self.update_eviction_rules();
+        self.store.track_recovery(true);
         self.store.finish_cold_work();
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! A cursor rotates through the keyspaces while the store is over its threshold, and once in each period of `routine`. A
 //! closed key leaves with its entry once no group needs its events, and until then keeps a stub. An open tally keeps a stub.
-//! An abandoned round, and an open key of a sealed keyspace, leave like a closed one. The tables are compacted at the end of
-//! their keyspace.
+//! An abandoned round, an open key of a sealed keyspace, and an idle tally with an acknowledged event, leave like a closed
+//! one. The tables are compacted at the end of their keyspace.
 //!
 //! A scan reads the files that existed at its start, so whatever its walk has yet to report stays in memory. That excludes
 //! all later growth, so even scans that never pause cannot make memory fill. A checkpoint gets such a key as it leaves.
@@ -28,6 +28,10 @@ use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
 /// A batch frees this fraction of the threshold, or has `MAX_BATCH_KEY_COUNT` keys.
 const BATCH_DIVISOR: u64 = 32;
 const MAX_BATCH_KEY_COUNT: usize = 64 << 10;
+/// Each batch waits for three syncs. In a store that is at least `MIN_LARGE_EXCESS_BYTES` above its threshold, a batch
+/// therefore frees this fraction of the excess if that is more, up to the size of the threshold.
+const EXCESS_DIVISOR: u64 = 8;
+const MIN_LARGE_EXCESS_BYTES: u64 = 1 << 20;
 /// Unless eviction is urgent, a key stays for between one and two of these periods after its last change or load.
 const IDLE_PERIOD: Timestamp = 1_000_000;
 /// Unless nothing else can be evicted, a tally with less stays, because each eviction rewrites all its events.
@@ -107,14 +111,31 @@ impl Store {
             && (keyspace.layout == Layout::Cell || self.cold.can_evict_sealed_numbers)
     }
 
-    /// The next fill of such a round costs a read at every replica. The shorter memory is, the sooner that is worth it.
-    fn is_round_abandoned(&self, keyspace: &Keyspace, cell: &Cell, epoch: Epoch) -> bool {
+    /// Whether an open key that last changed in `epoch` may leave. Its next update then costs a read at every replica. The
+    /// shorter memory is, the sooner that is worth it.
+    fn is_open_key_idle(&self, keyspace: &Keyspace, epoch: Epoch) -> bool {
         let idle_epoch = match self.cold.is_over_threshold() {
+            true if self.cold.is_urgent() && self.is_bulk_loading(keyspace) => Epoch::MAX,
             true if self.cold.eviction.is_full_scan => self.cold.eviction.period_epochs[0],
             true => self.cold.routine.get_idle_epoch(1),
             false => self.cold.routine.get_idle_epoch(ABANDONMENT_PERIOD_COUNT),
         };
-        epoch < idle_epoch && self.cold.can_evict_sealed_keyspaces && is_round_incomplete(&keyspace.definition, cell)
+        epoch < idle_epoch
+    }
+
+    fn is_round_abandoned(&self, keyspace: &Keyspace, cell: &Cell, epoch: Epoch) -> bool {
+        self.cold.can_evict_sealed_keyspaces
+            && self.is_open_key_idle(keyspace, epoch)
+            && is_round_incomplete(&keyspace.definition, cell)
+    }
+
+    /// Whether the open tally `entry` may leave to free its acknowledged events, which a stub would keep in the feeds.
+    fn can_acknowledged_tally_leave(&self, keyspace: &Keyspace, entry: Entry<'_>) -> bool {
+        self.cold.can_evict_acknowledged_tallies
+            && !keyspace.triggers.is_empty()
+            && self.cold.is_over_threshold()
+            && self.is_open_key_idle(keyspace, entry.epoch)
+            && keyspace.iter_acknowledgements(self.keyspaces.hash_name(entry.name), &self.observers.feeds).count() > 0
     }
 
     pub fn get_eviction_error(&self) -> Option<&std::io::Error> {
@@ -123,6 +144,16 @@ impl Store {
 
     pub(super) fn get_batch_bytes(&self) -> u64 {
         self.cold.threshold_bytes / BATCH_DIVISOR + 1
+    }
+
+    /// Returns the memory that the selection of the current batch aims to free.
+    fn get_selection_bytes(&self) -> u64 {
+        match self.cold.memory_bytes.saturating_sub(self.cold.threshold_bytes) {
+            excess_bytes @ MIN_LARGE_EXCESS_BYTES.. => {
+                self.get_batch_bytes().max(self.cold.threshold_bytes.min(excess_bytes / EXCESS_DIVISOR))
+            }
+            _ => self.get_batch_bytes(),
+        }
     }
 
     /// Whether memory is about to be freed.
@@ -212,9 +243,12 @@ impl Store {
         }
         eviction.keyspace_index = CATALOG_INDEX as usize;
         let should_stop_waiting = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
-        self.cold.eviction.is_full_scan = should_stop_waiting && self.cold.is_urgent();
+        let is_full_scan = should_stop_waiting && self.cold.is_urgent();
+        let was_full_scan = std::mem::replace(&mut self.cold.eviction.is_full_scan, is_full_scan);
+        // A repair does not wait for paused eviction, so its first full scan follows at once.
+        let is_scan_due = is_full_scan && !was_full_scan && self.cold.pacing.is_recovering();
         self.cold.routine.finish_rotation();
-        if should_stop_waiting && self.cold.is_over_threshold() {
+        if should_stop_waiting && self.cold.is_over_threshold() && !is_scan_due {
             self.pause_eviction();
         }
         Phase::Idle
@@ -240,7 +274,7 @@ impl Store {
                 let min_bytes = if self.cold.eviction.is_full_scan { 1 } else { MIN_TALLY_BYTES };
                 (
                     residency == Residency::Stored || is_dormant || freed_bytes >= min_bytes,
-                    self.can_open_keys_leave(keyspace),
+                    self.can_open_keys_leave(keyspace) || self.can_acknowledged_tally_leave(keyspace, entry),
                 )
             }
             _ if !self.can_open_keys_leave(keyspace) => (false, self.is_round_abandoned(keyspace, cell, entry.epoch)),
@@ -259,7 +293,10 @@ impl Store {
                 epoch = epoch.max(acknowledged_epoch);
             }
             group_indexes.sort_unstable();
-            let is_lost = |trigger: &&Trigger| self.observers.decisions.has_lost_race(trigger, entry.name);
+            let is_lost = |trigger: &&Trigger| {
+                self.observers.decisions.has_lost_race(trigger, entry.name)
+                    || self.has_lost_source_race(keyspace, trigger, entry.name)
+            };
             lost_trigger_indexes.extend(keyspace.triggers.iter().filter(is_lost).map(|trigger| trigger.index));
             let is_fired = |trigger: &Trigger| match residency {
                 _ if lost_trigger_indexes.contains(&trigger.index) => false,
@@ -320,6 +357,12 @@ impl Store {
             && keyspace.triggers.iter().any(|trigger| self.observers.decisions.can_enter_race(trigger, name))
     }
 
+    /// The destination of a move decides no claim before the move ends. It gets exactly the claims of its source.
+    fn has_lost_source_race(&self, keyspace: &Keyspace, trigger: &Trigger, name: &[u8]) -> bool {
+        let original = self.find_source_trigger(keyspace, trigger);
+        original.is_some_and(|original| self.observers.decisions.has_lost_race(original, name))
+    }
+
     /// A checkpoint has the marks of only those keys that have an entry.
     fn is_key_marked(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
         self.inactive_groups
@@ -329,7 +372,7 @@ impl Store {
 
     fn select_victims(&mut self, mut victims: Vec<Victim>, mut freed_bytes: usize) -> Phase {
         let Eviction { keyspace_index, cursor, period_epochs: [idle_epoch, _], .. } = self.cold.eviction;
-        let (keyspace, batch_bytes) = (&self.keyspaces[keyspace_index], self.get_batch_bytes() as usize);
+        let (keyspace, batch_bytes) = (&self.keyspaces[keyspace_index], self.get_selection_bytes() as usize);
         let epochs = 0..match self.cold.is_over_threshold() {
             true if self.cold.is_urgent() => Epoch::MAX,
             true => idle_epoch,
@@ -368,7 +411,9 @@ impl Store {
             deferred_groups: self.cold.eviction.deferred_groups.clone(),
             hasher: KeyHasher::new(&self.schema, keyspace),
         };
-        Phase::Writing(self.cold.jobs.spawn_job(ColdLane::Background, move || flush.write_file(victims)))
+        // The threads of the background lane have a low priority, which would delay this on a saturated machine.
+        let lane = if self.cold.is_urgent() { ColdLane::Repair } else { ColdLane::Background };
+        Phase::Writing(self.cold.jobs.spawn_job(lane, move || flush.write_file(victims)))
     }
 
     fn finish_flush(&mut self, result: Result<FlushResult, ColdError>) -> Phase {
@@ -440,6 +485,7 @@ impl Store {
         let found = found.filter(|_| !self.is_key_pinned(keyspace, key));
         let Some((id, entry)) = found else { return };
         let (cell_index, layout) = (get_cell_index(entry), keyspace.layout);
+        let close_timestamp = keyspace.read_entry(entry).get_close_timestamp();
         let is_number_unchanged = number.map(|number| layout.trim_number(&number) == layout.trim_number(entry.value));
         let can_leave = |(group_index, epoch)| {
             group_indexes.binary_search(&group_index).is_ok()
@@ -460,7 +506,7 @@ impl Store {
         let Some(later_events) = later_events else { return };
         let is_removable = is_removable && later_events.is_bottom();
         for group_index in deferred_groups.into_iter().filter(|_| is_removable) {
-            self.repeat_sweep(group_index);
+            self.repeat_sweep(group_index, close_timestamp);
             self.observers.feeds.skip_event(group_index, key);
         }
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];

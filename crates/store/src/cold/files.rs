@@ -143,12 +143,12 @@ impl Store {
     }
 
     pub(super) fn maintain_files(&mut self) -> Option<usize> {
-        if self.cold.pacing.is_deferring() {
-            return None;
-        }
         self.scrub_files();
         self.retry_failed_reads();
         self.delete_obsolete_files();
+        if self.cold.pacing.is_deferring() {
+            return None;
+        }
         let position = self.cold.files.merges.iter().position(|merge| merge.task.is_finished())?;
         let mut merge = self.cold.files.merges.remove(position);
         // The next flush plans a failed merge again.

@@ -10,9 +10,9 @@ use latchdb_disk::{ColdError, ColdFile};
 pub enum ColdLane {
     /// A few reads, which a request may be waiting for.
     Read,
-    /// The scans of state deltas, which other replicas are waiting for.
+    /// The scans of state deltas, which other replicas are waiting for, and the writes of urgent eviction.
     Repair,
-    /// Writes and all other scans.
+    /// All other writes and scans.
     Background,
 }
 

@@ -221,11 +221,12 @@ impl Store {
                         name,
                         record.as_ref().map(|(cell, _)| cell),
                     );
+                    let entry_bytes = if keyspace.table.find_entry(key).is_none() { ENTRY_BYTES } else { 0 };
                     keyspace.join_record(key, record, &mut self.observers);
                     self.cold.counters.load_count += 1;
-                    heap_bytes
-                        .into_iter()
-                        .for_each(|heap_bytes| self.count_loaded_key(keyspace_index, priority, key, heap_bytes));
+                    if let Some(heap_bytes) = heap_bytes {
+                        self.count_loaded_key(keyspace_index, priority, key, heap_bytes, entry_bytes);
+                    }
                 }
                 if !outdated_names.is_empty() {
                     self.spawn_load(keyspace_index, priority, outdated_names);
@@ -246,8 +247,9 @@ impl Store {
         priority: LoadPriority,
         key: HashedName<'_>,
         heap_bytes: usize,
+        entry_bytes: usize,
     ) {
-        let added_bytes = heap_bytes + ENTRY_BYTES;
+        let added_bytes = heap_bytes + entry_bytes;
         self.cold.memory_bytes += added_bytes as u64;
         match priority {
             LoadPriority::Request => self.cache_key(keyspace_index, key, heap_bytes),

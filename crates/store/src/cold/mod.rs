@@ -98,6 +98,8 @@ pub struct ColdTier {
     can_evict_sealed_keyspaces: bool,
     /// See `enable_sealed_number_eviction`.
     can_evict_sealed_numbers: bool,
+    /// See `enable_acknowledged_tally_eviction`.
+    can_evict_acknowledged_tallies: bool,
     pub jobs: Jobs,
     pub installation: Installation,
     stamps: StampMap,
@@ -156,6 +158,11 @@ impl Store {
     /// Extends that to a `counter`, `max` or `min` keyspace that is not sealable. Release 0.3.0 would reject its files.
     pub fn enable_sealed_number_eviction(&mut self) {
         self.cold.can_evict_sealed_numbers = true;
+    }
+
+    /// Lets an open tally leave memory with its acknowledged events. Release 0.4.0 would compute a wrong digest from its record.
+    pub fn enable_acknowledged_tally_eviction(&mut self) {
+        self.cold.can_evict_acknowledged_tallies = true;
     }
 
     /// Returns the memory of everything but caches. Eviction follows the last result, so call it regularly.

@@ -5,9 +5,13 @@
 
 use super::{ColdTier, LoadPriority};
 use crate::Store;
+use crate::keyspace::Keyspace;
 
 /// More than the chunks of one turn add to the store.
 const TURN_BYTES: u64 = 8 << 20;
+/// See `Store::find_bulk_window_bytes`. The minimum holds one step of a move.
+const BULK_WINDOW_DIVISOR: u64 = 32;
+const MIN_BULK_WINDOW_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Deferral {
@@ -98,14 +102,32 @@ impl Store {
             || self.cold.pacing.is_recovering && (self.cold.would_reach_ceiling(0) || self.has_many_unfired_keys());
     }
 
+    /// Whether a restore, a repair, a replay or a move is adding keys to `keyspace`. Their epochs then do not show how long
+    /// they have been idle, and their finality and acknowledgements may lag behind them.
+    pub(super) fn is_bulk_loading(&self, keyspace: &Keyspace) -> bool {
+        self.cold.pacing.is_recovering || keyspace.lacks_keys
+    }
+
+    /// Returns how much memory the updates of a catalog operation may add to a member before it has confirmed that its
+    /// eviction keeps up, or `None` in a store without a memory limit.
+    pub fn find_bulk_window_bytes(&self) -> Option<u64> {
+        let max_install_bytes = self.cold.pacing.max_install_bytes;
+        (max_install_bytes > 0).then(|| MIN_BULK_WINDOW_BYTES.max(max_install_bytes / BULK_WINDOW_DIVISOR))
+    }
+
     /// Whether the caller should install no chunk for now, because memory is short and is being freed.
     pub fn is_eviction_behind(&self) -> bool {
-        self.cold.would_reach_ceiling(0) && (self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background))
+        self.cold.would_reach_ceiling(0) && self.is_freeing_memory()
+    }
+
+    /// A key that has changed or was acknowledged while it was cold can leave memory only after its load.
+    fn is_freeing_memory(&self) -> bool {
+        self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background)
     }
 
     /// Whether a replay should wait, because the store has reached the install ceiling and memory is being freed.
     pub fn must_replay_wait(&self) -> bool {
-        (1..=self.cold.memory_bytes).contains(&self.cold.pacing.max_install_bytes) && self.is_evicting()
+        (1..=self.cold.memory_bytes).contains(&self.cold.pacing.max_install_bytes) && self.is_freeing_memory()
     }
 
     /// Whether the chunks of one turn could exceed the ceiling, so that the caller should install them one at a time.

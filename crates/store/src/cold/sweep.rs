@@ -4,12 +4,15 @@
 //! group acknowledges them. The groups of a trigger share its events, so the sweep of one also adds to the backlog of
 //! another. Eviction may therefore **defer** the events of a group whose sweep is incomplete, which repeats that sweep.
 //!
-//! A repair installs the keys that its source has not swept yet too. If they do not fit, it **reopens** their sweeps.
+//! A restore, a repair and a move bring the keys that their source has not swept yet too. If they do not fit, eviction
+//! **reopens** their sweeps. So it does for the keys whose outcome waits for finality, as during the outage of a region. The
+//! sweep leaves those on disk while memory is short, and is repeated once the first of them is final.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use latchdb_schema::Trigger;
+use latchdb_command::Timestamp;
+use latchdb_schema::{SealState, Trigger};
 
 use super::{ColdScan, LoadPriority, Record, Series};
 use crate::Store;
@@ -22,13 +25,24 @@ const WINDOW_KEY_COUNT: usize = 1024;
 const EVENT_BYTES: u64 = 160;
 /// The cost of one request, in units of `STEP_BUDGET`.
 const REQUEST_COST: usize = 100;
+/// The finality of a keyspace counts as stalled once its watermark is this far behind the clock.
+const FINALITY_STALL_TIMEOUT: Timestamp = 2_000_000;
 
 struct Sweep {
-    names: ColdScan<Vec<u8>>,
+    /// Each with the result of `compute_firing_timestamp`.
+    names: ColdScan<(Vec<u8>, Timestamp)>,
     /// Once `names` is exhausted, the cutoff of the loads that it has requested.
     load_cutoff: Option<u64>,
-    /// Whether an event of the group was evicted after `names` was created.
-    is_outdated: bool,
+    /// The lowest firing timestamp of the keys that the sweep has skipped, or that were evicted with an unacknowledged event
+    /// of the group after `names` was created.
+    repeat_at: Option<Timestamp>,
+    /// Whether nothing is left to do until finality reaches `repeat_at`.
+    is_scanned: bool,
+}
+
+/// Returns the timestamp that finality must reach before a key with `close_timestamp` can fire `trigger`, or 0.
+fn compute_firing_timestamp(trigger: &Trigger, close_timestamp: Option<Timestamp>) -> Timestamp {
+    close_timestamp.filter(|_| trigger.condition.is_outcome()).unwrap_or(0)
 }
 
 /// Both fields are indexed by group.
@@ -44,17 +58,31 @@ impl Sweep {
         let select_names = move |series: &Series, records: Vec<Record>| {
             let mut names = Vec::new();
             for record in records.into_iter().filter(|record| !record.group_indexes.contains(&group_index)) {
-                let is_fired = is_firing_when_sealed(&series.definition, &trigger, &series.decode_cell(&record)?);
-                names.extend(is_fired.then_some(record.name));
+                let cell = series.decode_cell(&record)?;
+                if is_firing_when_sealed(&series.definition, &trigger, &cell) {
+                    names.push((record.name, compute_firing_timestamp(&trigger, cell.get_close_timestamp())));
+                }
             }
             Ok(names)
         };
         let names = ColdScan::new([Series::new(keyspace)], 0, select_names);
-        Sweep { names, load_cutoff: None, is_outdated: false }
+        Sweep { names, load_cutoff: None, repeat_at: None, is_scanned: false }
+    }
+
+    fn schedule_repetition(&mut self, firing_timestamp: Timestamp) {
+        self.repeat_at = Some(self.repeat_at.map_or(firing_timestamp, |timestamp| timestamp.min(firing_timestamp)));
+    }
+
+    fn is_awaiting_finality(&self, keyspace: &Keyspace) -> bool {
+        self.is_scanned && self.repeat_at.is_some_and(|timestamp| !keyspace.is_timestamp_final(timestamp))
     }
 }
 
 impl Keyspace {
+    fn is_timestamp_final(&self, timestamp: Timestamp) -> bool {
+        timestamp <= self.watermark || self.definition.seal_state == SealState::Sealed
+    }
+
     /// Returns the groups in the order in which `SeriesTotals::swept_group_count` counts them.
     fn list_groups(&self) -> Vec<u32> {
         let mut indexes = Vec::from_iter(self.triggers.iter().flat_map(|trigger| &trigger.group_indexes).copied());
@@ -97,15 +125,34 @@ impl Store {
         self.list_unswept_groups(keyspace).contains(&group_index)
     }
 
+    /// Whether the sweep of the group is incomplete, but can add no event before finality advances.
+    pub(crate) fn is_sweep_awaiting_finality(&self, keyspace: &Keyspace, group_index: u32) -> bool {
+        self.cold.sweeps.running.get(&group_index).is_some_and(|sweep| sweep.is_awaiting_finality(keyspace))
+    }
+
+    /// Returns the newest timestamp whose finality a sweep waits for.
+    pub(crate) fn find_awaited_sweep_timestamp(&self) -> Option<Timestamp> {
+        self.cold.sweeps.running.values().filter_map(|sweep| sweep.repeat_at).max()
+    }
+
+    fn get_group_keyspace(&self, group_index: u32) -> &Keyspace {
+        &self.keyspaces[self.observers.feeds.get_feed(group_index).keyspace_index]
+    }
+
+    fn get_group_trigger(&self, group_index: u32) -> &Trigger {
+        &self.schema.get_triggers()[self.schema.get_groups()[group_index as usize].trigger_index as usize]
+    }
+
     pub(super) fn has_many_unfired_keys(&self) -> bool {
         self.keyspaces.iter_resident().any(|keyspace| keyspace.count_unfired_keys() >= WINDOW_KEY_COUNT as u64)
     }
 
-    /// Returns the number of keys that pace the group's sweep. Those of a repair are not final before its end. Later, a
+    /// Returns the number of keys that pace the group's sweep. Those of a bulk load are not final before its end. Later, a
     /// partition can keep any number of keys from being final, and no acknowledgement would lower it.
     fn count_swept_keys(&self, group_index: u32) -> u64 {
-        let keyspace = &self.keyspaces[self.observers.feeds.get_feed(group_index).keyspace_index];
-        let unfired_count = if self.cold.pacing.is_catching_up() { keyspace.count_unfired_keys() } else { 0 };
+        let keyspace = self.get_group_keyspace(group_index);
+        let is_receiving_keys = self.cold.pacing.is_catching_up() || keyspace.lacks_keys;
+        let unfired_count = if is_receiving_keys { keyspace.count_unfired_keys() } else { 0 };
         self.count_swept_events(group_index).max(unfired_count)
     }
 
@@ -113,8 +160,7 @@ impl Store {
     ///
     /// An open race has none. No key can finish it until its sweep ends, and `first` bounds its events.
     fn count_swept_events(&self, group_index: u32) -> u64 {
-        let trigger_index = self.schema.get_groups()[group_index as usize].trigger_index;
-        if self.observers.decisions.is_race_open(&self.schema.get_triggers()[trigger_index as usize]) {
+        if self.observers.decisions.is_race_open(self.get_group_trigger(group_index)) {
             return 0;
         }
         let inactive = self.inactive_groups.iter().find(|group| group.group_index == group_index);
@@ -126,14 +172,33 @@ impl Store {
         (self.get_batch_bytes() / EVENT_BYTES).max(WINDOW_KEY_COUNT as u64)
     }
 
-    /// Whether the group has more pending events than its own sweep can add.
-    fn has_excess_events(&self, group_index: u32) -> bool {
-        self.count_swept_keys(group_index) > self.get_sweep_event_limit() + 2 * WINDOW_KEY_COUNT as u64
+    /// Whether `key_count` is more than the sweep of one group can add.
+    fn exceeds_sweep_limit(&self, key_count: u64) -> bool {
+        key_count > self.get_sweep_event_limit() + 2 * WINDOW_KEY_COUNT as u64
     }
 
-    /// Whether the pending events of a repair have to move to disk, because nothing else can.
+    /// Whether memory is short, and many keys of the group's keyspace cannot fire its trigger because finality has stalled.
+    fn has_stalled_outcomes(&self, group_index: u32) -> bool {
+        let keyspace = self.get_group_keyspace(group_index);
+        self.can_skip_pending_outcomes(group_index)
+            && self.get_group_trigger(group_index).condition.is_outcome()
+            && !keyspace.is_timestamp_final(self.wall_clock.saturating_sub(FINALITY_STALL_TIMEOUT))
+            && self.exceeds_sweep_limit(keyspace.closed_keys.len() as u64)
+    }
+
+    /// The activation of a group needs the keys that are not final in memory, to tell whether it has to wait for them.
+    fn can_skip_pending_outcomes(&self, group_index: u32) -> bool {
+        self.cold.is_over_threshold() && self.schema.get_groups()[group_index as usize].is_active
+    }
+
+    /// Whether the group has more pending events than its own sweep can add, or that many are due with finality.
+    fn has_excess_events(&self, group_index: u32) -> bool {
+        self.exceeds_sweep_limit(self.count_swept_keys(group_index)) || self.has_stalled_outcomes(group_index)
+    }
+
+    /// Whether the events of a bulk load, or those that wait for finality, have to move to disk, because nothing else can.
     fn must_reopen_sweep(&self, group_index: u32) -> bool {
-        self.cold.pacing.is_recovering()
+        (self.is_bulk_loading(self.get_group_keyspace(group_index)) || self.has_stalled_outcomes(group_index))
             && self.cold.eviction.is_full_scan()
             && self.cold.would_reach_ceiling(0)
             && self.schema.get_groups()[group_index as usize].is_active
@@ -163,8 +228,9 @@ impl Store {
     }
 
     /// Call it when a key leaves memory, although the group with an incomplete sweep has not acknowledged it.
-    pub(super) fn repeat_sweep(&mut self, group_index: u32) {
-        self.cold.sweeps.running.entry(group_index).and_modify(|sweep| sweep.is_outdated = true);
+    pub(super) fn repeat_sweep(&mut self, group_index: u32, close_timestamp: Option<Timestamp>) {
+        let firing_timestamp = compute_firing_timestamp(self.get_group_trigger(group_index), close_timestamp);
+        self.cold.sweeps.running.entry(group_index).and_modify(|sweep| sweep.schedule_repetition(firing_timestamp));
     }
 
     /// Does one step of each sweep.
@@ -181,9 +247,14 @@ impl Store {
             self.cold.is_over_threshold() && self.count_swept_keys(group_index) >= self.get_sweep_event_limit();
         let keyspace_index = self.observers.feeds.get_feed(group_index).keyspace_index;
         let keyspace = &self.keyspaces[keyspace_index];
-        if is_paused || keyspace.cold.requests.borrow().count_trigger_loads() >= WINDOW_KEY_COUNT {
+        if is_paused
+            || keyspace.lacks_keys
+            || keyspace.cold.requests.borrow().count_trigger_loads() >= WINDOW_KEY_COUNT
+            || self.is_sweep_awaiting_finality(keyspace, group_index)
+        {
             return None;
         }
+        let can_skip_keys = self.can_skip_pending_outcomes(group_index);
         let trigger =
             &self.schema.get_triggers()[self.schema.get_groups()[group_index as usize].trigger_index as usize];
         let sweep = self.cold.sweeps.running.entry(group_index).or_insert_with(|| {
@@ -196,8 +267,10 @@ impl Store {
             }
             return None;
         };
-        if let Some(name) = name {
-            if !self.observers.decisions.has_lost_race(trigger, &name) {
+        if let Some((name, firing_timestamp)) = name {
+            if can_skip_keys && !keyspace.is_timestamp_final(firing_timestamp) {
+                sweep.schedule_repetition(firing_timestamp);
+            } else if !self.observers.decisions.has_lost_race(trigger, &name) {
                 keyspace.request_load(&name, LoadPriority::Background);
             }
             return Some(REQUEST_COST);
@@ -207,7 +280,10 @@ impl Store {
             return None;
         }
         drop(requests);
-        if self.cold.sweeps.running.remove(&group_index).is_some_and(|sweep| !sweep.is_outdated) {
+        sweep.is_scanned = true;
+        if !sweep.is_awaiting_finality(keyspace)
+            && self.cold.sweeps.running.remove(&group_index).is_some_and(|sweep| sweep.repeat_at.is_none())
+        {
             self.complete_sweep(keyspace_index, group_index);
         }
         Some(REQUEST_COST)

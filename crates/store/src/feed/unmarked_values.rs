@@ -188,7 +188,10 @@ impl Store {
             (group.group_index, group.keyspace_index) == (group_index, keyspace_index)
                 && !group.marked_keys.contains(name)
         };
-        let is_loading = keyspace.cold.requests.borrow().has_name(name);
+        // The marked update is about to request a key that has left memory.
+        let key = self.keyspaces.hash_name(name);
+        let is_loading = keyspace.cold.requests.borrow().has_name(name)
+            || keyspace.cold.may_contain(key) && keyspace.table.find_entry(key).is_none();
         if is_loading
             && self.inactive_groups.iter().any(is_unmarked)
             && let Some(values) = self.observers.feeds.unmarked_values.get_mut(&group_index)

@@ -408,8 +408,10 @@ impl Keyspace {
     #[inline(always)]
     fn notify_with_cell(&self, key: &HashedName<'_>, cell: &Cell, residency: Residency, observers: &mut Observers) {
         observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
-        if let Residency::Stub(summary) = residency {
-            self.fire_stub_events(key, cell, summary, observers);
+        match residency {
+            Residency::Stub(summary) => self.fire_stub_events(key, cell, summary, observers),
+            Residency::Unknown => self.reserve_candidacies(key, cell, observers),
+            Residency::Unstored | Residency::Stored => {}
         }
         for trigger in &self.triggers {
             if residency.is_complete() && self.meets_condition(trigger, key.name, cell, &observers.decisions) {

@@ -226,6 +226,20 @@ impl Keyspace {
         }
     }
 
+    /// Keeps the order of an open tally in each race until its record is loaded, since it may have met the condition.
+    #[inline(never)]
+    pub(super) fn reserve_candidacies(&self, key: &HashedName<'_>, cell: &Cell, observers: &mut Observers) {
+        if !matches!(self.get_type(), LatticeType::Tally { .. }) || self.is_final(cell) {
+            return;
+        }
+        for trigger in &self.triggers {
+            if observers.decisions.can_enter_race(trigger, key.name) {
+                observers.decisions.reserve_candidacy(trigger, key.name, cell);
+                self.request_load(key.name, LoadPriority::Request);
+            }
+        }
+    }
+
     /// Adds the events that a stub is known to have fired, and requests its load if it may have fired others.
     #[inline(never)]
     pub(super) fn fire_stub_events(

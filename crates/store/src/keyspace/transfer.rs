@@ -44,7 +44,9 @@ impl Keyspace {
     /// Joins an acknowledgement by a group of this keyspace.
     pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, observers: &mut Observers) {
         // In other keyspaces, every key with a record keeps its entry.
-        let can_keys_leave = self.definition.is_sealable || self.definition.seal_state != SealState::Open;
+        let can_keys_leave = self.definition.is_sealable
+            || self.definition.seal_state != SealState::Open
+            || matches!(self.get_type(), LatticeType::Tally { .. });
         if can_keys_leave && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
             match self.layout {
                 Layout::Cell => _ = self.insert_unknown_entry(key, observers),

@@ -51,7 +51,7 @@ impl Store {
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         let has_old_qualifying_keys =
             keyspace.definition.seal_state == SealState::Sealed || self.maintenance.is_race_awaited(trigger.index);
-        self.is_group_awaiting_sweep(keyspace, group.index)
+        (self.is_group_awaiting_sweep(keyspace, group.index) && !self.is_sweep_awaiting_finality(keyspace, group.index))
             || (has_old_qualifying_keys && self.observers.decisions.has_undecided_positions(trigger))
     }
 }

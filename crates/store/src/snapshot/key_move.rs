@@ -13,7 +13,7 @@ use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, UpdatePacker};
 use latchdb_lattice::{Counter, LatticeType, MAX_TOTAL, Splitter, Value};
-use latchdb_schema::Keyspace as Definition;
+use latchdb_schema::{Keyspace as Definition, Trigger};
 
 use crate::cold::{ColdScan, Jobs, Record, Series};
 use crate::keyspace::cell::Cell;
@@ -102,6 +102,14 @@ impl Store {
         let mut sources = self.keyspaces.iter_resident().filter(|keyspace| keyspace.definition.moved_to.is_some());
         sources
             .find_map(|source| Some((&source.definition, self.schema.find_move_destination(&source.definition.name)?)))
+    }
+
+    /// Returns the trigger of which `trigger` is the copy, if `destination` is that of an unfinished move.
+    pub(crate) fn find_source_trigger(&self, destination: &Keyspace, trigger: &Trigger) -> Option<&Trigger> {
+        let moved_from = destination.definition.moved_from.filter(|_| destination.definition.is_receiving_keys())?;
+        let source = &self.keyspaces[Keyspaces::convert_schema_index(moved_from.keyspace_index)];
+        let mut pairs = source.triggers.iter().zip(&destination.triggers);
+        pairs.find(|(_, copy)| copy.index == trigger.index).map(|(original, _)| original)
     }
 
     /// Returns the destination of a finished move whose copy may not all be applied here. Its source is already retired.

@@ -462,12 +462,17 @@ fn pending_events_of_a_repair_move_to_disk_if_nothing_else_can_and_are_all_deliv
     }
     replica.finish_install(RegionSet::ALL);
     replica.finalize_keys(1);
+    assert_eq!(drain_round_events(&mut replica), KEY_COUNT);
+}
+
+/// Reads and acknowledges the events of the rounds until a page is empty, and returns their number.
+fn drain_round_events(replica: &mut Replica) -> u64 {
     let mut event_count = 0;
     loop {
         replica.track_recovery(false);
         replica.finish_eviction();
         match replica.run_query(&create_feed_query("round_sealed", "brackets", b"", 4096)) {
-            Ok(Answer::Feed { events, .. }) if events.is_empty() => break,
+            Ok(Answer::Feed { events, .. }) if events.is_empty() => return event_count,
             Ok(Answer::Feed { events, .. }) => {
                 event_count += events.len() as u64;
                 replica.commit_updates(
@@ -478,7 +483,127 @@ fn pending_events_of_a_repair_move_to_disk_if_nothing_else_can_and_are_all_deliv
             result => panic!("expected a page after {event_count} events, got {result:?}"),
         }
     }
-    assert_eq!(event_count, KEY_COUNT);
+}
+
+#[test]
+fn rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes() {
+    const KEY_COUNT: u64 = 40_000;
+    let (mut replica, disk) = create_replica(1 << 20);
+    replica.set_wall_clock(10_000_000);
+    for start in (0..KEY_COUNT).step_by(2000) {
+        fill_rounds(&mut replica, start..start + 2000, "ada");
+        (0..3).for_each(|_| replica.finish_eviction());
+        assert!(replica.measure_memory() < 2 << 20, "the store has {} bytes", replica.measure_memory());
+    }
+    let (mut restarted, _) = create_replica(1 << 20);
+    restarted.load_checkpoint(&disk, &replica.take_checkpoint(Vec::new())).unwrap();
+    (0..3).for_each(|_| restarted.finish_eviction());
+    assert!(restarted.measure_memory() < 2 << 20, "the store has {} bytes", restarted.measure_memory());
+    assert!(restarted.read_feed("round_sealed", "brackets").is_empty());
+    restarted.finalize_keys(1);
+    assert_eq!(drain_round_events(&mut restarted), KEY_COUNT);
+}
+
+const PRIZE_SCHEMA: &str = "[keyspaces.laps]\ntype = 'tally'\n\
+    triggers.bronze = { at_least = 1, groups = ['payer', 'auditor'] }\n\
+    triggers.gold = { at_least = 3, groups = ['payer'] }\n";
+const LATE_PRIZE_TRIGGER: &str = "triggers.silver = { at_least = 2, groups = ['late'] }";
+const PRIZE_GROUPS: [(&str, &str); 4] =
+    [("bronze", "payer"), ("bronze", "auditor"), ("gold", "payer"), ("silver", "late")];
+
+fn create_prize_replica() -> (Replica, Arc<MemoryFileSystem>) {
+    let (mut replica, disk) = create_replica(0);
+    replica.enable_acknowledged_tally_eviction();
+    replica.extend_schema(PRIZE_SCHEMA, None);
+    (replica, disk)
+}
+
+/// Returns a replica in which `laps:ada` has one event, and has left memory.
+fn create_evicted_tally() -> Replica {
+    let (mut replica, _) = create_prize_replica();
+    replica.commit_update("laps:ada", create_tally("first"), 1);
+    for &(trigger, group) in &PRIZE_GROUPS[..2] {
+        replica.commit_update("laps:ada", Operation::FeedAck { trigger, group }, 1);
+    }
+    (0..3).for_each(|_| replica.finish_eviction());
+    assert_eq!(replica.get_key_count(), 0);
+    replica
+}
+
+#[test]
+fn tally_that_has_left_memory_keeps_its_order_in_a_later_race() {
+    let (mut replica, mut origin) = (create_evicted_tally(), Replica::new(1));
+    let schema = format!("{PRIZE_SCHEMA}triggers.race = {{ at_least = 2, first = 1, groups = ['payer'] }}");
+    replica.extend_schema(&schema, Some(true));
+    replica.finish_eviction();
+    origin.extend_schema(PRIZE_SCHEMA, None);
+    for (key, event_id) in [("laps:ada", "second"), ("laps:bob", "first"), ("laps:bob", "second")] {
+        replica.apply_batches([&origin.commit_update(key, create_tally(event_id), 2)]);
+    }
+    replica.finish_loads();
+    let mut builder = PayloadBuilder::default();
+    replica.prepare_claims(|_| true, &mut builder);
+    replica.apply_batches([&Batch { region: RegionId(0), timestamp: 3, payload: builder.take_payload() }]);
+    replica.finalize_keys(3);
+    assert_eq!(replica.read_feed("race", "payer"), ["laps:ada"]);
+}
+
+proptest! {
+    #[test]
+    fn acknowledged_tallies_leave_memory_and_keep_their_events_and_digest(
+        steps in prop::collection::vec((0..16, any::<Index>(), any::<Index>()), 0..100),
+    ) {
+        let ((mut replica, disk), mut reference) = (create_prize_replica(), Replica::new(0));
+        reference.extend_schema(PRIZE_SCHEMA, None);
+        let (late_schema, mut groups) = (format!("{PRIZE_SCHEMA}{LATE_PRIZE_TRIGGER}"), &PRIZE_GROUPS[..3]);
+        let mut batches = Vec::new();
+        let acknowledge_events = |reference: &mut Replica, (trigger, group), count| {
+            reference.finish_maintenance();
+            let keys = reference.read_feed(trigger, group).into_iter().take(count);
+            Vec::from_iter(keys.map(|key| reference.commit_update(&key, Operation::FeedAck { trigger, group }, 1)))
+        };
+        for (kind, first, second) in steps {
+            let old_count = batches.len();
+            match kind {
+                0..3 => {
+                    let event = create_tally(["a", "b", "c", "d"][second.index(4)]);
+                    batches.push(reference.commit_update(&format!("laps:{}", first.index(3)), event, 1));
+                }
+                3..7 => batches.extend(acknowledge_events(&mut reference, *first.get(groups), 2)),
+                7 | 8 => replica.execute_one_cold_job(first),
+                9 | 10 => (0..3).for_each(|_| replica.finish_eviction()),
+                11 if old_count > 0 => replica.apply_batches([first.get(&batches)]),
+                12 => replica.install_snapshot(&reference.take_snapshot(0), RegionSet::ALL),
+                13 => {
+                    let checkpoint = replica.take_checkpoint(Vec::new());
+                    (replica, _) = create_prize_replica();
+                    replica.enable_eviction(disk.clone(), 0, 0);
+                    if groups.len() == PRIZE_GROUPS.len() {
+                        replica.extend_schema(&late_schema, Some(true));
+                    }
+                    replica.load_checkpoint(&disk, &checkpoint).unwrap();
+                }
+                14 if groups.len() < PRIZE_GROUPS.len() => {
+                    [&mut replica, &mut reference].into_iter().for_each(|replica| replica.extend_schema(&late_schema, Some(true)));
+                    groups = &PRIZE_GROUPS;
+                }
+                _ => {
+                    replica.finish_eviction();
+                    reference.finish_maintenance();
+                    for &(trigger, group) in groups {
+                        prop_assert_eq!(replica.read_feed(trigger, group), reference.read_feed(trigger, group));
+                    }
+                }
+            }
+            replica.apply_batches(&batches[old_count..]);
+            prop_assert_eq!(replica.compute_digest(), reference.compute_digest());
+        }
+        for &group in groups {
+            replica.apply_batches(&acknowledge_events(&mut reference, group, usize::MAX));
+        }
+        (0..5).for_each(|_| replica.finish_eviction());
+        prop_assert_eq!((replica.get_key_count(), replica.compute_digest()), (0, reference.compute_digest()));
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use latchdb_command::{CommandError, Operation, Path, ReplicaId, Update, UpdatePa
 use latchdb_schema::SchemaChange;
 
 use super::barrier::send_stream_report;
+use super::bulk_pacer::EVICTION_CHECK_GROUPS;
 use super::keyspace_seal::is_finality_held;
 use super::members::{plan_catalog_home, plan_voter_change};
 use super::task::Task;
@@ -118,8 +119,10 @@ impl Completion<'_> {
     fn acknowledge_old_events(&mut self, group_indexes: &[u32]) -> bool {
         match self.state.list_old_events(group_indexes) {
             Some(packed) if packed.get_count() == 0 => return true,
-            Some(packed) => self.task.submit_updates(self.state, self.outbox, self.updates, packed),
-            None => {}
+            Some(packed) if self.task.poll_bulk_window(self.state, self.outbox) => {
+                self.task.submit_bulk_updates(self.state, self.outbox, self.updates, packed)
+            }
+            _ => {}
         }
         false
     }
@@ -157,6 +160,8 @@ impl Completion<'_> {
             check.frontier.get_positions().iter().all(|&position| self.state.is_decided(position))
                 && if check.group_indexes.is_empty() {
                     self.state.checkpoint_frontier(&check.frontier)
+                } else if check.group_indexes == EVICTION_CHECK_GROUPS {
+                    !self.state.get_store().is_eviction_behind()
                 } else {
                     self.task.poll_ready(self.state, self.outbox, self.updates) == Ok(true)
                         && self.acknowledge_old_events(&check.group_indexes)

@@ -306,6 +306,7 @@ impl KeyMover {
                     self.task.submit_updates(state, outbox, updates, packed);
                 }
             }
+            ControlFlow::Break(None) if !self.task.poll_bulk_window(state, outbox) => {}
             ControlFlow::Break(None) => {
                 if progress.submitted_updates.is_none() || !self.task.have_updates_failed {
                     match store.read_moved_keys(source, destination, &mut progress.copy_cursor) {
@@ -317,7 +318,7 @@ impl KeyMover {
                     }
                 }
                 match progress.submitted_updates.clone() {
-                    Some(packed) => self.task.submit_updates(state, outbox, updates, packed),
+                    Some(packed) => self.task.submit_bulk_updates(state, outbox, updates, packed),
                     None => progress.copy_timestamp = Some(state.get_table().get_max_timestamp()),
                 }
             }

@@ -3,6 +3,7 @@
 //! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
 
 mod barrier;
+mod bulk_pacer;
 mod checkpoint_barrier;
 mod completion;
 mod key_move;

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::barrier::Barrier;
+use super::bulk_pacer::BulkPacer;
 use super::checkpoint_barrier::CheckpointBarrier;
 use super::loss_acceptance::is_key_final;
 use crate::catalog::CatalogChange;
@@ -41,6 +42,7 @@ pub(super) struct Task {
     barrier: Option<Barrier>,
     /// Starts once `barrier` is complete, and again after any further update of this task.
     checkpoint_barrier: Option<CheckpointBarrier>,
+    bulk_pacer: BulkPacer,
     /// The descriptions of the proposals that were decided.
     pub report: Vec<String>,
 }
@@ -59,6 +61,7 @@ impl Task {
             have_updates_failed: false,
             barrier: None,
             checkpoint_barrier: None,
+            bulk_pacer: BulkPacer::default(),
             report: Vec::new(),
         }
     }
@@ -137,6 +140,23 @@ impl Task {
         updates.submit_request(state, outbox, Requester::Operation(self.id), packed);
     }
 
+    /// Returns whether the members have room for another call of `submit_bulk_updates`.
+    pub fn poll_bulk_window(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
+        self.bulk_pacer.poll_window(state, outbox, &mut self.random)
+    }
+
+    /// Submits updates that load cold keys at every member.
+    pub fn submit_bulk_updates(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        packed: PackedUpdates,
+    ) {
+        self.bulk_pacer.count_updates(&packed);
+        self.submit_updates(state, outbox, updates, packed);
+    }
+
     pub fn handle_update_result(&mut self, now: Micros, task_id: u64, result: &Result<(), CommandError>) {
         if task_id == self.id {
             self.has_updates_in_flight = false;
@@ -178,6 +198,7 @@ impl Task {
         report: &StreamReport,
         pairs: &PairReport,
     ) {
+        self.bulk_pacer.handle_report(source, barrier_id);
         if let Some(barrier) = &mut self.barrier {
             barrier.handle_report(source, barrier_id, report, pairs);
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use latchdb_lattice::{Digester, Releaser};
-use latchdb_schema::{Group, Schema, SealState};
+use latchdb_schema::{Group, Schema};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::Sink;
@@ -140,12 +140,14 @@ impl Sink for DigestSink {
     fn put_cold_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell, residency: Residency) -> usize {
         match residency {
             _ if !self.cold.includes_keyspace(keyspace) => return self.put_cell(keyspace, name, cell),
-            // In a sealed keyspace, the record of an open tally can have acknowledgements that memory has too.
             Residency::Stub(Summary::Tally { total })
-                if keyspace.definition.seal_state == SealState::Open
-                    && (cell.is_bottom() || i64::from(total) == keyspace.get_tally_cap()) =>
+                if cell.is_bottom() || i64::from(total) == keyspace.get_tally_cap() =>
             {
-                return ENTRY_COST;
+                if keyspace.triggers.is_empty() {
+                    return ENTRY_COST;
+                }
+                // The record can have acknowledgements that memory has too. It is read only if memory has any.
+                self.cold.add_key(keyspace, name, Cell::default());
             }
             Residency::Stub(Summary::Closed { .. }) => self.cold.add_key(keyspace, name, Cell::default()),
             _ => self.cold.add_key(keyspace, name, cell.clone()),

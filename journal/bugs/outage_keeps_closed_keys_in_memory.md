@@ -1,0 +1,28 @@
+# The survivors of an outage fill their memory with closed keys (partly fixed)
+
+**Found by** an independent tester (a model).
+
+**Symptom.** While another region was down, fills were refused after about 100,000 rounds under a limit of 8 MiB, and increments after about
+8 MB of closed boards.
+
+**Cause.** No closed key becomes final. A round kept its entry for the event that it would fire, and a key with counters keeps its whole
+value.
+
+**Fix.** Rounds are fixed. If finality is 2 s behind and nothing else can be freed, eviction reopens the sweeps of the groups with an
+outcome trigger. A sweep leaves keys that are not final on disk while memory is short, and is repeated once the first of them is final.
+Until then `FEED` replies with an empty page, since no event is due.  Keys with counters are still open. An increment is not a join, so it
+needs the record, and a batch is applied without a read. Two designs were rejected before they were built. Evicting only the columns of
+reachable regions is unsafe, because the replay after a loss adds to those. A blocking read leaves no way to continue if the block is
+damaged. The apply of such a batch would have to wait for the load.
+
+**Cost.** After the outage, those events arrive at the pace of a backfill, and the group's cursors restart.
+
+**Tests.** `rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes`. The first check of
+`cold/outage_keeps_closed_keys_in_memory` holds, and the second still fails.
+
+## At ten times the size
+
+The survivors took 1.3 million rounds with a store of 6 MiB, and delivered every event after the outage. But each acknowledgement loads its
+key at every replica, and the returning region applies those of its whole catch-up at once. With 400,000 rounds, its stores jumped to
+48 MiB and stayed there while the consumer ran. A load was charged for an entry that already existed, so loads were suspended too early.
+With that corrected, and a replay waiting for such loads, the stores shrink again within seconds. The jump itself, to 43 MiB, remains.
