@@ -13,4 +13,4 @@ A connection holds a `FEEDACK` of a keyspace with an undecided race like a finis
 
 **Limit.** A refused `FEEDACK` does not stop the later ones, since its key may never finish.
 
-**Test.** `backup/replayed_feedack_reorders_cold_winners`.
+**Tests.** `backup/replayed_feedack_reorders_cold_winners`, `acknowledgement_waits_for_the_earlier_ones_only_in_the_keyspace_of_an_undecided_race`.

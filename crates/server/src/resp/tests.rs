@@ -307,6 +307,20 @@ fn each_update_has_the_token_of_its_own_session() {
 }
 
 #[test]
+fn acknowledgement_waits_for_the_earlier_ones_only_in_the_keyspace_of_an_undecided_race() {
+    let gateway = create_gateway();
+    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"laps".to_vec());
+    for (keyspace, expected_request_count) in [("laps", 1), ("wins", 2)] {
+        let mut harness = Harness::new(&gateway);
+        for name in ["ada", "bob"] {
+            harness.send_input(&format!("FEEDACK trigger group {keyspace}:{name}\r\n"));
+        }
+        assert_eq!(harness.unanswered.len(), expected_request_count);
+        assert_eq!((harness.take_replies().lines().count(), harness.request_count), (2, 2));
+    }
+}
+
+#[test]
 fn replies_once_to_each_command_of_a_transaction_and_executes_none() {
     let gateway = create_gateway();
     let mut harness = Harness::new(&gateway);
