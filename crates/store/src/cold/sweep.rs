@@ -8,6 +8,7 @@
 //! **reopens** their sweeps. So it does for the keys whose outcome waits for finality, as during the outage of a region. The
 //! sweep leaves those on disk while memory is short, and is repeated once the first of them is final.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
@@ -27,6 +28,8 @@ const EVENT_BYTES: u64 = 160;
 const REQUEST_COST: usize = 100;
 /// The finality of a keyspace counts as stalled once its watermark is this far behind the clock.
 const FINALITY_STALL_TIMEOUT: Timestamp = 2_000_000;
+/// A part of a group counts as starved for this long after its consumer has found no pending event.
+const STARVATION_TIMEOUT: Timestamp = 1_000_000;
 
 struct Sweep {
     /// Each with the result of `compute_firing_timestamp`.
@@ -38,6 +41,8 @@ struct Sweep {
     repeat_at: Option<Timestamp>,
     /// Whether nothing is left to do until finality reaches `repeat_at`.
     is_scanned: bool,
+    /// The wall clock time until which a part of the group is starved.
+    starved_until: Cell<Timestamp>,
 }
 
 /// Returns the timestamp that finality must reach before a key with `close_timestamp` can fire `trigger`, or 0.
@@ -66,7 +71,7 @@ impl Sweep {
             Ok(names)
         };
         let names = ColdScan::new([Series::new(keyspace)], 0, select_names);
-        Sweep { names, load_cutoff: None, repeat_at: None, is_scanned: false }
+        Sweep { names, load_cutoff: None, repeat_at: None, is_scanned: false, starved_until: Cell::new(0) }
     }
 
     fn schedule_repetition(&mut self, firing_timestamp: Timestamp) {
@@ -242,12 +247,26 @@ impl Store {
         costs.reduce(|total, cost| total + cost)
     }
 
+    /// Call it when a consumer finds no pending event in its part of the group.
+    pub(crate) fn record_starved_part(&self, group_index: u32) {
+        if let Some(sweep) = self.cold.sweeps.running.get(&group_index) {
+            sweep.starved_until.set(self.wall_clock + STARVATION_TIMEOUT);
+        }
+    }
+
+    /// Each replica sweeps in another order, so the consumer of another part may never get the events that are pending
+    /// here. A starved part therefore lets the sweep pass `exceeds_sweep_limit`, above which eviction defers them.
+    fn is_sweep_paused(&self, group_index: u32) -> bool {
+        let sweep = self.cold.sweeps.running.get(&group_index);
+        let is_starved = sweep.is_some_and(|sweep| self.wall_clock < sweep.starved_until.get());
+        let limit = self.get_sweep_event_limit() + if is_starved { 3 * WINDOW_KEY_COUNT as u64 } else { 0 };
+        self.cold.is_over_threshold() && self.count_swept_keys(group_index) >= limit
+    }
+
     fn advance_sweep(&mut self, group_index: u32) -> Option<usize> {
-        let is_paused =
-            self.cold.is_over_threshold() && self.count_swept_keys(group_index) >= self.get_sweep_event_limit();
         let keyspace_index = self.observers.feeds.get_feed(group_index).keyspace_index;
         let keyspace = &self.keyspaces[keyspace_index];
-        if is_paused
+        if self.is_sweep_paused(group_index)
             || keyspace.lacks_keys
             || keyspace.cold.requests.borrow().count_trigger_loads() >= WINDOW_KEY_COUNT
             || self.is_sweep_awaiting_finality(keyspace, group_index)

@@ -54,6 +54,9 @@ impl Evaluation<'_> {
             self.add_watch(WatchId::for_shard(group.trigger_index, shard));
         }
         if is_incomplete {
+            if shard.count > 1 && feed.list_events(shard, 0).next().is_none() {
+                store.record_starved_part(group.index);
+            }
             self.feed_wait.needs_polling = true;
             let message = format!("this replica is still evaluating trigger {trigger:?} on existing keys");
             return Err(CommandError::new(ErrorCode::Lagging, message));
