@@ -685,6 +685,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Runs of a long outage, of acknowledgements and of the cost of spanning members](dark-region-runs.md)
 - [Cheaper joins](cheaper-joins.md)
 - [The engine's cost, on a new store and on an old one](engine-cost.md)
+- [Where the time of the main job goes](time-shares.md)
 - [The path of a frame](frame-path.md)
 - [The step to 100 times the load](hundredfold-load.md)
 - [One join thread or several](join-threads.md)
