@@ -56,7 +56,7 @@ The run that failed most at 4 million a second had its log thread busy for 81% o
 
 ## What stands in the way
 
-- **Throughput is bound by the engine thread.** It takes about 255 ns for a new key and 280 ns for an update at the peak, six to seven times the limit.
+- **Throughput is bound by the engine thread.** It takes about 255 ns for a new key and 290 ns for an update at the peak, six to seven times the limit.
 - **Refusals begin while the median engine is a third idle.** The shares are means over 20 s, and cannot show whether bursts, the disk or the window cause that.
 - **Answers mostly wait.** At the peak, the typical threshold answer is six times its limit, and the slowest 1% are over 30 times. The acknowledgement
   accounts for a sixth of that p99. The rest lies between regions. How much of it is the retransmission of lost packets was not measured.
