@@ -5,7 +5,7 @@ disk. It ran 15 replicas in five regions, the generator and the proxy that adds 
 peak: 30 million, and 2 million updates a second. There was no TLS. A "machine" below is one replica.
 
 ```sh
-benchmarks/measure_time_shares.py --rates 2000000 --duration-s 60                  # at 51f805af
+benchmarks/measure_time_shares.py --rates 2000000 --duration-s 60                  # at 8a6bb5bc
 benchmarks/measure_time_shares.py --rates 3000000 4000000 6000000 --duration-s 20  # at fd29a4d1
 ```
 
@@ -67,7 +67,7 @@ Nothing was tuned.
 
 Release 0.4.0 ran alternately with each run above.
 
-| | 0.4.0 | 51f805af |
+| | 0.4.0 | 8a6bb5bc |
 |---|---|---|
 | Preload | 10.6 (13.1) s | 9.7 (9.7) s |
 | Peak: acknowledgement, p99 | 30 (184) ms | 31 (68) ms |
