@@ -27,6 +27,8 @@ pub struct UpdateContext {
     pub failed_updates: Vec<PackedUpdates>,
     /// Whether their connection holds later finishers until the response, or until `Output::RacesResolved`.
     pub needs_race_report: bool,
+    /// Set if earlier updates of their connection are in flight. A finisher of a race that this schema lacks is refused.
+    pub connection_schema: Option<latchdb_store::ConnectionSchema>,
 }
 
 pub enum Input {

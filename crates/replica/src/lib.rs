@@ -40,7 +40,7 @@ pub use catalog::join_catalog::{encode_initial_catalog, has_member_changes_of, m
 pub use catalog::validate_genesis;
 pub use interface::{Input, Output, RequestId, UpdateContext};
 pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
-pub use latchdb_store::{ColdJob, ColdLane};
+pub use latchdb_store::{ColdJob, ColdLane, ConnectionSchema};
 pub use membership::removal_marker::{describe_removal, write_removal_marker};
 pub use monitoring::alarms::Alarms;
 pub use persistence::disk::{CheckpointCommand, CheckpointWorker, DiskEvent, LogCommand, LogWorker};

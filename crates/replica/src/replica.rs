@@ -576,7 +576,7 @@ impl Replica {
             }
             PeerMessage::Forward(request) => {
                 let tokens = (UpdateTokens::default(), TOKEN_TIMEOUT / 2);
-                self.updates.submit_forwarded_request(state, outbox, source, request, tokens, (None, None))
+                self.updates.submit_forwarded_request(state, outbox, source, request, tokens, (None, None, None))
             }
             PeerMessage::ForwardWithTokens { request, tokens, token_timeout } => {
                 if let Some(tokens) = UpdateTokens::decode(&tokens) {
@@ -586,11 +586,11 @@ impl Replica {
                         source,
                         request,
                         (tokens, token_timeout),
-                        (None, None),
+                        (None, None, None),
                     )
                 }
             }
-            PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks } => {
+            PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks, connection_schema } => {
                 if let Some(tokens) =
                     tokens.map_or(Some(UpdateTokens::default()), |tokens| UpdateTokens::decode(&tokens))
                 {
@@ -601,7 +601,7 @@ impl Replica {
                         source,
                         request,
                         tokens,
-                        (Some(timeouts), ranks),
+                        (Some(timeouts), ranks, connection_schema),
                     )
                 }
             }

@@ -50,4 +50,6 @@ pub use snapshot::parallel_install::{ParallelInstall, find_chunk_keyspace};
 pub use snapshot::scan::{ScanId, SnapshotSection, SnapshotShard, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};
 use store::{GROUP_LENGTH, STEP_BUDGET};
-pub use validation::{MemoryPressure, OriginContext, PreparedUpdates, RaceContext, Ranking, ValidationOutcome};
+pub use validation::{
+    ConnectionSchema, MemoryPressure, OriginContext, PreparedUpdates, RaceContext, Ranking, ValidationOutcome,
+};

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, UpdateTokens, WriterId};
 use latchdb_replication::{Micros, Replicator, SECOND};
 use latchdb_store::{
-    FinisherRanks, MemoryPressure, OriginContext, PayloadBuilder, PreparedUpdates, RaceContext, RankGroup, Ranking,
-    Store, StreamSuccession, ValidationOutcome,
+    ConnectionSchema, FinisherRanks, MemoryPressure, OriginContext, PayloadBuilder, PreparedUpdates, RaceContext,
+    RankGroup, Ranking, Store, StreamSuccession, ValidationOutcome,
 };
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
@@ -128,6 +128,7 @@ impl OpenBatch<'_> {
         permissions: UpdatePermissions,
         after: Option<&Frontier>,
         ranks: Option<&FinisherRanks>,
+        connection_schema: Option<ConnectionSchema>,
     ) -> Validation {
         let UpdatePermissions { memory_pressure, is_privileged, is_baseline, is_import, has_confirmed_copies } =
             permissions;
@@ -167,6 +168,7 @@ impl OpenBatch<'_> {
             observed_timestamp: self.observed_positions.replicator.get_max_observed_timestamp(),
             is_behind_sender_globally,
             is_behind_sender_regionally,
+            connection_schema,
         };
         let mut exceptions = Vec::new();
         let PreparedUpdates { depends_on_batch, rank_group, ranked_block_end } =

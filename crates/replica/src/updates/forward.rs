@@ -314,7 +314,8 @@ fn build_forward_message(
         let round_trip = state.get_replicator().find_round_trip(target);
         let timeouts = sub_request.deadlines.compute_receiver_timeouts(state.get_time(), round_trip);
         let ranks = sub_request.ranks.as_deref().cloned();
-        return PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks };
+        let connection_schema = sub_request.connection_schema;
+        return PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks, connection_schema };
     }
     match tokens {
         Some(tokens) => PeerMessage::ForwardWithTokens { request, tokens, token_timeout },

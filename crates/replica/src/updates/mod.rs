@@ -29,7 +29,7 @@ use latchdb_command::{
     StreamId, Timestamp, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
-use latchdb_store::{FinisherRanks, MemoryPressure, ValidationOutcome, WriterOwner};
+use latchdb_store::{ConnectionSchema, FinisherRanks, MemoryPressure, ValidationOutcome, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -198,6 +198,7 @@ impl UpdatePipeline {
             self.open.open_request(requester, updates, state.get_time().saturating_sub(counted_delay));
         sub_request.tokens = context.tokens;
         sub_request.race_report_id = context.needs_race_report.then_some(id);
+        sub_request.connection_schema = context.connection_schema;
         sub_request.is_backdated = counted_delay > 0;
         sub_request.deadlines.ruling -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_sub_request(state, outbox, sub_request, &context.failed_updates);
@@ -210,7 +211,7 @@ impl UpdatePipeline {
         source: ReplicaId,
         request: ForwardedRequest,
         (tokens, token_timeout): (UpdateTokens, Micros),
-        (timeouts, ranks): (Option<Timeouts>, Option<FinisherRanks>),
+        (timeouts, ranks, connection_schema): (Option<Timeouts>, Option<FinisherRanks>, Option<ConnectionSchema>),
     ) {
         let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
         let Ok(updates) = PackedUpdates::parse(updates) else { return };
@@ -229,6 +230,7 @@ impl UpdatePipeline {
         let requester = Requester::Peer { source, issuer, id, hop_count, kind };
         let mut sub_request = self.open.open_request(requester, updates, state.get_time());
         (sub_request.after, sub_request.ranks) = (Some(Arc::new(after)), ranks.map(Arc::new));
+        sub_request.connection_schema = connection_schema;
         let timeouts = timeouts.unwrap_or_else(|| Timeouts::from_hop_count(hop_count));
         sub_request.deadlines.apply_timeouts(state.get_time(), timeouts);
         (sub_request.tokens, sub_request.token_deadline) =
@@ -476,6 +478,7 @@ impl UpdatePipeline {
                         permissions,
                         sub_request.after.as_deref(),
                         sub_request.ranks.as_deref(),
+                        sub_request.connection_schema,
                     ),
                     sub_request,
                 ));

@@ -12,7 +12,7 @@ use latchdb_command::{
     ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
-use latchdb_store::{FinisherRanks, RankGroup, SPANNING_CATALOG_PREFIX};
+use latchdb_store::{ConnectionSchema, FinisherRanks, RankGroup, SPANNING_CATALOG_PREFIX};
 use serde::{Deserialize, Serialize};
 
 use crate::interface::RequestId;
@@ -115,6 +115,8 @@ pub(crate) struct SubRequest {
     pub race_report_id: Option<RequestId>,
     /// That output waits for every sub-request that has this.
     pub race_keyspaces: Option<Arc<RaceKeyspaces>>,
+    /// See `UpdateContext::connection_schema`.
+    pub connection_schema: Option<ConnectionSchema>,
     pub kind: RequestKind,
     /// Whether it has only repeated increments, whose originals had two copies after the request arrived.
     pub has_confirmed_copies: bool,
@@ -295,6 +297,7 @@ impl OpenRequests {
             awaited_group: None,
             race_report_id: None,
             race_keyspaces: None,
+            connection_schema: None,
             kind: requester.get_kind(),
             has_confirmed_copies: false,
             is_awaiting_finality: false,

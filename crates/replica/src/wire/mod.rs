@@ -220,6 +220,7 @@ pub(crate) enum PeerMessage {
         token_timeout: Micros,
         timeouts: Timeouts,
         ranks: Option<latchdb_store::FinisherRanks>,
+        connection_schema: Option<latchdb_store::ConnectionSchema>,
     },
     /// Asks the receiver to confirm that it has stored the ID of the sender's log. Since wire version 7.
     RegisterLog(LogId),

@@ -298,8 +298,11 @@ impl Driver {
         let decision_count = self.replica.get_decision_count();
         if std::mem::replace(&mut self.published_decision_count, decision_count) != decision_count || is_catalog_new {
             let race_keyspaces = self.replica.iter_race_keyspaces().map(|name| name.as_bytes().to_vec()).collect();
-            if self.handle.triggers.read().unwrap().race_keyspaces != race_keyspaces {
-                Arc::make_mut(&mut self.handle.triggers.write().unwrap()).race_keyspaces = race_keyspaces;
+            if is_catalog_new || self.handle.triggers.read().unwrap().race_keyspaces != race_keyspaces {
+                let mut published = self.handle.triggers.write().unwrap();
+                let index = Arc::make_mut(&mut published);
+                index.race_keyspaces = race_keyspaces;
+                index.trigger_count = self.replica.get_schema().get_triggers().len() as u32;
             }
         }
     }

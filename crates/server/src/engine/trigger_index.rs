@@ -14,6 +14,8 @@ pub(crate) struct TriggerIndex {
     pub unsealable_keyspaces: HashSet<Vec<u8>>,
     /// The names of the keyspaces with a race that has an undecided position.
     pub race_keyspaces: HashSet<Vec<u8>>,
+    /// The number of triggers in the schema that `race_keyspaces` reflects.
+    pub trigger_count: u32,
     /// An upper bound on the memory of `spanning_keyspaces` in the response to a request for a writer.
     pub spanning_counter_name_bytes: usize,
     /// The triggers of the schema below this index need no further update.

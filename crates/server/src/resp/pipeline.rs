@@ -371,7 +371,7 @@ impl Pipeline {
     /// Ignores the response to a request that was cancelled.
     pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
         let Some(index) = self.group_by_request.remove(&id) else { return };
-        self.races.remove_request(id);
+        self.races.complete_request(id);
         if let GroupState::Submitted(submission) = &self.groups[index - self.first_group].state {
             self.update_token_bytes -= submission.update_token_bytes;
         }
@@ -514,6 +514,7 @@ impl Pipeline {
             delay: delay.unwrap_or_default().as_micros() as u64,
             tokens: std::mem::take(&mut self.update_tokens),
             needs_race_report: self.races.has_race_updates(),
+            connection_schema: self.races.find_connection_schema(),
         };
         let delivery = Delivery { update_context, refused_indexes, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);

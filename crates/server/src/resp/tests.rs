@@ -269,6 +269,10 @@ fn updates_with_different_tokens_share_a_request_and_get_their_own_tokens() {
 #[test]
 fn holds_only_updates_that_conflict_with_a_request_in_flight() {
     let gateway = create_gateway();
+    let keyspaces =
+        ["a", "b", "c", "d"].map(|name| format!("keyspaces.{name} = {{ type = 'max', sealable = true }}\n"));
+    let schema = latchdb_schema::Schema::parse(&keyspaces.concat(), &[]).unwrap();
+    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).update_triggers(&schema);
     let mut harness = Harness::new(&gateway);
     for command in ["MAX a 1", "MAX a 2", "SEAL b", "MAX c 1"] {
         harness.send_input(&format!("{command}\r\n"));

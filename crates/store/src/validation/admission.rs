@@ -153,6 +153,10 @@ impl Preparation<'_> {
                 "key would finish a race, and this replica is behind the session token: retry, or try another replica",
             ));
         }
+        if self.finishers.has_unordered_race(keyspace) {
+            let message = "key would finish a new race, which its replica lacked when it ordered the pipeline: retry";
+            return Err(refuse_update(ReasonCode::Lagging, message));
+        }
         if self.is_counted(keyspace) { Ok(()) } else { Err(ValidationOutcome::Deferred) }
     }
 

@@ -10,6 +10,7 @@ use hashbrown::HashMap;
 use latchdb_command::{Operation, ReasonCode, StreamId, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Threshold};
 use latchdb_schema::Trigger;
+use serde::{Deserialize, Serialize};
 
 use super::outcome::refuse_update;
 use super::{Preparation, ValidationOutcome};
@@ -23,6 +24,14 @@ const MAX_BLOCKED_COUNT: u32 = 1024;
 /// Bounds the size of a batch whose updates finish many races each.
 const MAX_CLAIM_COUNT: u32 = 16_384;
 
+/// The size of the schema by which a connection has ordered a request after its earlier ones. It has done so for the races
+/// of that schema, and for every later keyspace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionSchema {
+    pub keyspace_count: u32,
+    pub trigger_count: u32,
+}
+
 /// What an origin needs to order the finishers of one request.
 #[derive(Clone, Copy, Default)]
 pub struct RaceContext<'a> {
@@ -35,6 +44,8 @@ pub struct RaceContext<'a> {
     pub is_behind_sender_globally: bool,
     /// The same for the batches of the origin's region.
     pub is_behind_sender_regionally: bool,
+    /// Set if earlier updates of the request's connection were in flight.
+    pub connection_schema: Option<ConnectionSchema>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -185,6 +196,15 @@ impl<'a> FinisherOrder<'a> {
         let Ranking::Available(group) = self.context.ranking else { return None };
         let is_divided = self.has_multiple_owners || self.first_owner.is_some() && self.claim_count > 0;
         (is_divided && self.has_finisher || self.ranked_block_end > 0).then_some(group)
+    }
+
+    /// Whether a finisher in `keyspace` could overtake one of an earlier request of its connection.
+    pub fn has_unordered_race(&self, keyspace: &Keyspace) -> bool {
+        self.context.connection_schema.is_some_and(|schema| {
+            let is_new_race =
+                |trigger: &Trigger| trigger.winner_count.is_some() && trigger.index >= schema.trigger_count;
+            keyspace.definition.index < schema.keyspace_count && keyspace.triggers.iter().any(is_new_race)
+        })
     }
 
     pub fn get_ranked_block_end(&self) -> u32 {

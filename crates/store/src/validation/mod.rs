@@ -25,7 +25,7 @@ use latchdb_command::{Operation, PackedUpdates, Update};
 
 pub use self::context::{MemoryPressure, OriginContext};
 use self::finisher_order::FinisherOrder;
-pub use self::finisher_order::{RaceContext, Ranking};
+pub use self::finisher_order::{ConnectionSchema, RaceContext, Ranking};
 pub use self::outcome::ValidationOutcome;
 use self::replayed_positions::ReplayOrder;
 use crate::codec::payload::PayloadBuilder;

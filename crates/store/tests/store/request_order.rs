@@ -5,8 +5,8 @@ use std::sync::Arc;
 use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, StreamId, Update, UpdatePacker, WriterId};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_store::{
-    FinisherRanks, OriginContext, PayloadBuilder, RaceContext, RankGroup, Ranking, Store, ValidationOutcome,
-    WriterOwner,
+    ConnectionSchema, FinisherRanks, OriginContext, PayloadBuilder, RaceContext, RankGroup, Ranking, Store,
+    ValidationOutcome, WriterOwner,
 };
 
 use crate::harness::{Batch, Replica, STREAM, TestUpdate, create_fill, create_increment, create_tally, create_update};
@@ -196,6 +196,29 @@ fn ranked_update_awaits_only_the_confirmation_of_an_earlier_group() {
     let is_awaiting =
         |timestamp| replica.is_awaiting_confirmation(b"kills:ada", 2, Some(RankGroup { timestamp, ..GROUP }));
     assert_eq!([9, 10, 11].map(is_awaiting), [false, false, true]);
+}
+
+#[test]
+fn finisher_is_refused_if_its_connection_knew_its_keyspace_without_the_race() {
+    let mut replica = create_race_replica();
+    let schema = replica.get_schema();
+    let (keyspace_count, trigger_count) = (schema.get_keyspaces().len() as u32, schema.get_triggers().len() as u32);
+    for (keyspace_count, trigger_count, amount, expected) in [
+        (keyspace_count, trigger_count, 2, None),
+        (keyspace_count - 1, trigger_count - 1, 2, None),
+        (keyspace_count, trigger_count - 1, 2, Some(ErrorCode::Refused)),
+        (keyspace_count, trigger_count - 1, 1, None),
+    ] {
+        let connection_schema = Some(ConnectionSchema { keyspace_count, trigger_count });
+        let race_context = RaceContext { connection_schema, ..RaceContext::default() };
+        let updates = [create_update("kills:ada", create_increment(0, 1, amount))];
+        let code =
+            prepare_ranked_batch(&mut replica, &updates, race_context).1.pop().map(|exception| match exception {
+                (_, ValidationOutcome::Rejected(error)) => error.code,
+                _ => panic!("expected a rejection, got {exception:?}"),
+            });
+        assert_eq!(code, expected);
+    }
 }
 
 #[test]
