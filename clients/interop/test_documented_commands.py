@@ -262,6 +262,9 @@ def test_recipe_withholds_the_prize_after_every_acknowledged_ban(
     moderator["ban_player"](b"a:\xff")
     events = [latchdb.FeedEvent(b"wins:" + player, "") for player in [b"eve", b"a:\xff", b"a"]]
     assert [payer["is_payable"](event) for event in events] == [False, False, True]
+    moderator["ban_player"](b"{clan}bob")
+    for key in [b"wins:{eve}", b"race:{cup}eve", b"quests_2027_01:{09/eve}", b"wins:{clan}bob", b"wins:{{clan}bob}"]:
+        assert not payer["is_payable"](latchdb.FeedEvent(key, "")), key
     with pytest.raises(latchdb.SealedError):
         moderator["ban_player"](b"a")
 
