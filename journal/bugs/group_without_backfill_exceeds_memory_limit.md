@@ -15,3 +15,7 @@ skipped, and a silent one delays each window by 10 s.
 **Cost.** Both operations take a round trip to every member for each window.
 
 **Tests.** `cold/group_without_backfill_exceeds_memory_limit`.
+
+**What remains.** The stores still peak at up to 18 MiB, and up to 1.3% of the wins are refused. In a traced run, that peak was at the
+start. The keys that are already in memory fire their events then, and their tables cannot be compacted during that backfill. Afterwards
+the stores stayed near 12 MiB. Pausing the sweep from 88% of the limit on did not lower the peak, so that change was dropped.
