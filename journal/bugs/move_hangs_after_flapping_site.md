@@ -1,8 +1,9 @@
-# A move did not finish after a flapping outage of a region
+# A move and a seal voided each other's catalog versions
 
 - **Found by** seed 1193007344, as a `hang` of `move_stalled`. It was the only hang in 30,000 schedules.
-- **Symptom:** after a flapping cut of one region with a restart, a move to a keyspace with `survives = "region"` was still in progress after 142 s.
-  Every replica replied `UNKNOWN` to the repeated request, and the source refused updates. No safety check failed.
-- **Cause:** not diagnosed. Two other spanning schedules had moves of 28 and 40 s, which may be related.
-- **Fix:** none. Whether `schema cancel-move` or a restart ends it is not tested.
-- **Test:** `move_finishes_after_the_flapping_outage_of_a_site` is expected to fail.
+- **Symptom:** after a flapping cut of one region, a move and a keyspace seal were both still in progress after 142 s, and over 100 versions were `Void`.
+- **Cause:** the first member runs both, in two tasks. With a spanning catalog, each first waits for a check key of its own. The two keys became final
+  together, so `FinishSeal` and `FinishMove` disputed every version. The random delay before a retry is shorter than that wait. The outage played no part.
+- **Fix:** a task withdraws a proposal that still waits for its check key if the other task has one.
+- **Tests:** `seal_and_move_that_are_due_together_do_not_dispute_versions`, which needs one more version without the fix. The seed passed with only this change
+  on the code that had shown the hang. `move_finishes_after_the_flapping_outage_of_a_site` still runs it.

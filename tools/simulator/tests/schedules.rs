@@ -131,11 +131,8 @@ fn repair_after_the_destruction_of_a_site_is_reported_in_time() {
     assert_eq!(run_schedule(1_082_000_016, false).violation, None);
 }
 
-/// A known issue: see `journal/bugs/move_hangs_after_flapping_site.md`. After a change to the protocol, it needs another seed.
+/// See `journal/bugs/move_hangs_after_flapping_site.md`. After a change to the protocol, it needs another seed.
 #[test]
-#[should_panic(expected = "move_stalled: hang")]
 fn move_finishes_after_the_flapping_outage_of_a_site() {
-    if let Some(violation) = run_schedule(1_193_007_344, false).violation {
-        panic!("{violation}");
-    }
+    assert_eq!(run_schedule(1_193_007_344, false).violation, None);
 }

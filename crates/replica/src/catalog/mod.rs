@@ -133,6 +133,10 @@ fn are_finishing_seals(changes: &[SchemaChange]) -> bool {
     matches!(changes, [SchemaChange::FinishSeal { .. }, ..])
 }
 
+fn are_ending_replay(changes: &[SchemaChange]) -> bool {
+    are_finishing_seals(changes) || changes.contains(&SchemaChange::FinishRekeying)
+}
+
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(from = "CatalogChange")]
@@ -397,11 +401,14 @@ impl Catalog {
         self.changes.last().is_some_and(|change| change.decode() == CatalogChange::HoldSeals)
     }
 
-    /// Whether a `FinishSeal` is deferred, or may be the next change. If it is neither, the barrier of any `FinishSeal` is for a
+    /// Whether a `FinishSeal` or `FinishRekeying` is deferred, or may be the next change. If not, the barrier of any is for a
     /// later version, and so covers every update that is validated now.
     pub fn may_finish_seals(&self, store: &Store) -> bool {
-        self.deferred_activations.iter().any(|(_, changes)| are_finishing_seals(changes))
-            || self.may_finish_next(store, CatalogChange::is_finishing_seals)
+        self.deferred_activations.iter().any(|(_, changes)| are_ending_replay(changes))
+            || self.may_finish_next(
+                store,
+                |next| matches!(next, CatalogChange::Activate { changes, .. } if are_ending_replay(changes)),
+            )
     }
 
     /// Like `may_finish_seals`, for a `FinishMove`.

@@ -201,12 +201,12 @@ impl Replicator {
         self.origin.get_stream().map(|own| (own.get_descriptor().stream, own.get_last_sequence()))
     }
 
-    /// Whether this process has opened `stream`, and has abandoned it without committing its empty first batch.
+    /// Whether this process has opened `stream`, and has abandoned it with only uncommitted heartbeats.
     pub fn has_abandoned_empty_stream(&self, stream: StreamId) -> bool {
         let is_own = |held: Descriptor| held.stream == stream && held.holders[0] == self.view.get_identity();
         self.get_own_stream() != Some(stream)
             && self.view.table.get_sequence(stream) == 0
-            && self.held.get_length(stream).max(self.held.get_logged_length(stream)) <= 1
+            && self.held.list_batches(stream, 1..=u64::MAX).all(|batch| batch.payload.is_empty())
             && self.held.list_descriptors().any(is_own)
     }
 

@@ -17,7 +17,8 @@ pub(crate) enum RekeyingPhase {
     /// With XXH3.
     #[default]
     NotBegun,
-    /// They accept none, because another origin may have logged the same event with XXH3.
+    /// They accept none, because another origin may have logged the same event with XXH3. The replay after a loss
+    /// uses XXH3 again.
     Draining,
     /// With SipHash. This store has every event that any origin has logged with XXH3.
     Finished,
@@ -48,6 +49,11 @@ impl Store {
         self.rekeying_phase == RekeyingPhase::Draining
     }
 
+    /// Whether they accept new events nonetheless, with XXH3.
+    pub(crate) fn is_replaying_unkeyed_events(&self) -> bool {
+        self.is_rekeying() && self.gate.is_rekeying_suspended()
+    }
+
     #[inline(always)]
     pub(crate) fn has_unkeyed_events(&self, keyspace: &Keyspace) -> bool {
         let original_index = self.schema.get_original_keyspace(&keyspace.definition).index;
@@ -73,7 +79,11 @@ impl Store {
     pub(crate) fn select_event_hash(&self, keyspace: &Keyspace, tally: &Value, event_id: &[u8]) -> u64 {
         let hash = self.hash_event_id(keyspace, event_id);
         let is_stored = matches!(tally, Value::Tally(tally) if tally.get_amount(hash).is_some_and(|amount| amount > 0));
-        if self.has_two_event_hashes(keyspace) && !is_stored { self.compute_keyed_hash(event_id) } else { hash }
+        if self.has_two_event_hashes(keyspace) && !is_stored && !self.is_replaying_unkeyed_events() {
+            self.compute_keyed_hash(event_id)
+        } else {
+            hash
+        }
     }
 
     #[inline(always)]

@@ -25,7 +25,7 @@ pub struct LossWatermarks {
     pub global: Timestamp,
     /// Indexed by region.
     pub regional: Vec<Timestamp>,
-    /// Whether a `FinishSeal` that was proposed before the loss may still take effect.
+    /// Whether a `FinishSeal` or `FinishRekeying` that was proposed before the loss may still take effect.
     pub may_finish_seals: bool,
     /// The same for a `FinishMove`.
     pub may_finish_moves: bool,
@@ -240,6 +240,11 @@ impl FinalityGate {
     /// Whether the keyspaces that are being retired accept updates, because their events are counted again after a loss.
     pub fn are_retirements_suspended(&self) -> bool {
         self.loss.as_ref().is_some_and(|watermarks| !watermarks.may_finish_retirements)
+    }
+
+    /// Whether an unfinished rekeying accepts new events, because its barrier is repeated after the acceptance of a loss.
+    pub fn is_rekeying_suspended(&self) -> bool {
+        matches!(self.loss, Some(LossWatermarks { may_finish_seals: false, .. }))
     }
 
     fn is_reopened_by_loss(&self, keyspace: &Keyspace, cell: &Cell) -> bool {

@@ -77,7 +77,7 @@ impl<'a> Preparation<'a> {
             let cell = keyspace.read_key(target);
             let tally = cell.value.get_path(keyspace.get_type(), update.path.iter());
             *event_hash = self.store.select_event_hash(keyspace, tally, event_id);
-            is_rekeying = self.store.is_rekeying();
+            is_rekeying = self.store.is_rekeying() && !self.store.is_replaying_unkeyed_events();
         }
         let Containment { is_contained, logged_dot } =
             self.find_containment(update, &lattice_update, keyspace, target)?;

@@ -224,3 +224,22 @@ fn two_cut_sites_with_only_the_proposal_of_a_race_acknowledge_no_update_of_its_s
     script.heal(&pair, &others);
     script.wait_until(|script| script.run_update(pair[0], "laps:ada", MAX).is_none());
 }
+
+#[test]
+fn seal_and_move_that_are_due_together_do_not_dispute_versions() {
+    let script = &mut start_cluster();
+    script.cluster.network.region_delays = build_site_delays();
+    script.run_admin_request(0, build_addition("[keyspaces.laps]\ntype = 'max'")).unwrap();
+    assert_eq!(script.run_update(0, "best:ada", MAX), None);
+    let (source, destination, schema) = ("best".into(), "moved".into(), "[keyspaces.moved]\ntype = 'max'".into());
+    script.cluster.submit_admin_request(0, AdminRequest::MoveKeyspace { source, destination, schema });
+    script.cluster.submit_admin_request(0, AdminRequest::SealKeyspace { keyspace: "laps".to_owned() });
+    script.wait_until(|script| {
+        let schema = script.cluster.get_replica(0).unwrap().get_schema();
+        schema.find_keyspace(b"laps").unwrap().is_sealing() && schema.find_keyspace(b"moved").is_some()
+    });
+    let start_version = script.get_status(0).catalog_version;
+    script.wait_until(|script| script.get_status(0).refusing_keyspaces.is_empty());
+    // One version is `FinishSeal`, and one is `FinishMove`.
+    assert_eq!(script.get_status(0).catalog_version, start_version + 2);
+}

@@ -234,3 +234,8 @@ fn seal_beside_isolated_pair(pair: [NodeIndex; 2], others: &[NodeIndex]) {
 fn keyspace_seal_finishes_while_a_pair_is_reachable_only_through_another_region() {
     seal_beside_isolated_pair([1, 5], &[0, 2, 3, 4]);
 }
+
+#[test]
+fn keyspace_seal_finishes_while_the_first_member_is_reachable_only_through_another_region() {
+    seal_beside_isolated_pair([0, 4], &[1, 2, 3, 5]);
+}

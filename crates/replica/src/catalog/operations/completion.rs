@@ -2,8 +2,11 @@
 //!
 //! The catalog records what is incomplete, so the work resumes after any restart. The first member does it: a barrier
 //! needs every member, so no other could succeed while that one is down. Two members that both try do no harm.
+//! If the majority of its region does not reach it, it can report through another region but not propose, and has a substitute.
 //!
 //! The votes that follow an addition or a removal change the same way, but each region proposes its own.
+
+use std::ops::ControlFlow;
 
 use latchdb_command::{CommandError, Operation, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_schema::SchemaChange;
@@ -28,8 +31,32 @@ pub(super) struct Completion<'a> {
 
 /// A draining member refuses every update, so it could propose nothing.
 pub(super) fn is_completing_member(state: &ReplicatedState) -> bool {
+    find_completing_member(state) == Some(state.get_id())
+}
+
+fn find_completing_member(state: &ReplicatedState) -> Option<ReplicaId> {
     state.get_membership().list_members().find(|&member| !state.get_catalog().is_draining(member))
-        == Some(state.get_id())
+}
+
+/// Whether a change is incomplete, and this is the first member of a majority that is cut off from the completing member.
+fn is_substitute(state: &ReplicatedState) -> bool {
+    let (replicator, store, catalog) = (state.get_replicator(), state.get_store(), state.get_catalog());
+    let has_incomplete_change = || {
+        catalog.is_rekeying_undecided()
+            || !(store.list_sealing_keyspaces().is_empty()
+                && store.list_retiring_keyspaces().is_empty()
+                && store.list_activatable_groups().is_empty()
+                && catalog.get_unconfirmed_race_keyspaces().is_empty())
+    };
+    find_completing_member(state).is_some_and(|member| {
+        state.is_local(member)
+            && replicator.is_reachable(member) == Some(false)
+            && !replicator.is_in_minority()
+            && state.list_reachable_members(state.get_region()).first() == Some(&state.get_id())
+            && has_incomplete_change()
+            // This call requests probes.
+            && replicator.find_peer_that_may_reach(member).is_none()
+    })
 }
 
 impl Completion<'_> {
@@ -55,7 +82,7 @@ impl Completion<'_> {
     }
 
     fn plan_schema_change(&mut self) -> Option<CatalogChange> {
-        if !is_completing_member(self.state) {
+        if !(is_completing_member(self.state) || is_substitute(self.state)) {
             return None;
         }
         if self.state.get_catalog().is_rekeying_undecided() {
@@ -76,8 +103,11 @@ impl Completion<'_> {
     }
 
     fn plan_rekeying(&mut self) -> Option<CatalogChange> {
-        let awaited_names = self.task.poll_barrier(self.state, self.outbox, None);
-        (awaited_names.is_none() && !self.state.is_installing()).then(|| {
+        let is_held = self.state.list_unaccepted_losses().next().is_some();
+        if let ControlFlow::Break(change) = self.poll_final_barrier(is_held) {
+            return change;
+        }
+        (!self.state.is_installing()).then(|| {
             let frontier = self.state.get_visible_frontier();
             CatalogChange::Activate { changes: vec![SchemaChange::FinishRekeying], frontier }
         })

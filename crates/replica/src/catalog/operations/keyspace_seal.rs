@@ -4,6 +4,8 @@
 //! `Completion` then waits on a barrier, and proposes `FinishSeal` with its own frontier. Each replica applies that
 //! change once it has reached the frontier, so a session token covers it. See `journal/keyspace-seal.md`.
 
+use std::ops::ControlFlow;
+
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::{Schema, SchemaChange, SealState};
@@ -93,24 +95,33 @@ impl Completion<'_> {
             .then(|| CatalogChange::Schema(vec![SchemaChange::BeginSeal { keyspace }]))
     }
 
-    pub(super) fn plan_seals(&mut self) -> Option<CatalogChange> {
-        let keyspaces = self.state.get_store().list_sealing_keyspaces();
-        if keyspaces.is_empty() {
-            return None;
-        }
+    /// Runs the barrier of a change that ends the replay of lost updates. Until it is complete, or while `is_held`, breaks with
+    /// what must be proposed instead.
+    pub(super) fn poll_final_barrier(&mut self, is_held: bool) -> ControlFlow<Option<CatalogChange>> {
         let are_seals_held = self.state.get_catalog().are_seals_held();
-        if is_finality_held(self.state) {
+        if is_held {
             let is_replay_refused = !are_seals_held && !self.state.list_unfilled_acceptance_keys().is_empty();
-            return is_replay_refused.then_some(CatalogChange::HoldSeals);
+            return ControlFlow::Break(is_replay_refused.then_some(CatalogChange::HoldSeals));
         }
         if are_seals_held {
-            return Some(CatalogChange::Void);
+            return ControlFlow::Break(Some(CatalogChange::Void));
         }
         if has_open_stream_of_removed_origin(self.state)
             || self.task.poll_barrier(self.state, self.outbox, None).is_some()
         {
+            return ControlFlow::Break(None);
+        }
+        ControlFlow::Continue(())
+    }
+
+    pub(super) fn plan_seals(&mut self) -> Option<CatalogChange> {
+        if self.state.get_store().list_sealing_keyspaces().is_empty() {
             return None;
         }
+        if let ControlFlow::Break(change) = self.poll_final_barrier(is_finality_held(self.state)) {
+            return change;
+        }
+        let keyspaces = self.state.get_store().list_sealing_keyspaces();
         let changes =
             keyspaces.into_iter().map(|keyspace| SchemaChange::FinishSeal { keyspace: keyspace.name.clone() });
         Some(CatalogChange::Activate { changes: changes.collect(), frontier: self.state.get_table().get_frontier() })

@@ -213,6 +213,8 @@ impl Operations {
         if let Err(error) = self.key_mover.run_step(state, outbox, updates) {
             tracing::error!(%error, "cannot move a keyspace");
         }
+        self.key_mover.task.yield_to_task(&self.completion_task);
+        self.completion_task.yield_to_task(&self.key_mover.task);
         if let Some(request) = find_automatic_activation(state)
             && self.running.iter().all(|operation| operation.version_activation.is_none())
         {

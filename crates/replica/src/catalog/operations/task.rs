@@ -128,6 +128,14 @@ impl Task {
         self.proposal.is_some()
     }
 
+    /// Withdraws a proposal that still waits for its check key if `other` has one too. The two keys become final together, so
+    /// their proposals would void every version.
+    pub fn yield_to_task(&mut self, other: &Task) {
+        if other.has_proposal() && self.check_key.take().is_some() {
+            self.proposal = None;
+        }
+    }
+
     pub fn submit_updates(
         &mut self,
         state: &mut ReplicatedState,
