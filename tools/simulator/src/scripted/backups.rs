@@ -69,11 +69,15 @@ fn restore_and_add_isolated_region(script: &mut Script) {
 }
 
 /// Connects the added region to one restored region after the other. `key` must be pending until it is `expected`.
-fn check_final_value(script: &mut Script, key: &str, expected: i64) {
+/// Calls `check_pending_key` after each pending answer.
+fn check_final_value(script: &mut Script, key: &str, expected: i64, mut check_pending_key: impl FnMut(&mut Script)) {
     let query = Query::Final { key: key.as_bytes(), path: Path::ROOT, cursor: None, count: None };
-    let is_final = |script: &mut Script| {
+    let mut is_final = |script: &mut Script| {
         let answer = script.run_query(ADDED_NODES[0], &query).unwrap();
         assert!([Answer::Pending, Answer::Final(FinalValue::Integer(expected))].contains(&answer), "{answer:?}");
+        if answer == Answer::Pending {
+            check_pending_key(script);
+        }
         answer != Answer::Pending
     };
     assert!(!is_final(script));
@@ -90,8 +94,15 @@ fn sealed_keyspace_is_pending_at_a_replica_that_lacks_the_restored_keys() {
         assert_eq!(script.run_update(0, "season:ada", Operation::Max(7)), None);
         script.run_admin_request(0, AdminRequest::SealKeyspace { keyspace: "season".to_owned() }).unwrap();
         restore_and_add_isolated_region(script);
-        assert!(script.run_update(ADDED_NODES[0], "season:ada", Operation::Max(8)).is_some());
-        check_final_value(script, "season:ada", 7);
+        let mut error_codes = Vec::new();
+        check_final_value(script, "season:ada", 7, |script| {
+            // Until the region is admitted, it refuses the updates of every keyspace.
+            if script.run_update(ADDED_NODES[0], "best:ada", Operation::Max(1)).is_none() {
+                error_codes.push(script.run_update(ADDED_NODES[0], "season:ada", Operation::Max(8)));
+            }
+        });
+        assert!(!error_codes.is_empty(), "the replica accepted no update while season:ada was pending");
+        assert!(error_codes.iter().all(Option::is_some), "{error_codes:?}");
     });
 }
 
@@ -108,7 +119,7 @@ fn restored_counter_is_complete_at_a_replica_that_has_only_its_home_region() {
             assert_eq!(script.run_update(3, "spend:ada", operation), None);
         }
         restore_and_add_isolated_region(script);
-        check_final_value(script, "spend:ada", 7);
+        check_final_value(script, "spend:ada", 7, |_| {});
     });
 }
 
