@@ -155,7 +155,7 @@ impl CommandError {
     /// The inverse of `get_wire_text`. An unknown reason stays in the message.
     pub fn from_wire_text(code: ErrorCode, mut text: &str) -> CommandError {
         let mut reason = is_finality_message(text).then_some(ReasonCode::AwaitingFinality);
-        if code.is_transient()
+        if (code.is_transient() || code == ErrorCode::Expired)
             && let Some((message, name)) =
                 text.strip_suffix(REASON_SUFFIX).and_then(|rest| rest.rsplit_once(REASON_PREFIX))
             && let Ok(known_reason) = name.parse()
@@ -229,6 +229,12 @@ mod tests {
             assert_eq!(error.to_string(), format!("REFUSED {} [reason={}]", error.message, reason.get_name()));
             assert_eq!(CommandError::parse_text(&error.to_string()), error);
         }
+    }
+
+    #[test]
+    fn expired_error_keeps_its_reason() {
+        let error = CommandError::new(ErrorCode::Expired, "sequence 1").with_reason(ReasonCode::NotCounted);
+        assert_eq!(CommandError::parse_text(&error.to_string()), error);
     }
 
     #[test]

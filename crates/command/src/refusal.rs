@@ -46,6 +46,8 @@ pub enum ReasonCode {
     EarlierUpdate,
     AwaitingFinality,
     ShardUnavailable,
+    /// Only for `ErrorCode::Expired`: no attempt with this dot has counted, and none can.
+    NotCounted,
 }
 
 impl ReasonCode {

@@ -66,9 +66,10 @@ impl Outbox {
 
     pub fn list_refusal_counts(&self) -> impl Iterator<Item = (String, u64)> {
         let counts = ReasonCode::ALL.into_iter().zip(self.refusal_counts);
-        // Neither refuses a request.
-        let counts =
-            counts.filter(|(reason, _)| !matches!(reason, ReasonCode::ConnectionLimit | ReasonCode::AwaitingFinality));
+        // None of these refuses a request.
+        let counts = counts.filter(|(reason, _)| {
+            !matches!(reason, ReasonCode::ConnectionLimit | ReasonCode::AwaitingFinality | ReasonCode::NotCounted)
+        });
         counts.map(|(reason, count)| (reason.get_name().to_owned(), count))
     }
 

@@ -1,9 +1,9 @@
 """The runbook's replay after a lost region counts no surviving increment twice, also if the writer has skipped sequences.
 
 Steps: a writer of us sends 17,000 increments whose sequences are the even offsets of a queue. All reach eu. Destroy us, and declare
-that. Follow the runbook: send the increments to eu-1 again, and then those that got `EXPIRED` with a new writer.
+that. Follow the runbook: send the increments to eu-1 again, and then those that got `not_counted` with a new writer.
 CONTROL=1 uses consecutive sequences.
-Promises: G6, B5; docs/runbook.md#replay-and-accept-a-loss ("gets `DUPLICATE` if it has counted, and otherwise `EXPIRED`").
+Promises: G6, B5; docs/runbook.md#replay-and-accept-a-loss.
 Expected: the total stays 17,000, so `ATLEAST 20000` is not yes.
 
 Tags: wrong
@@ -13,8 +13,8 @@ from collections.abc import Iterable
 
 from fault_steps import IS_CONTROL, create_writer
 from harness import EU_NAMES, US_NAMES, Cluster, Verdict, require_equal, run_checks
-from members_support import require_member_change, wait_for_loss_alarms
-from resp import Command, Error
+from members_support import count_uncounted_replies, require_member_change, wait_for_loss_alarms
+from resp import Command
 
 SCHEMA = 'keyspaces.shots = { type = "counter", progress_cap = 1_000_000 }'
 INCREMENT_COUNT = 17_000
@@ -36,17 +36,17 @@ def check_replay(cluster: Cluster) -> Verdict:
     require_equal(wait_for_loss_alarms(cluster, EU_NAMES), True, "logs_lost in eu")
 
     replies = cluster.open_session("eu-1").execute_pipeline(increments)
-    expired_count = replies.count(Error("EXPIRED"))
+    uncounted_count = count_uncounted_replies(replies)
     other_codes = {repr(reply) for reply in replies} - {"DUPLICATE", "EXPIRED"}
     require_equal(other_codes, set(), "other replies to the replay")
-    if expired_count:
-        cluster.write_updates("eu-1", *build_increments(create_writer(cluster, "eu-1"), range(1, expired_count + 1)))
+    if uncounted_count:
+        cluster.write_updates("eu-1", *build_increments(create_writer(cluster, "eu-1"), range(1, uncounted_count + 1)))
     cluster.accept_loss("eu-1")
     total = cluster.execute_command("eu-1", "PROGRESS", "shots:ada")
     answer = cluster.execute_command("eu-1", "ATLEAST", "shots:ada", THRESHOLD)
     return Verdict(
         total == INCREMENT_COUNT,
-        f"{expired_count} increments that have counted get EXPIRED; the total is {total!r}, expected {INCREMENT_COUNT}; "
+        f"{uncounted_count} increments that have counted get not_counted; the total is {total!r}, expected {INCREMENT_COUNT}; "
         f"ATLEAST {THRESHOLD} replies {answer!r}",
     )
 

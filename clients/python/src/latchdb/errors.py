@@ -33,7 +33,7 @@ class CommandError(LatchdbError):
         self.message = message
         """For people. Its wording may change."""
         self.reason = reason
-        """The reason code of a transient error, such as `memory_limit`, if it has one."""
+        """The reason code of a transient error or an `ExpiredError`, such as `memory_limit`, if it has one."""
 
     def __str__(self) -> str:
         return f"{self.code} {self.message}" + (f" [reason={self.reason}]" if self.reason else "")
@@ -208,7 +208,7 @@ _FINALITY_TEXTS = (
 
 def decode_error(error_type: type[CommandError], text: str) -> CommandError:
     """Divides the `text` that follows an error's code into its message and its reason."""
-    if error_type.is_transient and (suffix := _REASON_SUFFIX.search(text)):
+    if (error_type.is_transient or error_type is ExpiredError) and (suffix := _REASON_SUFFIX.search(text)):
         return error_type(text[: suffix.start()], suffix[1])
     return error_type(text, "awaiting_finality" if text in _FINALITY_TEXTS else None)
 

@@ -86,6 +86,7 @@ impl StreamSuccession for AppliedStreams<'_> {
     fn is_region_closed(&self, region: RegionId) -> bool {
         self.replicator.get_membership().get_region_members(region).is_empty()
             && self.replicator.get_table().list_open_streams(region).next().is_none()
+            && !self.bulk.has_sections_of_region(region)
     }
 
     fn is_restored(&self) -> bool {

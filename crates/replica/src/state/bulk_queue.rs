@@ -118,6 +118,10 @@ impl BulkQueue {
         self.queues.values().map(|queue| &queue.batches[0])
     }
 
+    pub fn has_sections_of_region(&self, region: RegionId) -> bool {
+        self.queues.values().any(|queue| queue.region == region)
+    }
+
     /// Unless `may_claim`, even a short queue stays unclaimed.
     pub fn push_batch(&mut self, region: RegionId, batch: Batch, may_claim: bool) {
         let sections = Sections::split_payload(&batch.payload);

@@ -125,6 +125,10 @@ impl WriterTable {
         self.alias_count > 0
     }
 
+    pub fn has_forgotten_writers(&self) -> bool {
+        self.horizon > 0
+    }
+
     fn get_alias_horizon(&self) -> Timestamp {
         self.alias_horizon.unwrap_or(self.horizon)
     }

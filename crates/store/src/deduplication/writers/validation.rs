@@ -32,7 +32,7 @@ pub trait StreamSuccession {
     fn has_queued_section(&self, _timestamp: Timestamp) -> bool {
         false
     }
-    /// Whether `region`, which is another, has no members and no open stream, so that it logs no further dot.
+    /// Whether `region`, which is another, has no members, no open stream and no queued section, so that its dots are final.
     fn is_region_closed(&self, _region: RegionId) -> bool {
         false
     }
@@ -86,8 +86,18 @@ pub struct DotValidator<'a> {
 }
 
 #[cold]
+fn build_dot_error(code: ErrorCode, dot: Dot, problem: &str) -> CommandError {
+    CommandError::new(code, format!("sequence {} of writer_id {} {problem}", dot.sequence, dot.writer_id.0))
+}
+
 fn reject_dot(code: ErrorCode, dot: Dot, problem: &str) -> ValidationOutcome {
-    CommandError::new(code, format!("sequence {} of writer_id {} {problem}", dot.sequence, dot.writer_id.0)).into()
+    build_dot_error(code, dot, problem).into()
+}
+
+/// The only reply after which the increment can be sent under another dot without counting twice.
+fn reject_uncounted_dot(dot: Dot) -> ValidationOutcome {
+    let problem = "has not counted, and its region is gone: send this increment again with a new WRITER";
+    build_dot_error(ErrorCode::Expired, dot, problem).with_reason(ReasonCode::NotCounted).into()
 }
 
 fn reject_forgotten_dot(dot: Dot) -> ValidationOutcome {
@@ -113,10 +123,7 @@ fn reject_dot_of_closed_region(dot: Dot, writer: &Writer, keyspace: &Keyspace) -
     match writer.window.find_dot(dot.sequence) {
         DotState::Applied { .. } => reject_dot(ErrorCode::Duplicate, dot, "has counted: this attempt did nothing"),
         // The home region of the source of a move has logged its increments under an alias.
-        DotState::Unused { .. } if !keyspace.may_have_copied_increments(writer.issued_at) => {
-            let problem = "has not counted, and its region is gone: send this increment again with a new WRITER";
-            reject_dot(ErrorCode::Expired, dot, problem)
-        }
+        DotState::Unused { .. } if !keyspace.may_have_copied_increments(writer.issued_at) => reject_uncounted_dot(dot),
         _ => reject_forgotten_dot(dot),
     }
 }
@@ -278,10 +285,7 @@ impl<'a> DotValidator<'a> {
             return Err(reject_reused_dot(dot));
         }
         let issuer = dot.writer_id.get_issuer();
-        let is_in_region = |region: RegionId| {
-            let table = &self.writers.tables[usize::from(region.0)];
-            [0, ALIAS_FLAG].into_iter().any(|flag| table.find_writer(WriterId(dot.writer_id.0 | flag)).is_some())
-        };
+        let is_in_region = |region| self.has_writer_or_alias(region, dot.writer_id);
         let is_unknown = self.context.replica_regions.get(usize::from(issuer.0)) == Some(&self.context.region)
             && !is_in_region(self.context.region)
             && !RegionSet::ALL.iter().any(is_in_region)
@@ -330,7 +334,25 @@ impl<'a> DotValidator<'a> {
             Some(_) => Err(reject_foreign_dot(dot)),
             None if self.writers.has_legacy_dot(dot) => Err(reject_duplicate_dot(dot)),
             None if !has_home_region && issuer_region.copied().is_some_and(can_decide) => Err(reject_foreign_dot(dot)),
+            None if issuer_region.is_some_and(|&region| self.is_registration_lost(dot.writer_id, region)) => {
+                Err(reject_uncounted_dot(dot))
+            }
             None => Err(ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })),
         }
+    }
+
+    /// Whether no surviving batch has registered or used `writer_id`, whose issuer was in `issuer_region`.
+    fn is_registration_lost(&self, writer_id: WriterId, issuer_region: RegionId) -> bool {
+        let streams = self.context.streams;
+        issuer_region != self.context.region
+            && !streams.is_restored()
+            && streams.is_region_closed(issuer_region)
+            && !self.writers.tables[usize::from(issuer_region.0)].has_forgotten_writers()
+            && !RegionSet::ALL.iter().any(|region| self.has_writer_or_alias(region, writer_id))
+    }
+
+    fn has_writer_or_alias(&self, region: RegionId, writer_id: WriterId) -> bool {
+        let table = &self.writers.tables[usize::from(region.0)];
+        [0, ALIAS_FLAG].into_iter().any(|flag| table.find_writer(WriterId(writer_id.0 | flag)).is_some())
     }
 }
