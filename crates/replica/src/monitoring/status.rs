@@ -170,7 +170,8 @@ pub(crate) fn build_status(
         is_ready: refusal.is_none()
             && replicator.accepts_sealable_updates()
             && !replicator.is_backlogged()
-            && !replicator.is_lagging(),
+            && !replicator.is_lagging()
+            && !state.is_own_loss_unclosed(),
         has_reached_memory_limit: replicator.has_reached_memory_limit(),
         refusing_keyspaces: list_refusing_keyspaces(state),
         is_restore_unaccepted: state.get_store().get_suspension_release_key().is_some(),

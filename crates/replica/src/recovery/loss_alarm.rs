@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use latchdb_replication::Micros;
 
 use crate::monitoring::alarms::Alarms;
+use crate::monitoring::status::list_unreachable_members;
 use crate::outbox::Outbox;
 use crate::state::{LOSS_REPORT_LIFETIME, ReplicatedState};
 use crate::wire::PeerMessage;
@@ -37,12 +38,19 @@ pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
     if origins.is_empty() {
         return alarms.clear_alarm(ALARM);
     }
-    let description = format!(
+    let mut description = format!(
         "at least two replicas have lost their logs, or were declared destroyed, so acknowledged updates in the streams \
          of {} may be lost. Final answers that depend on them wait: replay those updates, and then run \
          `latchdb replica accept-loss`",
         Vec::from_iter(origins).join(", ")
     );
+    let unreachable_names = list_unreachable_members(state).join(", ");
+    if state.is_loss_suspected() && !unreachable_names.is_empty() {
+        description += &format!(
+            ". Closed keys accept the replay only once every member has answered: first start {unreachable_names}, or \
+             declare them destroyed"
+        );
+    }
     alarms.raise_alarm(ALARM, description);
 }
 

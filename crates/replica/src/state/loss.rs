@@ -88,6 +88,14 @@ impl ReplicatedState {
         self.loss_evidence.pair_status.loss_record.is_some() || self.has_unclosed_loss()
     }
 
+    /// Whether this replica has lost the log of a stream that awaits its lossy `Close`. Closed keys accept no replay until then.
+    pub fn is_own_loss_unclosed(&self) -> bool {
+        let process = Holder { replica: self.get_id(), incarnation: self.replicator.get_incarnation() };
+        let mut open_streams = self.get_table().list_open_streams(self.region);
+        self.replicator.is_loss_suspected() && open_streams.any(|open| open.descriptor.has_lost_log(process))
+            || self.list_unclosed_losses().any(|stream| stream.get_origin() == process.replica)
+    }
+
     pub fn get_pair_status(&self) -> &PairStatus {
         &self.loss_evidence.pair_status
     }

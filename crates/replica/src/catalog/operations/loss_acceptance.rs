@@ -9,6 +9,7 @@ use latchdb_store::CATALOG_KEYSPACE;
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::membership::confirmed_removals::find_unfilled_removal_key;
+use crate::monitoring::status::list_unreachable_members;
 use crate::state::ReplicatedState;
 
 pub(super) fn plan_fills(keys: impl IntoIterator<Item = impl AsRef<[u8]>>, value: &[u8]) -> Result<Step, CommandError> {
@@ -38,6 +39,13 @@ impl CatalogOperation {
             let removed = state.get_membership().list_removed().into_iter();
             let removal_keys = removed.filter_map(|replica| find_unfilled_removal_key(state, replica));
             return plan_fills(removal_keys.chain(acceptance_keys), b"accepted");
+        }
+        // A client that retried would accept the loss as soon as the member returns, before any replay to a closed key.
+        if state.is_loss_suspected() && !list_unreachable_members(state).is_empty() {
+            return Ok(Step::Wait(CommandError::new_malformed(
+                "a stream with lost logs is not closed yet, which needs every member. Closed keys accept no replay until \
+                 then: replay afterwards, and only then repeat the request",
+            )));
         }
         if state.is_loss_suspected() {
             return plan_wait(
