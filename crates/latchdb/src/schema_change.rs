@@ -10,7 +10,7 @@ use latchdb_command::{CommandError, ErrorCode};
 
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
 use crate::shard_option::check_shard_option;
-use crate::shard_schemas::{ShardSchema, extract_keyspace, fetch_shard_schemas};
+use crate::shard_schemas::{ShardSchema, check_missing_moves, extract_keyspace, fetch_shard_schemas};
 use crate::shards::Shards;
 use crate::survival_default::{list_ordinary_shards, resolve_survival};
 
@@ -60,10 +60,21 @@ pub fn change_schema(
         let is_move = matches!(request, AdminRequest::MoveKeyspace { .. } | AdminRequest::CancelMove { .. });
         let needs_every_shard = is_move || matches!(request, AdminRequest::RetireKeyspace { .. });
         let needs_arbiter = is_move || matches!(request, AdminRequest::ApplySchema { .. });
-        let (mut schemas, selected) = (fetch_shard_schemas(shards), shards.list_selected());
+        let (mut schemas, mut selected) = (fetch_shard_schemas(shards), shards.list_selected());
+        // A shard from a fallback backup can be several moves behind the others, which would reject the repetition.
+        if let AdminRequest::MoveKeyspace { source, destination, .. } = request {
+            let ahead = schemas.values.iter().filter(|(_, schema)| schema.is_move_superseded(source, destination));
+            let ahead_indexes = Vec::from_iter(ahead.map(|&(index, _)| index));
+            if selected.iter().any(|index| !ahead_indexes.contains(index)) {
+                selected.retain(|index| !ahead_indexes.contains(index));
+            }
+        }
         let ordinary_indexes = list_ordinary_shards(shards, &schemas.values);
         if let Some(index) = shards.arguments.shard {
             check_shard_option(shards, &schemas.values, index, request).context("nothing was changed")?;
+        }
+        if let AdminRequest::ApplySchema { schema, .. } | AdminRequest::PlanSchema { schema, .. } = request {
+            check_missing_moves(&schemas.values, &pending, schema).context("nothing was changed")?;
         }
         requests.resolved = resolve_survival(shards, &schemas.values, &ordinary_indexes, request)?;
         // A shard that `--shard` excludes may still know a reason against the change.

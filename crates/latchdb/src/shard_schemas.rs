@@ -11,6 +11,7 @@ use crate::connection::Connection;
 use crate::shards::{ShardResults, Shards, format_shards};
 
 const RETIRED_PREFIX: &str = "# retired: ";
+const MOVE_PREFIX: &str = "# moved: ";
 const DESTINATION_PREFIX: &str = "# destination of an unfinished move: ";
 
 /// The reply of one shard to `GetSchema`.
@@ -21,6 +22,8 @@ pub struct ShardSchema {
     pub retired_names: BTreeSet<String>,
     /// The destinations of unfinished moves.
     pub destination_names: BTreeSet<String>,
+    /// The source of each finished move, by its destination.
+    move_sources: BTreeMap<String, String>,
 }
 
 impl ShardSchema {
@@ -28,7 +31,15 @@ impl ShardSchema {
         let text = connection.fetch_schema_text()?;
         let [retired_names, destination_names] = [RETIRED_PREFIX, DESTINATION_PREFIX]
             .map(|prefix| text.lines().filter_map(|line| line.strip_prefix(prefix)).map(str::to_owned).collect());
-        Ok(ShardSchema { schema: Schema::parse_formatted(&text)?, text, retired_names, destination_names })
+        let moves = text.lines().filter_map(|line| line.strip_prefix(MOVE_PREFIX)?.split_once(" to "));
+        let move_sources = moves.map(|(source, destination)| (destination.to_owned(), source.to_owned())).collect();
+        Ok(ShardSchema {
+            schema: Schema::parse_formatted(&text)?,
+            text,
+            retired_names,
+            destination_names,
+            move_sources,
+        })
     }
 
     /// Like `fetch`, but the result has the keyspace `name` and its unfinished move, if the shard had them before the call.
@@ -54,6 +65,19 @@ impl ShardSchema {
         self.find_keyspace(name).is_some() || self.retired_names.contains(name) || self.destination_names.contains(name)
     }
 
+    /// Whether the shard has moved `source` to `destination`, and has since moved or retired that too.
+    pub fn is_move_superseded(&self, source: &str, destination: &str) -> bool {
+        self.retired_names.contains(destination)
+            && self.move_sources.get(destination).is_some_and(|name| name == source)
+    }
+
+    /// Yields the source and the destination of each finished move that has led to the keyspace `name`, newest first.
+    fn iter_moves_into(&self, name: &str) -> impl Iterator<Item = (&String, &String)> {
+        let find_move =
+            |name: &str| self.move_sources.get_key_value(name).map(|(destination, source)| (source, destination));
+        std::iter::successors(find_move(name), move |(source, _)| find_move(source))
+    }
+
     /// Yields each name for which `has_name` holds.
     pub fn iter_names(&self) -> impl Iterator<Item = &String> {
         let names = self.schema.get_keyspaces().iter().map(|keyspace| &keyspace.name);
@@ -64,6 +88,29 @@ impl ShardSchema {
 /// Asks every shard, whatever `--shard` selects.
 pub fn fetch_shard_schemas(shards: &Shards<'_>) -> ShardResults<ShardSchema> {
     shards.run_on_shards(shards.list_indexes(), |_, connection| ShardSchema::fetch(connection))
+}
+
+/// Fails if adding the file `text` to one of the shards `indexes` would create an empty destination of a move that another
+/// shard has finished, while that shard still has the keys in its source. A restore from a fallback backup leaves such shards.
+pub fn check_missing_moves(schemas: &[(usize, ShardSchema)], indexes: &[usize], text: &str) -> anyhow::Result<()> {
+    // A shard reports a syntax error with its position.
+    let Ok(file) = text.parse::<toml::Table>() else { return Ok(()) };
+    let names =
+        Vec::from_iter(file.get("keyspaces").and_then(toml::Value::as_table).into_iter().flat_map(toml::Table::keys));
+    for (index, schema) in schemas.iter().filter(|(index, _)| indexes.contains(index)) {
+        let missing_names = names.iter().filter(|name| !schema.has_name(name));
+        let mut moves =
+            missing_names.flat_map(|name| schemas.iter().flat_map(|(_, other)| other.iter_moves_into(name)));
+        if let Some((source, destination)) =
+            moves.find(|(source, _)| schema.has_name(source) && !schema.retired_names.contains(*source))
+        {
+            bail!(
+                "shard {index} has not moved keyspace {source:?} to {destination:?}: repeat each `schema move` that it \
+                 lacks, oldest first"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Returns the schema file `text` without the keyspaces other than `name`.

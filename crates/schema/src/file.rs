@@ -216,7 +216,8 @@ impl Schema {
 
     fn format_keyspace(&self, keyspace: &Keyspace, has_spanning_keyspace: bool) -> String {
         if keyspace.is_retired {
-            return format!("# retired: {}\n", keyspace.name);
+            let move_comment = keyspace.moved_to.as_ref().map(|name| format!("# moved: {} to {name}\n", keyspace.name));
+            return format!("# retired: {}\n{}", keyspace.name, move_comment.unwrap_or_default());
         }
         if keyspace.is_receiving_keys() {
             return format!("# destination of an unfinished move: {}\n", keyspace.name);

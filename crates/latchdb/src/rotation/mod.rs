@@ -18,7 +18,7 @@ use self::inventory::{PLACEHOLDER, list_missed_periods, list_periods, parse_name
 use self::period::{PeriodLength, YEARS};
 use crate::connection::{Connection, ConnectionArguments, retry_until_timeout};
 use crate::schema::read_schema_file;
-use crate::schema_change::{ChangeReport, build_addition, change_schema, copy_missing_keyspace};
+use crate::schema_change::{ARBITER_INDEX, ChangeReport, build_addition, change_schema, copy_missing_keyspace};
 use crate::shard_schemas::{ShardSchema, fetch_shard_schemas};
 use crate::shards::Shards;
 
@@ -83,7 +83,13 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
     let is_expired = |start_date| is_past_grace(period.compute_end_date(start_date));
 
-    let schemas = fetch_shard_schemas(&shards).values;
+    let mut fetch_results = fetch_shard_schemas(&shards);
+    // The other shards must not get a period that the arbiter lacks, or has with other definitions.
+    if fetch_results.errors.iter().any(|(index, _)| *index == ARBITER_INDEX) {
+        return fetch_results.require_success().map(|_| ExitCode::FAILURE).context("nothing was changed");
+    }
+    let schemas = std::mem::take(&mut fetch_results.values);
+    fetch_results.errors.retain(|(index, _)| shards.list_selected().contains(index));
     let periods = list_periods(&schemas, &templates, period);
     let start_dates = BTreeSet::from_iter(periods.values().copied());
     // The last run was before the newest period. Either the timer has failed, or the clock has jumped ahead.
@@ -102,6 +108,8 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
         Ok(count) => change_count += count,
         Err(error) => failures.push(format!("{error:#}")),
     };
+    // A shard without a schema here gets no period, even if it answers the later requests.
+    record_result(fetch_results.require_success().map(|_| 0).context("cannot read the schema"));
     // A period that exists keeps its definitions, so an edit of the file applies to the periods that are created later.
     for name in periods.keys() {
         let result = copy_missing_keyspace(&shards, &schemas, name, dry_run, print_report);
