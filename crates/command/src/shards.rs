@@ -2,6 +2,8 @@
 //!
 //! A shard is a cluster of its own, with its own `ClusterId`. A deployment with one shard has no `ShardMap`.
 
+use std::collections::BTreeMap;
+
 use crc::{CRC_16_XMODEM, Crc, Table};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -176,9 +178,9 @@ pub struct ShardListing {
     pub region: String,
     /// Of all regions, ordered by shard and name.
     pub replicas: Vec<ShardReplica>,
-    /// The names of removed replicas. No shard may reuse one, because listings would omit its new owner.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub removed_names: Vec<String>,
+    /// The shard of each removed replica, by name. No shard may reuse a name, because listings would omit its new owner.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub removed_replicas: BTreeMap<String, usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

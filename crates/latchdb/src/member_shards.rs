@@ -14,13 +14,15 @@ fn fetch_members(shards: &Shards<'_>) -> ShardResults<Vec<MemberStatus>> {
     shards.run_on_all(|_, connection| Ok(connection.get_status()?.members))
 }
 
-/// Groups `names` by their shard. That is `None` for a name that no shard lists, such as that of a removed replica.
+/// Groups `names` by their shard. That is `None` for a name that is unknown, or whose removal no listing has.
 pub fn divide_names(shards: &Shards<'_>, names: &[String]) -> BTreeMap<Option<usize>, Vec<String>> {
     if let [index] = shards.list_selected()[..] {
         return BTreeMap::from([(Some(index), names.to_vec())]);
     }
     let mut indexes =
         BTreeMap::from_iter(shards.get_replicas().iter().map(|replica| (replica.name.clone(), replica.shard)));
+    // A repeated declaration can wait for a member among the other names, so one request must have them all.
+    indexes.extend(names.iter().filter_map(|name| Some((name.clone(), shards.find_removing_shard(name)?))));
     // A replica that has never run may have announced no address.
     if !names.iter().all(|name| indexes.contains_key(name)) {
         for (index, members) in fetch_members(shards).values {
@@ -66,7 +68,7 @@ pub fn divide_topology(
         let (name, index) = (&replica.name, replica.shard.unwrap_or(0));
         ensure!(shards.list_selected().contains(&index), "replica {name:?} has shard = {index}, which is not --shard");
         ensure!(
-            !shards.is_name_removed(name),
+            shards.find_removing_shard(name).is_none(),
             "replica name {name:?} is taken; the name of a removed replica is not reused"
         );
         parts.entry(index).or_insert_with(|| topology.clone()).replicas.push(replica);

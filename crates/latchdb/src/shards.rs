@@ -58,9 +58,9 @@ impl<'a> Shards<'a> {
         self.listing.as_ref().map_or(&[], |listing| &listing.replicas)
     }
 
-    /// Whether the replica at `--address` knows that some shard has removed a replica with `name`.
-    pub fn is_name_removed(&self, name: &str) -> bool {
-        self.listing.iter().flat_map(|listing| &listing.removed_names).any(|removed| removed == name)
+    /// Returns the shard that has removed a replica with `name`, if the replica at `--address` knows of one.
+    pub fn find_removing_shard(&self, name: &str) -> Option<usize> {
+        self.listing.as_ref()?.removed_replicas.get(name).copied()
     }
 
     pub fn find_shard(&self, key: &[u8]) -> usize {

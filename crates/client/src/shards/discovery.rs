@@ -186,7 +186,12 @@ mod tests {
             ShardAssignment { index: 0, map: ShardMap::divide_evenly(&[ClusterId(1), ClusterId(2)]).unwrap() };
         Discovery {
             options: ClientOptions::new(addresses),
-            listing: ShardListing { assignment, region: "eu".to_owned(), replicas, removed_names: Vec::new() },
+            listing: ShardListing {
+                assignment,
+                region: "eu".to_owned(),
+                replicas,
+                removed_replicas: Default::default(),
+            },
             replica_names: vec![None; addresses.len()],
             hasher: RandomState::new(),
             failure_counts: HashMap::new(),

@@ -131,7 +131,7 @@ async fn connects_although_the_first_shard_fails_before_it_lists_the_shards() {
             assignment: ShardAssignment { index, map: ShardMap::divide_evenly(&cluster_ids).unwrap() },
             region: "eu".to_owned(),
             replicas: listed_replicas,
-            removed_names: Vec::new(),
+            removed_replicas: Default::default(),
         };
         replicas[index].access_state(|state| state.shard_listing = Some(listing));
         drop(replicas.remove(1 - index));

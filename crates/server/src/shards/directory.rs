@@ -124,7 +124,12 @@ impl ShardDirectory {
             is_reachable: self.find_health(&member.name) > Some(Health::Unreachable),
         }));
         replicas.sort_by_key(|replica| replica.shard);
-        let removed_names = self.book.read().unwrap().list_removed_names();
-        ShardListing { assignment: self.assignment.clone(), region: self.local.region.clone(), replicas, removed_names }
+        let removed_replicas = self.book.read().unwrap().list_removed_replicas();
+        ShardListing {
+            assignment: self.assignment.clone(),
+            region: self.local.region.clone(),
+            replicas,
+            removed_replicas,
+        }
     }
 }
