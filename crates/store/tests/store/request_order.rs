@@ -153,19 +153,17 @@ fn prepare_ranked_batch(
 
 #[test]
 fn update_after_a_forwarded_finisher_keeps_its_rank_or_blocks_later_finishers() {
+    let remote = |sequence| Operation::Increment { amount: 2, dot: Dot { writer_id: get_remote_writer(), sequence } };
     let updates = [
-        create_update(
-            "kills:ada",
-            Operation::Increment { amount: 2, dot: Dot { writer_id: get_remote_writer(), sequence: 1 } },
-        ),
+        create_update("kills:ada", remote(1)),
         create_update("kills:ada", create_increment(0, 1, 2)),
-        create_update("kills:bob", create_increment(0, 2, 2)),
+        create_update("kills:bob", remote(2)),
     ];
-    let forward = (0, ValidationOutcome::Undecided(WriterOwner::Stream(REMOTE_STREAM)));
-    let [blocked_ada, blocked_bob] = [1, 2].map(|offset| (offset, ValidationOutcome::Blocked));
+    let forward = |offset| (offset, ValidationOutcome::Undecided(WriterOwner::Stream(REMOTE_STREAM)));
+    let blocked = |offset| (offset, ValidationOutcome::Blocked);
     for (ranking, expected) in [
-        (Ranking::Available(GROUP), (vec![forward.clone(), blocked_ada.clone()], 2)),
-        (Ranking::Unavailable, (vec![forward, blocked_ada, blocked_bob], 0)),
+        (Ranking::Available(GROUP), (vec![forward(0), blocked(1), forward(2)], 2)),
+        (Ranking::Unavailable, (vec![forward(0), blocked(1), blocked(2)], 0)),
     ] {
         let race_context = RaceContext { ranking, ..RaceContext::default() };
         let (_, exceptions, ranked_block_end) =
