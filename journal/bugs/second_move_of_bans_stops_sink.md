@@ -1,0 +1,11 @@
+# With shards, a sink does not follow a second move of the bans
+
+**Found by** an independent tester (a model), in the fix of [`moved_bans_stop_sinks`](moved_bans_stop_sinks.md). It is open.
+
+**Symptom.** The bans were moved twice. Each attempt for a prize then failed with `RETIRED`, which named the last keyspace.
+
+**Cause.** The sink also reads a ban key without its hash tag, whose shard changes with the name of its keyspace. `KnownMoves::record_move`
+records the second move for the shard of the renamed key. `KeyspaceResolver::find_destination` searches only the moves of the shard of the
+original key, which must learn of it from another event.
+
+**Test.** `connectors/second_move_of_bans_stops_sink`.
