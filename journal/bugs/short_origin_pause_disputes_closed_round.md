@@ -15,7 +15,7 @@ calls that share a request have no order, and are exempt.
 **Rejected.** Holding each fill until the previous one is acknowledged costs a commit for each slot without any fault. No margin in the timeouts suffices.
 
 **Cost.** After an unknown attempt, such a batch needs one more round trip. Across a partition, its later fills stay unknown until the heal if the
-session has written on the other side.
+session has written on the other side, [unless the keyspace survives a region](batch_of_fills_stays_in_dark_region.md).
 
 **Limit.** A fill can still dispute a slot of another session that its own has never seen. It could also have done so without the retry.
 

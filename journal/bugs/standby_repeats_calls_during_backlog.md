@@ -1,11 +1,19 @@
-# A standby repeats calls while the leader has a backlog
+# A standby repeated calls while the leader had a backlog
 
-**Found by** an independent tester (a model), in the deliveries of standbys. It is open.
+**Found by** an independent tester (a model), in the deliveries of standbys.
 
 **Symptom.** No process, link or call failed. The leader had 18 s of work for one trigger. The standby delivered all 300 events of
 another trigger, and the leader then delivered them again. Commit `8a6bb5bc` made one call for each event.
 
-**Cause.** `PendingEvents` measures the progress of each feed alone, but all feeds of a sink wait in one queue, `Deliverer::call_permits`.
+**Cause.** `PendingEvents` measures the progress of each feed alone, but all feeds of a sink waited in one queue, `Deliverer::call_permits`.
 The leader does not notice that an event in that queue has been acknowledged.
+
+**Fix.** Only one event of each feed waits in that queue at a time, so the leader serves its feeds in round-robin order, and each makes progress.
+
+**Rejected.** Counting the progress of any feed for all. Steady traffic in one feed would then hide the events of another that the leader
+cannot deliver.
+
+**Limit.** A standby still repeats calls if the first event of a feed needs over 10 s for its wait and its call together. That takes calls
+of about 5 s or more, or far more feeds with a backlog than concurrent calls.
 
 **Test.** `connectors/standby_repeats_calls_during_backlog`.

@@ -3,7 +3,7 @@
 import pytest
 from local_servers import wait_until
 from test_sinks import VERDICT, build_webhook_sink, fire_prizes, wait_until_active, wait_until_handled
-from test_sources import RESULT, WIN, assert_progress, build_source, encode_message, wait_until_acknowledged
+from test_sources import WIN, build_source, encode_message, wait_until_acknowledged
 
 from latchdb.testing import start_cluster
 
@@ -61,29 +61,3 @@ def test_health_fails_while_the_feed_of_one_shard_is_unreadable(cluster, client,
     assert is_feed_failing()
     cluster.run_action("restart", f"shard-{failed_shard}")
     wait_until(lambda: not connector.list_failing_components(), "/health recovers")
-
-
-@pytest.mark.parametrize("broker", ["kafka"], indirect=True)
-def test_win_of_an_accepted_result_counts_after_a_crash_and_a_retirement(
-    broker, cluster, client, start_connector, run_schema_command
-):
-    def has_committed_attempt():
-        with broker.open_consumer("matches") as (consumer, partitions, _):
-            return any(partition.metadata for partition in consumer.committed(partitions, 30))
-
-    round_shard = client.find_shard("rounds:1")
-    winner = next(f"p{index}" for index in range(99) if client.find_shard(f"wins:p{index}") != round_shard)
-    properties = 'properties = { "session.timeout.ms" = "3000", "heartbeat.interval.ms" = "200" }, topic ='
-    config = build_source(broker, WIN, RESULT).replace(" topic =", f" {properties}")
-    win_shard = f"shard-{client.find_shard(f'wins:{winner}')}"
-    cluster.run_action("kill", win_shard)
-    broker.publish_payloads([encode_message(id=1, winner=winner, round=1, index=0)])
-    connector = start_connector(config)
-    wait_until(lambda: client.get_filled_slots("rounds:1") and has_committed_attempt(), "the fill is applied")
-    connector.process.kill()
-    connector.process.wait()
-    cluster.run_action("restart", win_shard)
-    run_schema_command("retire", "rounds", "--yes")
-    start_connector(config)
-    wait_until_acknowledged(broker)
-    assert_progress(client, f"wins:{winner}", 1)

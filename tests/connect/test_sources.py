@@ -93,7 +93,9 @@ def test_first_attempt_after_the_retirement_of_its_round_is_no_win(broker, clien
     broker.publish_payloads([encode_message(id=1, winner="bob", round=1, index=0)])
     start_connector(build_source(broker, WIN, RESULT))
     wait_until_acknowledged(broker)
-    assert [message.headers["Latchdb-Reason"].split()[0] for message in broker.read_messages("invalid")] == ["RETIRED"]
+    [reason] = [message.headers["Latchdb-Reason"] for message in broker.read_messages("invalid")]
+    assert reason.startswith("RETIRED")
+    assert "updates other than fills have not been applied" in reason
     assert_progress(client, "wins:bob", 0)
 
 

@@ -190,3 +190,25 @@ def test_fill_after_an_unknown_one_is_retried_only_at_a_replica_that_covers_the_
         run_coroutine(client.submit_updates(fills))
     assert transport.query_tokens == [TOKEN]
     assert transport.requests[2:] == [build_request(*fills[: 1 if is_lagging else 2])]
+
+
+@pytest.mark.parametrize("has_read_right", [True, False])
+def test_coverage_of_the_session_is_checked_for_each_keyspace(has_read_right: bool) -> None:
+    class KeyspaceTransport(ScriptedTransport):
+        async def exchange_request(self, request: Request, deadline: float) -> Reply:
+            if isinstance(request, QueryRequest) and request.item_count > 0:
+                if not has_read_right:
+                    return Reply([latchdb.NoPermissionError("scripted")])
+                if request.items != latchdb.Filled("duels:a").pack_item():
+                    return Reply([latchdb.LaggingError("scripted")])
+            return await super().exchange_request(request, deadline)
+
+    transport = KeyspaceTransport(lambda request_index: dict.fromkeys(range(4), UNKNOWN) if request_index == 1 else {})
+    client = transport.create_client()
+    run_coroutine(client.raise_max("best:a", 1))
+    fills: list[latchdb.Update] = [latchdb.Fill(key, index, "x") for key in ("duels:a", "rounds:a") for index in (0, 1)]
+    if has_read_right:
+        assert list_failures(client, fills) == {3: latchdb.UnknownOutcomeError}
+    else:
+        run_coroutine(client.submit_updates(fills))
+    assert transport.requests[2:] == [build_request(*fills[: 3 if has_read_right else 4])]

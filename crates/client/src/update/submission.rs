@@ -3,14 +3,15 @@
 //! Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused and
 //! none is in flight. And it is sent only to the region of its writer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedUpdates, ReasonCode, Response, ResponseBody, SessionToken,
-    UpdatePacker, UpdateTokens, get_keyspace,
+    CommandError, Dot, ErrorCode, Operation, PackedQueries, PackedUpdates, Query, QueryPacker, ReasonCode, Response,
+    ResponseBody, SessionToken, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
@@ -176,7 +177,8 @@ impl Submission {
         Ok(())
     }
 
-    /// Refuses the late fills among `indexes`, and removes them, unless the replica of `route` covers `required_token`.
+    /// Refuses the late fills among `indexes`, and removes them, unless the replica of `route` covers `required_token`
+    /// for their keyspace.
     async fn omit_uncovered_fills(
         &mut self,
         shared: &Shared,
@@ -186,20 +188,20 @@ impl Submission {
     ) {
         let has_late_fill = |_: &_| indexes.iter().any(|&index| self.histories[index].is_late_fill);
         let Some(token) = self.required_token.clone().filter(has_late_fill) else { return };
-        let session = Some(SessionStart::After(token));
-        let request = BatchRequest::Queries { queries: Default::default(), wait_ms: 0, session };
-        let mut is_covered = false;
-        let handle_result = |result| {
-            is_covered = matches!(result, Ok(BatchReply::Response(Response { body: ResponseBody::Queries(_), .. })));
-            ControlFlow::Break(())
-        };
-        shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
-        if !is_covered {
-            let message = "not sent, because the replica lacks the earlier fills of its key";
-            let error = Arc::new(CommandError::new_refused(ReasonCode::Lagging, message));
-            for index in Vec::from_iter(indexes.extract_if(.., |&mut index| self.histories[index].is_late_fill)) {
-                self.record_failure(index, &error);
-            }
+        let is_late_fill = |index: usize| self.histories[index].is_late_fill && indexes.binary_search(&index).is_ok();
+        let mut fills_by_keyspace = BTreeMap::new();
+        for (index, update) in self.updates.iter().enumerate().filter(|item| is_late_fill(item.0)) {
+            fills_by_keyspace.entry(get_keyspace(update.key)).or_insert((update.key, Vec::new())).1.push(index);
+        }
+        let checks = fills_by_keyspace.into_values().map(|(key, fill_indexes)| {
+            let check = check_token_coverage(shared, route, &token, key, deadline);
+            async move { if check.await { Vec::new() } else { fill_indexes } }
+        });
+        let uncovered_indexes = HashSet::<usize>::from_iter(join_all(checks).await.into_iter().flatten());
+        let message = "not sent, because the replica lacks the earlier fills of its key";
+        let error = Arc::new(CommandError::new_refused(ReasonCode::Lagging, message));
+        for index in indexes.extract_if(.., |index| uncovered_indexes.contains(index)) {
+            self.record_failure(index, &error);
         }
     }
 
@@ -459,6 +461,37 @@ impl Submission {
         let (token, required_token) = (token.into_iter().collect(), required_token.into_iter().collect());
         BatchOutcome { updates, histories, writers, failures, token, item_tokens, required_token }
     }
+}
+
+/// Returns whether the replica of `route` has the positions of `token` that the keyspace of `key` depends on.
+///
+/// A query of a keyspace with `survives = "region"` waits for no ordinary region. A request without queries waits for the
+/// whole token, but needs no right.
+async fn check_token_coverage(
+    shared: &Shared,
+    route: &Route,
+    token: &Arc<SessionToken>,
+    key: &[u8],
+    deadline: Instant,
+) -> bool {
+    let mut packer = QueryPacker::default();
+    packer.push(&Query::Filled { key }).expect("the key is that of a validated update");
+    for queries in [packer.finish(), PackedQueries::default()] {
+        let request = BatchRequest::Queries { queries, wait_ms: 0, session: Some(SessionStart::After(token.clone())) };
+        let mut error_code = Some(ErrorCode::Unknown);
+        let handle_result = |result| {
+            error_code = match result {
+                Ok(BatchReply::Response(Response { body: ResponseBody::Queries(_), .. })) => None,
+                result => Some(extract_error(result).code),
+            };
+            ControlFlow::Break(())
+        };
+        shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
+        if error_code != Some(ErrorCode::NoPerm) {
+            return error_code.is_none();
+        }
+    }
+    false
 }
 
 fn list_independent_offsets(updates: &PackedUpdates) -> Vec<usize> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use latchdb_client::{Client, FeedEvent};
 use latchdb_command::quote_bytes;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
 use super::destination::{DeliveryError, Destination};
@@ -14,6 +14,9 @@ use super::event::EventSource;
 use super::verdict::VerdictDecider;
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
+
+/// The permit of a retry, if the call is one, and the permit of the call.
+type CallPermits<'a> = (Option<SemaphorePermit<'a>>, SemaphorePermit<'a>);
 
 pub struct Deliverer {
     destination: Destination,
@@ -57,15 +60,23 @@ impl Deliverer {
         self.health.record_success();
     }
 
+    /// Only the holder of a feed's `queue_lock` waits for a call permit, so the feeds are served in round-robin order.
+    /// A standby would take a feed that waits for the whole backlog of another for one that this instance cannot deliver.
+    pub async fn acquire_permits(&self, queue_lock: &Mutex<()>, is_retry: bool) -> anyhow::Result<CallPermits<'_>> {
+        let retry_permit = if is_retry { Some(self.retry_permits.acquire().await?) } else { None };
+        let _queue_guard = queue_lock.lock().await;
+        Ok((retry_permit, self.call_permits.acquire().await?))
+    }
+
     /// Returns whether the event is delivered or withheld, and so must be acknowledged. `stop` interrupts everything but
-    /// the call to the destination.
+    /// the call to the destination. `permit_request` is a call of `acquire_permits`, which is awaited after the verdict.
     pub async fn attempt_delivery(
         &self,
         cluster: &Cluster,
         client: &Client,
         source: &EventSource,
         event: &FeedEvent,
-        is_retry: bool,
+        permit_request: impl Future<Output = anyhow::Result<CallPermits<'_>>>,
         stop: &CancellationToken,
     ) -> bool {
         let preparation = async {
@@ -76,8 +87,7 @@ impl Deliverer {
                     return Ok(None);
                 }
             }
-            let retry_permit = if is_retry { Some(self.retry_permits.acquire().await?) } else { None };
-            let permits = (retry_permit, self.call_permits.acquire().await?);
+            let permits = permit_request.await?;
             anyhow::Ok(Some((Box::pin(source.build_body(client, event)).await?, permits)))
         };
         let result = match stop.run_until_cancelled(preparation).await {

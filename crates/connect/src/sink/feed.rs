@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use latchdb_client::{Answer, Client, FeedEvent, Operation, Path, Query, Update};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -31,6 +32,8 @@ pub struct FeedReader {
     group: String,
     shard_index: usize,
     deliverer: Arc<Deliverer>,
+    /// See `Deliverer::acquire_permits`.
+    queue_lock: Arc<Mutex<()>>,
     /// Fails while no feed of this shard can be read.
     shard_health: Arc<Health>,
     sink_health: Arc<Health>,
@@ -47,7 +50,18 @@ impl FeedReader {
         stop: CancellationToken,
     ) -> Arc<FeedReader> {
         let (group, deliverer, sink_health) = (sink.group.clone(), sink.deliverer.clone(), sink.feed_health.clone());
-        Arc::new(FeedReader { cluster, source, group, shard_index, deliverer, shard_health, sink_health, stop })
+        let queue_lock = Arc::default();
+        Arc::new(FeedReader {
+            cluster,
+            source,
+            group,
+            shard_index,
+            deliverer,
+            queue_lock,
+            shard_health,
+            sink_health,
+            stop,
+        })
     }
 
     /// Returns a reader of the same feed that stops with this one, and can also be stopped alone.
@@ -129,19 +143,21 @@ impl FeedReader {
             .is_ok()
     }
 
+    async fn attempt_delivery(&self, client: &Client, event: &FeedEvent, is_retry: bool) -> bool {
+        let FeedReader { deliverer, cluster, source, stop, .. } = self;
+        let permit_request = deliverer.acquire_permits(&self.queue_lock, is_retry);
+        deliverer.attempt_delivery(cluster, client, source, event, permit_request, stop).await
+    }
+
     /// Makes one attempt, and returns whether `event` is acknowledged.
     pub async fn retry_event(&self, client: &Client, event: &FeedEvent) -> bool {
-        let FeedReader { deliverer, cluster, source, stop, .. } = self;
-        deliverer.attempt_delivery(cluster, client, source, event, true, stop).await
-            && self.acknowledge_event(client, event).await
+        self.attempt_delivery(client, event, true).await && self.acknowledge_event(client, event).await
     }
 
     async fn handle_event(&self, client: &Client, event: &FeedEvent) {
         let (mut backoff, mut is_handled) = (Backoff::default(), false);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            let FeedReader { deliverer, cluster, source, stop, .. } = self;
-            is_handled =
-                is_handled || deliverer.attempt_delivery(cluster, client, source, event, attempt_index > 0, stop).await;
+            is_handled = is_handled || self.attempt_delivery(client, event, attempt_index > 0).await;
             if is_handled && self.acknowledge_event(client, event).await {
                 return;
             }

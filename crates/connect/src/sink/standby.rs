@@ -26,7 +26,8 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(30);
 
 /// The first page of a feed. Each event has the time since which it and all of its predecessors have been pending.
 ///
-/// A leader starts the events in the order of the feed, so those of a backlog that it is reducing are not overdue.
+/// A leader starts the events in the order of the feed, and serves its feeds in round-robin order. So the events of a
+/// backlog that it is reducing are not overdue.
 #[derive(Default)]
 struct PendingEvents(Vec<(FeedEvent, Instant)>);
 

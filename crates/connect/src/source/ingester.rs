@@ -1,7 +1,7 @@
 //! Applies batches of messages to the cluster, and publishes the rejected ones as dead letters.
 
 use std::collections::HashSet;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -27,14 +27,14 @@ const MIN_MESSAGE_BYTES: usize = 256;
 const MAX_BATCH_BYTES: usize = 2048 * MIN_MESSAGE_BYTES;
 /// How long an incomplete batch waits for more messages.
 const BATCH_DELAY: Duration = Duration::from_millis(1);
+const REJECTED_FILL_NOTE: &str =
+    "; the message's updates other than fills have not been applied, unless an earlier attempt applied them";
 
 pub trait QueueMessage {
     fn get_payload(&self) -> &[u8];
     fn get_key(&self) -> Option<&[u8]>;
     /// Identifies the message in its queue. It is the same for a redelivery.
     fn format_position(&self) -> String;
-    /// Whether the message is known to have had an earlier attempt.
-    fn is_redelivery(&self) -> bool;
 
     fn get_byte_count(&self) -> usize {
         self.get_payload().len().clamp(MIN_MESSAGE_BYTES, MAX_PENDING_BYTES - MAX_BATCH_BYTES)
@@ -46,7 +46,11 @@ pub trait QueueMessage {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Disposition {
     Applied,
-    Rejected { reason: String, is_retired: bool },
+    /// The reason of a fill is preferred, because it tells that the other updates were not sent.
+    Rejected {
+        is_fill: bool,
+        reason: String,
+    },
     Retried,
 }
 
@@ -87,25 +91,12 @@ pub struct Ingester {
     moves: KnownMoves,
     metrics: SourceMetrics,
     pending_bytes: Arc<Semaphore>,
-    /// The positions of the messages that a round has rejected, and whose dead letters are not stored yet.
-    rejected_positions: Mutex<HashSet<String>>,
 }
 
 impl Ingester {
     pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
         let moves = KnownMoves::new(cluster.clone());
-        let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
-        Ingester { cluster, mapping, moves, metrics, pending_bytes, rejected_positions: Mutex::default() }
-    }
-
-    fn lock_rejected_positions(&self) -> MutexGuard<'_, HashSet<String>> {
-        self.rejected_positions.lock().expect("a panic aborts the process")
-    }
-
-    /// Whether a round may have accepted the fills of `message` in an earlier attempt. A retirement deletes the round,
-    /// so the cluster cannot answer that.
-    fn may_have_accepted_fills(&self, message: &impl QueueMessage) -> bool {
-        message.is_redelivery() && !self.lock_rejected_positions().contains(&message.format_position())
+        Ingester { cluster, mapping, moves, metrics, pending_bytes: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
     }
 
     /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
@@ -136,7 +127,7 @@ impl Ingester {
         dead_letters: Option<&Publisher>,
     ) -> AttemptResult<M> {
         let (pipelines, mut dispositions) = self.build_pipelines(&messages);
-        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline, &messages));
+        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline));
         for (index, disposition) in join_all(submissions).await.into_iter().flatten() {
             if disposition > dispositions[index] {
                 dispositions[index] = disposition;
@@ -156,7 +147,6 @@ impl Ingester {
                     }
                     self.metrics.dead_lettered.inc();
                     let position = message.format_position();
-                    self.lock_rejected_positions().remove(&position);
                     self.metrics.health.log_warning(&format_args!("message {position} is a dead letter: {reason}"));
                 });
             }
@@ -181,14 +171,14 @@ impl Ingester {
             let add_message = |updates: &[MappedUpdate<'_>]| pipelines.add_message(&self.cluster, index, updates);
             dispositions.push(match self.mapping.visit_updates(message.get_payload(), &keyspaces, add_message) {
                 Ok(()) => Disposition::Applied,
-                Err(error) => Disposition::Rejected { reason: format!("INVALID {error:#}"), is_retired: false },
+                Err(error) => Disposition::Rejected { is_fill: false, reason: format!("INVALID {error:#}") },
             });
         }
         (pipelines, dispositions)
     }
 
     /// Returns the message index and the disposition of each update that was sent and not applied.
-    async fn submit_pipeline(&self, pipeline: Pipeline, messages: &[impl QueueMessage]) -> Vec<(usize, Disposition)> {
+    async fn submit_pipeline(&self, pipeline: Pipeline) -> Vec<(usize, Disposition)> {
         let (mut dispositions, mut stopped_indexes) = (Vec::new(), HashSet::new());
         for stage in pipeline {
             let ((packed_updates, items), mut requests) = (stage.finish_packing(), Vec::<Request>::new());
@@ -205,18 +195,8 @@ impl Ingester {
             }
             let submissions = requests.into_iter().map(|request| self.submit_request(request));
             for (item, disposition) in join_all(submissions).await.into_iter().flatten() {
-                let message = &messages[item.message_index];
                 // A late update of another type, such as that of an expired quest, does not contradict its message.
-                let is_contradicted = match disposition {
-                    Disposition::Rejected { is_retired, .. } if item.is_fill => {
-                        !is_retired || !self.may_have_accepted_fills(message)
-                    }
-                    _ => false,
-                };
-                if is_contradicted {
-                    self.lock_rejected_positions().insert(message.format_position());
-                }
-                if is_contradicted || disposition == Disposition::Retried {
+                if item.is_fill || disposition == Disposition::Retried {
                     stopped_indexes.insert(item.message_index);
                 }
                 dispositions.push((item.message_index, disposition));
@@ -238,9 +218,9 @@ impl Ingester {
             if error.is_some_and(|error| self.moves.record_move(update.key, error)) {
                 dispositions.push((item, Disposition::Retried));
             } else if let Some(error) = error.filter(|error| is_rejection(error, item.is_probe)) {
-                let reason = format!("{error} (key {})", quote_bytes(update.key));
-                dispositions
-                    .push((item, Disposition::Rejected { reason, is_retired: error.code == ErrorCode::Retired }));
+                let note = if item.is_fill { REJECTED_FILL_NOTE } else { "" };
+                let reason = format!("{error} (key {}){note}", quote_bytes(update.key));
+                dispositions.push((item, Disposition::Rejected { is_fill: item.is_fill, reason }));
             } else if item.is_probe || error.is_some() {
                 retry_reason.get_or_insert_with(|| match error.filter(|_| !item.is_probe) {
                     Some(error) => format!("retrying key {}: {error}", quote_bytes(update.key)),

@@ -17,7 +17,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::attempt_marks::AttemptMarks;
 use super::ingester::{AttemptResult, Ingester, QueueMessage};
 use super::offset_committer::OffsetCommitter;
 use super::offsets::OffsetTracker;
@@ -70,13 +69,12 @@ struct KafkaMessage {
     offset: i64,
     key: Option<Vec<u8>>,
     payload: Vec<u8>,
-    is_retry: bool,
 }
 
 impl KafkaMessage {
     fn new(topic: Arc<str>, message: &BorrowedMessage<'_>) -> KafkaMessage {
         let (key, payload) = (message.key().map(Vec::from), message.payload().unwrap_or_default().to_vec());
-        KafkaMessage { topic, partition: message.partition(), offset: message.offset(), key, payload, is_retry: false }
+        KafkaMessage { topic, partition: message.partition(), offset: message.offset(), key, payload }
     }
 }
 
@@ -91,10 +89,6 @@ impl QueueMessage for KafkaMessage {
 
     fn format_position(&self) -> String {
         format!("{}/{}/{}", self.topic, self.partition, self.offset)
-    }
-
-    fn is_redelivery(&self) -> bool {
-        self.is_retry
     }
 }
 
@@ -127,7 +121,6 @@ pub struct KafkaSource {
 /// What the tasks of all batches share.
 struct Subscription {
     offsets: Mutex<OffsetTracker>,
-    marks: AttemptMarks,
     dead_letters: Publisher,
     ingester: Arc<Ingester>,
     /// Ends the retries.
@@ -165,7 +158,6 @@ impl KafkaSource {
         let producer = create_producer(&self.producer_config)?;
         let subscription = Arc::new(Subscription {
             offsets: Mutex::default(),
-            marks: AttemptMarks::default(),
             dead_letters: Publisher::Kafka { producer, topic: self.dead_letter_topic.clone() },
             ingester: ingester.clone(),
             stop: shutdown.child_token(),
@@ -184,10 +176,10 @@ impl KafkaSource {
             while !(tasks.is_closed() && tasks.is_empty()) {
                 _ = tokio::time::timeout(COMMIT_INTERVAL, tasks.wait()).await;
                 let offsets = subscription.lock_offsets().take_finished_offsets();
-                committer.commit_offsets(offsets, &subscription.marks).await?;
+                committer.commit_offsets(offsets).await?;
             }
             let offsets = subscription.lock_offsets().take_finished_offsets();
-            committer.commit_offsets(offsets, &subscription.marks).await
+            committer.commit_offsets(offsets).await
         };
         // If the topic was replaced, the tasks keep retrying its messages, which nothing would deliver again.
         let result = futures::future::try_join(async { anyhow::Ok(consumption.await) }, commits).await;
@@ -219,7 +211,6 @@ impl KafkaSource {
         let mut stream = stream.filter_map(|result| ready(result.inspect_err(record_failure).ok())).fuse().boxed();
         while let Some((messages, permit)) = subscription.ingester.receive_batch(&mut stream).await {
             let offsets = messages.iter().map(|message| (message.partition, message.offset + 1)).collect();
-            subscription.marks.record_reception(messages.iter().map(|message| (message.partition, message.offset)));
             let batch_id = subscription.lock_offsets().add_batch(offsets);
             tasks.spawn(subscription.clone().process_batch(batch_id, messages, permit));
         }
@@ -248,11 +239,7 @@ impl Subscription {
         mut messages: Vec<KafkaMessage>,
         mut permit: OwnedSemaphorePermit,
     ) {
-        let partitions = Vec::from_iter(messages.iter().map(|message| message.partition));
-        let (marks, mut backoff) = (self.marks.wait_for_earlier_marks(&partitions).await, Backoff::default());
-        for message in &mut messages {
-            message.is_retry = marks.get(&message.partition).is_some_and(|mark| message.offset < *mark);
-        }
+        let mut backoff = Backoff::default();
         loop {
             let AttemptResult { finished, unfinished } =
                 self.ingester.ingest_messages(messages, Some(&self.dead_letters)).await;
@@ -261,7 +248,6 @@ impl Subscription {
             }
             drop(permit.split(finished.into_iter().map(|message| message.get_byte_count()).sum()));
             messages = unfinished;
-            messages.iter_mut().for_each(|message| message.is_retry = true);
             if self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
                 return;
             }

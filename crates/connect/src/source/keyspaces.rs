@@ -51,6 +51,10 @@ impl KnownMoves {
     }
 }
 
+fn replace_keyspace(key: &[u8], keyspace: &str) -> Vec<u8> {
+    [keyspace.as_bytes(), &key[get_keyspace(key).len()..]].concat()
+}
+
 /// A snapshot of the schemas and the moves, for one batch of messages.
 pub struct KeyspaceResolver<'a> {
     cluster: &'a Cluster,
@@ -61,8 +65,9 @@ pub struct KeyspaceResolver<'a> {
 impl KeyspaceResolver<'_> {
     /// Returns the last destination of the keyspace of `key`. No name is used twice, so moves have no cycle.
     fn find_destination(&self, key: &[u8]) -> Option<&String> {
-        let moves = &self.shard_moves[self.cluster.find_shard(key)];
-        std::iter::successors(moves.get(get_keyspace(key)), |name| moves.get(name.as_bytes())).last()
+        let find_move = |key: &[u8]| self.shard_moves[self.cluster.find_shard(key)].get(get_keyspace(key));
+        // A key without a hash tag can change its shard with each move.
+        std::iter::successors(find_move(key), |name| find_move(&replace_keyspace(key, name))).last()
     }
 
     /// Replaces a moved keyspace in `key` by its last destination.
@@ -75,8 +80,7 @@ impl KeyspaceResolver<'_> {
 
     /// Like `follow_moves`, for a key that may not be UTF-8.
     pub fn resolve_key(&self, key: &[u8]) -> Vec<u8> {
-        let source = get_keyspace(key);
-        [self.find_destination(key).map_or(source, String::as_bytes), &key[source.len()..]].concat()
+        self.find_destination(key).map_or_else(|| key.to_vec(), |destination| replace_keyspace(key, destination))
     }
 
     pub fn find_keyspace(&self, key: &[u8]) -> Option<&Keyspace> {

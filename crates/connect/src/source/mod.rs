@@ -1,6 +1,5 @@
 //! Sources: each message of a queue becomes idempotent updates, and is acknowledged after them.
 
-mod attempt_marks;
 mod dead_letters;
 mod fields;
 mod ingester;

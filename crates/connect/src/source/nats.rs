@@ -73,10 +73,6 @@ impl QueueMessage for Message {
             },
         )
     }
-
-    fn is_redelivery(&self) -> bool {
-        get_delivery_count(self) > 1
-    }
 }
 
 pub struct NatsSource {
@@ -251,7 +247,7 @@ fn separate_redeliveries(
     mut permit: OwnedSemaphorePermit,
     redelivery_bytes: &Arc<Semaphore>,
 ) -> impl Iterator<Item = (Vec<Message>, Option<OwnedSemaphorePermit>)> + use<> {
-    let redeliveries = Vec::from_iter(messages.extract_if(.., |message| message.is_redelivery()));
+    let redeliveries = Vec::from_iter(messages.extract_if(.., |message| get_delivery_count(message) > 1));
     let byte_count = redeliveries.iter().map(QueueMessage::get_byte_count).sum();
     drop(permit.split(byte_count));
     let redelivery_permit = redelivery_bytes.clone().try_acquire_many_owned(byte_count as u32).ok();

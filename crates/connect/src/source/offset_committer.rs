@@ -10,7 +10,6 @@ use anyhow::{Context, ensure};
 use rdkafka::consumer::{CommitMode, Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::{Offset, TopicPartitionList};
 
-use super::attempt_marks::{AttemptMarks, format_mark, parse_mark};
 use super::offsets::Offsets;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,7 +31,7 @@ impl<C: ConsumerContext + 'static> OffsetCommitter<C> {
     }
 
     /// Fails if the topic was replaced. If the commit fails, a later call repeats it for `offsets`.
-    pub async fn commit_offsets(&mut self, offsets: Offsets, marks: &AttemptMarks) -> anyhow::Result<()> {
+    pub async fn commit_offsets(&mut self, offsets: Offsets) -> anyhow::Result<()> {
         self.uncommitted_offsets.extend(offsets);
         let consumer = self.consumer.clone();
         let read_state =
@@ -48,12 +47,7 @@ impl<C: ConsumerContext + 'static> OffsetCommitter<C> {
         let Ok(committed_offsets) = committed_offsets else { return Ok(()) };
         // The reply has only the assigned partitions. The new owner of any other repeats its uncommitted messages.
         let mut commit_list = TopicPartitionList::new();
-        let mut elements = committed_offsets.elements();
-        elements.retain(|element| element.error().is_ok());
-        marks.record_assignment(
-            elements.iter().map(|element| (element.partition(), parse_mark(element.metadata()))).collect(),
-        );
-        for element in elements {
+        for element in committed_offsets.elements().iter().filter(|element| element.error().is_ok()) {
             let (topic, partition) = (&self.topic, element.partition());
             if let Offset::Offset(committed_offset) = element.offset() {
                 self.committed_partitions.insert(partition);
@@ -67,20 +61,8 @@ impl<C: ConsumerContext + 'static> OffsetCommitter<C> {
                     "the group has lost its offset for partition {partition}, so topic {topic:?} may have been replaced"
                 );
             }
-            let (finished_offset, attempted) =
-                (self.uncommitted_offsets.get(&partition), marks.find_attempted_range(partition));
-            let Some(attempted) = attempted else { continue };
-            let offset = match (finished_offset, element.offset()) {
-                (Some(&offset), _) | (None, Offset::Offset(offset)) => offset,
-                (None, _) => attempted.start,
-            };
-            let mark = (attempted.end > offset).then_some(attempted.end);
-            if finished_offset.is_some() || mark.is_some_and(|mark| mark != parse_mark(element.metadata())) {
-                let mut commit = commit_list.add_partition(topic, partition);
-                commit.set_offset(Offset::Offset(offset))?;
-                if let Some(mark) = mark {
-                    commit.set_metadata(format_mark(mark));
-                }
+            if let Some(&offset) = self.uncommitted_offsets.get(&partition) {
+                commit_list.add_partition_offset(topic, partition, Offset::Offset(offset))?;
             }
         }
         if commit_list.count() > 0 {

@@ -21,12 +21,14 @@ from ..errors import (
     DuplicateError,
     ExpiredError,
     InvalidRequestError,
+    NoPermissionError,
     ProtocolError,
     RefusedError,
     SealedError,
     UnknownOutcomeError,
     WrongRegionError,
 )
+from ..queries import Filled
 from ..updates import Dot, FeedAck, Fill, FillRetry, Increment, Retry, Rule, Seal, Update
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
@@ -284,16 +286,33 @@ def _omit_excess_sessions(cluster_id: int, items: list[UpdateItem]) -> list[Upda
     return [item for item in items if item.session not in errors]
 
 
+async def _check_token_coverage(route: Route, token: SessionToken | None, key: bytes) -> bool:
+    """Returns whether the replica of `route` has the positions of `token` that the keyspace of `key` depends on.
+
+    A query of a keyspace with `survives = "region"` waits for no ordinary region. A request without queries waits for
+    the whole token, but needs no right.
+    """
+    reply = await route.exchange_request(QueryRequest(Filled(key).pack_item(), 1, 0, token))
+    if any(isinstance(result, NoPermissionError) for result in reply.results):
+        reply = await route.exchange_request(QueryRequest(b"", 0, 0, token))
+    return reply.token is not None
+
+
 async def _omit_uncovered_fills(route: Route, items: list[UpdateItem]) -> list[UpdateItem]:
-    """Refuses the items with a `required_token`, unless the replica of `route` covers all of those. Returns the others."""
-    tokens = {id(item.required_token): item.required_token for item in items}
-    token = reduce(_join_tokens, tokens.values(), None)
-    if token is None or (await route.exchange_request(QueryRequest(b"", 0, 0, token))).token is not None:
-        return items
+    """Refuses the items with a `required_token`, unless the replica covers all of their keyspace. Returns the others."""
+    items_by_keyspace: dict[bytes, list[UpdateItem]] = {}
     for item in items:
         if item.required_token is not None:
-            item.record_result(_LAGGING_REPLICA_ERROR)
-    return [item for item in items if item.required_token is None]
+            items_by_keyspace.setdefault(item.get_keyspace(), []).append(item)
+    uncovered_items = set()
+    for keyspace_items in items_by_keyspace.values():
+        tokens = {id(item.required_token): item.required_token for item in keyspace_items}
+        token = reduce(_join_tokens, tokens.values(), None)
+        if not await _check_token_coverage(route, token, keyspace_items[0].get_key()):
+            uncovered_items.update(keyspace_items)
+    for item in uncovered_items:
+        item.record_result(_LAGGING_REPLICA_ERROR)
+    return [item for item in items if item not in uncovered_items]
 
 
 class _UpdateOperation:
