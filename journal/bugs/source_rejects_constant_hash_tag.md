@@ -8,8 +8,11 @@
 **Cause.** `parse_setting_template` in `crates/connect/src/config.rs` takes every `{{text}}` for the placeholder of another
 template language, also if the template has a field elsewhere.
 
-**Fix.** `{{text}}` is rejected only in a template without a field.
+**Fix.** The first `{{text}}` in the name of a key is accepted, if that name also has a field.
 
-**Cost.** A template that mixes both notations by mistake, such as `quests_{day}:{{winner}}`, is accepted.
+**Failed attempt.** Every template with a field accepted `{{text}}`. An independent tester (a model) showed that the mistake
+`event_id = "{round}-{{match}}"` then passed `--check`, and would have merged the wins of a round.
 
-**Tests.** `connectors/source_rejects_constant_hash_tag`.
+**Cost.** A key that mixes both notations by mistake, such as `quests:{day}/{{winner}}`, is accepted.
+
+**Tests.** `connectors/source_rejects_constant_hash_tag`, `test_invalid_file_is_rejected_with_its_cause`.

@@ -275,3 +275,16 @@ def test_ledger_stores_quotes_and_backslashes_unchanged(client, start_connector)
         start_connector(build_sink(f'postgres = {{ url = "{url}", table = "prizes" }}'))
         wait_until_handled(client)
         assert sorted(query_rows(url, "SELECT key, body->>'key' FROM prizes")) == [(key, key) for key in keys]
+
+
+def test_ledger_skips_a_read_only_host(client, start_connector):
+    read_only_port = reserve_port()
+    with (
+        start_postgres(read_only_port, arguments=["--default-transaction-read-only=on"]),
+        start_postgres(reserve_port()) as url,
+    ):
+        keys = fire_prizes(client, ["wins:ada"])
+        shared_url = url.replace("@", f"@127.0.0.1:{read_only_port},")
+        start_connector(build_sink(f'postgres = {{ url = "{shared_url}", table = "prizes" }}'))
+        wait_until_handled(client)
+        assert query_rows(url, "SELECT key FROM prizes") == [(keys[0],)]

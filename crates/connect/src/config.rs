@@ -90,21 +90,32 @@ pub fn read_secret(parameter: &str, path: &Path) -> anyhow::Result<String> {
     Ok(secret.to_owned())
 }
 
-/// Rejects the placeholders of other template languages, which would otherwise be taken as literal text. In a
-/// template that has a field, `{{cup}}` is a constant hash tag.
+/// Rejects the placeholders of other template languages, which would otherwise be taken as literal text.
 pub fn parse_setting_template(text: &str) -> anyhow::Result<Template<String>> {
+    parse_checked_template(text, false)
+}
+
+/// Like `parse_setting_template`, but the first `{{cup}}` is a constant hash tag if the key's name also has a field.
+pub fn parse_key_template(text: &str) -> anyhow::Result<Template<String>> {
+    check_key_template(text)?;
+    let (keyspace, name) = text.split_once(':').unwrap_or(("", text));
+    let has_field = parse_template(name).is_ok_and(|template| iter_columns(&template).next().is_some());
+    parse_checked_template(text, has_field && !keyspace.contains("{{"))
+}
+
+fn parse_checked_template(text: &str, may_have_hash_tag: bool) -> anyhow::Result<Template<String>> {
     let template = parse_template(text)?;
-    let has_literal_braces_only = iter_columns(&template).next().is_none()
-        && text.split("{{").skip(1).any(|rest| rest.split_once("}}").is_some_and(|(inner, _)| !inner.contains('{')));
+    let has_braced_text = (text.split("{{").skip(1 + usize::from(may_have_hash_tag)))
+        .any(|rest| rest.split_once("}}").is_some_and(|(inner, _)| !inner.contains('{')));
     ensure!(
-        !text.contains("${") && !has_literal_braces_only,
+        !text.contains("${") && !has_braced_text,
         "the template {text:?} has ${{..}} or {{{{..}}}}: write a field as {{name}}"
     );
     Ok(template)
 }
 
 /// Checks the constant parts of the template of a key.
-pub fn check_key_template(text: &str) -> anyhow::Result<()> {
+fn check_key_template(text: &str) -> anyhow::Result<()> {
     match text.split_once(':') {
         Some((keyspace, name)) if !name.is_empty() && !keyspace.contains('{') => {
             Ok(latchdb_schema::check_name("keyspace", keyspace)?)

@@ -18,8 +18,8 @@ def move_wins(cluster: Cluster) -> None:
     cluster.run_latchdb("schema", "move", "wins", "wins_v2", "--schema", "current.toml", "--yes", at="eu-1")
 
 
-def check_event_id(cluster: Cluster) -> Verdict:
-    """`cluster` has region eu, and `BASE_SCHEMA`."""
+def check_event_id(cluster: Cluster, *, may_refuse: bool) -> Verdict:
+    """`cluster` has region eu, and `BASE_SCHEMA`. `may_refuse` is whether `schema apply` may demand a confirmation."""
     cluster.write_file("earlier.toml", EARLIER_SCHEMA)
     cluster.write_file("current.toml", CURRENT_SCHEMA)
     cluster.run_latchdb("backup", "cluster.backup", at="eu-1")
@@ -35,11 +35,11 @@ def check_event_id(cluster: Cluster) -> Verdict:
     cluster.try_latchdb("bootstrap", "--cluster-directory", "restored")
     cluster.require_readiness(*EU_NAMES)
     file_name, keyspace = ("earlier.toml", "wins") if IS_CONTROL else ("current.toml", "wins_v2")
-    options = ["--original-keyspace-names"] if IS_CONTROL else []
+    options = ["--original-keyspace-names"] if IS_CONTROL and may_refuse else []
     has_succeeded, output = cluster.try_latchdb("schema", "apply", file_name, *options, at="eu-1")
     if not has_succeeded:
         require_equal(IS_CONTROL, False, f"CONTROL at a failure of schema apply ({output})")
-        return Verdict(True, f"schema apply refuses the file: {output}")
+        return Verdict(may_refuse and "--original-keyspace-names" in output, f"schema apply refuses the file: {output}")
     cluster.write_updates("eu-1", ("TALLY", f"{keyspace}:ada", "match-1"))
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
     if IS_CONTROL:

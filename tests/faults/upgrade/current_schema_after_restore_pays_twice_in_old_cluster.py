@@ -20,7 +20,7 @@ def check_upgraded_cluster(cluster: Cluster) -> Verdict:
     cluster.kill_replicas(*EU_NAMES)
     start_executable(cluster, BINARY, *EU_NAMES)
     cluster.run_latchdb("replica", "activate-version", cluster.get_status("eu-1")["newest_wire_version"], at="eu-1")
-    return check_event_id(cluster)
+    return check_event_id(cluster, may_refuse=True)
 
 
 run_checks(check_upgraded_cluster)

@@ -5,7 +5,7 @@ use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
 use latchdb_template::{Part, Template, iter_columns};
 
-use crate::config::{check_key_template, parse_setting_template};
+use crate::config::parse_key_template;
 
 /// A part of the event's key, such as `quests:09/ada`.
 #[derive(Clone, Copy)]
@@ -68,8 +68,7 @@ pub struct BanKeyTemplate(Template<KeyPart>);
 
 impl BanKeyTemplate {
     pub fn parse_text(text: &str) -> anyhow::Result<BanKeyTemplate> {
-        check_key_template(text)?;
-        let template = parse_setting_template(text)?;
+        let template = parse_key_template(text)?;
         ensure!(
             iter_columns(&template).next().is_some(),
             "it has neither {{name}} nor {{suffix}}, so it names no player"

@@ -13,7 +13,7 @@ use deadpool_postgres::{Manager, ManagerConfig, Object, Pool};
 use serde::Deserialize;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -57,6 +57,10 @@ impl PostgresConfig {
         }
         if self.ca_file.is_some() || !self.url.contains("sslmode") && needs_encryption(&options) {
             options.ssl_mode(SslMode::Require);
+        }
+        // A read-only host could otherwise complete each handshake before the primary.
+        if !self.url.contains("target_session_attrs") {
+            options.target_session_attrs(TargetSessionAttrs::ReadWrite);
         }
         if options.get_application_name().is_none() {
             options.application_name("latchdb-connect");

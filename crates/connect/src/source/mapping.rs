@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use super::fields::extract_fields;
 use super::keyspaces::KeyspaceResolver;
-use crate::config::{check_key_template, parse_setting_template};
+use crate::config::{parse_key_template, parse_setting_template};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,8 +56,17 @@ struct UpdateFields<T> {
 
 impl<T> UpdateFields<T> {
     fn map_fields<'a, U>(&'a self, mut map: impl FnMut(&'a T) -> anyhow::Result<U>) -> anyhow::Result<UpdateFields<U>> {
+        self.map_other_fields(map(&self.key)?, map)
+    }
+
+    /// Like `map_fields`, but the result has `key`.
+    fn map_other_fields<'a, U>(
+        &'a self,
+        key: U,
+        mut map: impl FnMut(&'a T) -> anyhow::Result<U>,
+    ) -> anyhow::Result<UpdateFields<U>> {
         Ok(UpdateFields {
-            key: map(&self.key)?,
+            key,
             path: self.path.iter().map(&mut map).collect::<Result<_, _>>()?,
             member: self.member.as_ref().map(&mut map).transpose()?,
             index: self.index.as_ref().map(&mut map).transpose()?,
@@ -99,7 +108,6 @@ impl Mapping {
     }
 
     fn add_template(&mut self, config: &UpdateConfig) -> anyhow::Result<()> {
-        check_key_template(&config.key)?;
         let default_amount = config.event_id.as_ref().map(|_| "1".to_owned());
         let texts = UpdateFields {
             key: config.key.clone(),
@@ -126,8 +134,10 @@ impl Mapping {
                 Part::Column(index)
             }
         };
-        let fields =
-            texts.map_fields(|text| Ok(parse_setting_template(text)?.into_iter().map(&mut resolve_part).collect()))?;
+        let key = parse_key_template(&texts.key)?.into_iter().map(&mut resolve_part).collect();
+        let fields = texts.map_other_fields(key, |text| {
+            Ok(parse_setting_template(text)?.into_iter().map(&mut resolve_part).collect())
+        })?;
         ensure!(
             fields.event_id.as_ref().is_none_or(|template| iter_columns(template).next().is_some()),
             "event_id has no {{field}}, so only one message of each tally would count"
