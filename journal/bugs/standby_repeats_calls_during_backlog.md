@@ -9,6 +9,10 @@ another trigger, and the leader then delivered them again. Commit `8a6bb5bc` mad
 The leader does not notice that an event in that queue has been acknowledged.
 
 **Fix.** Only one event of each feed waits in that queue at a time, so the leader serves its feeds in round-robin order, and each makes progress.
+A feed's permit goes to its earliest waiting event (`CallQueue`).
+
+**Failed attempt.** With the round-robin order alone, 872 events were repeated. A feed's calls then followed the order in which its tasks
+were scheduled, which need not begin with its first event.
 
 **Rejected.** Counting the progress of any feed for all. Steady traffic in one feed would then hide the events of another that the leader
 cannot deliver.
@@ -16,4 +20,4 @@ cannot deliver.
 **Limit.** A standby still repeats calls if the first event of a feed needs over 10 s for its wait and its call together. That takes calls
 of about 5 s or more, or far more feeds with a backlog than concurrent calls.
 
-**Test.** `connectors/standby_repeats_calls_during_backlog`.
+**Tests.** `connectors/standby_repeats_calls_during_backlog`, `permits_alternate_between_feeds_and_follow_the_sequence_numbers`.

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use latchdb_client::{Client, FeedEvent};
 use latchdb_command::quote_bytes;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
+use super::call_queue::CallQueue;
 use super::destination::{DeliveryError, Destination};
 use super::event::EventSource;
 use super::verdict::VerdictDecider;
@@ -16,13 +17,13 @@ use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
 
 /// The permit of a retry, if the call is one, and the permit of the call.
-type CallPermits<'a> = (Option<SemaphorePermit<'a>>, SemaphorePermit<'a>);
+type CallPermits<'a> = (Option<SemaphorePermit<'a>>, OwnedSemaphorePermit);
 
 pub struct Deliverer {
     destination: Destination,
     /// Its health fails while no verdict can be reached.
     verdicts: Option<(VerdictDecider, Arc<Health>)>,
-    call_permits: Semaphore,
+    call_permits: Arc<Semaphore>,
     /// Retries get half of the calls, so that events which time out leave the other half to new ones.
     retry_permits: Semaphore,
     /// Fails while the destination is unreachable. One that rejects single events is healthy.
@@ -43,7 +44,7 @@ impl Deliverer {
             ["delivered", "withheld", "failed"].map(|result| monitor.add_event_counter(name, result));
         let health = monitor.add_component(format!("sinks.{name}.destination"));
         let verdicts = verdicts.map(|decider| (decider, monitor.add_component(format!("sinks.{name}.verdicts"))));
-        let call_permits = Semaphore::new(destination.get_concurrency());
+        let call_permits = Arc::new(Semaphore::new(destination.get_concurrency()));
         let retry_permits = Semaphore::new(destination.get_concurrency().div_ceil(2));
         let deliverer =
             Deliverer { destination, verdicts, call_permits, retry_permits, health, delivered, withheld, failed };
@@ -60,12 +61,15 @@ impl Deliverer {
         self.health.record_success();
     }
 
-    /// Only the holder of a feed's `queue_lock` waits for a call permit, so the feeds are served in round-robin order.
-    /// A standby would take a feed that waits for the whole backlog of another for one that this instance cannot deliver.
-    pub async fn acquire_permits(&self, queue_lock: &Mutex<()>, is_retry: bool) -> anyhow::Result<CallPermits<'_>> {
-        let retry_permit = if is_retry { Some(self.retry_permits.acquire().await?) } else { None };
-        let _queue_guard = queue_lock.lock().await;
-        Ok((retry_permit, self.call_permits.acquire().await?))
+    /// `sequence_number` is `None` for a retry, which joins the end of `queue`.
+    pub async fn acquire_permits(
+        &self,
+        queue: &CallQueue,
+        sequence_number: Option<u64>,
+    ) -> anyhow::Result<CallPermits<'_>> {
+        let retry_permit = if sequence_number.is_none() { Some(self.retry_permits.acquire().await?) } else { None };
+        let sequence_number = sequence_number.unwrap_or_else(|| queue.allocate_sequence_number());
+        Ok((retry_permit, queue.acquire_permit(&self.call_permits, sequence_number).await))
     }
 
     /// Returns whether the event is delivered or withheld, and so must be acknowledged. `stop` interrupts everything but

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use latchdb_client::{Answer, Client, FeedEvent, Operation, Path, Query, Update};
-use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::Sink;
+use super::call_queue::CallQueue;
 use super::delivery::Deliverer;
 use super::event::EventSource;
 use crate::backoff::Backoff;
@@ -32,8 +32,7 @@ pub struct FeedReader {
     group: String,
     shard_index: usize,
     deliverer: Arc<Deliverer>,
-    /// See `Deliverer::acquire_permits`.
-    queue_lock: Arc<Mutex<()>>,
+    call_queue: Arc<CallQueue>,
     /// Fails while no feed of this shard can be read.
     shard_health: Arc<Health>,
     sink_health: Arc<Health>,
@@ -50,14 +49,14 @@ impl FeedReader {
         stop: CancellationToken,
     ) -> Arc<FeedReader> {
         let (group, deliverer, sink_health) = (sink.group.clone(), sink.deliverer.clone(), sink.feed_health.clone());
-        let queue_lock = Arc::default();
+        let call_queue = Arc::default();
         Arc::new(FeedReader {
             cluster,
             source,
             group,
             shard_index,
             deliverer,
-            queue_lock,
+            call_queue,
             shard_health,
             sink_health,
             stop,
@@ -111,8 +110,9 @@ impl FeedReader {
             (backoff, failure) = (Backoff::default(), None);
             for event in events.into_iter().filter(|event| pending_ids.insert(event.event_id.clone())) {
                 let (reader, client) = (self.clone(), client.clone());
+                let sequence_number = self.call_queue.allocate_sequence_number();
                 tasks.spawn(async move {
-                    reader.handle_event(&client, &event).await;
+                    reader.handle_event(&client, &event, sequence_number).await;
                     event.event_id
                 });
             }
@@ -143,21 +143,23 @@ impl FeedReader {
             .is_ok()
     }
 
-    async fn attempt_delivery(&self, client: &Client, event: &FeedEvent, is_retry: bool) -> bool {
+    /// `sequence_number` is `None` for a retry.
+    async fn attempt_delivery(&self, client: &Client, event: &FeedEvent, sequence_number: Option<u64>) -> bool {
         let FeedReader { deliverer, cluster, source, stop, .. } = self;
-        let permit_request = deliverer.acquire_permits(&self.queue_lock, is_retry);
+        let permit_request = deliverer.acquire_permits(&self.call_queue, sequence_number);
         deliverer.attempt_delivery(cluster, client, source, event, permit_request, stop).await
     }
 
     /// Makes one attempt, and returns whether `event` is acknowledged.
     pub async fn retry_event(&self, client: &Client, event: &FeedEvent) -> bool {
-        self.attempt_delivery(client, event, true).await && self.acknowledge_event(client, event).await
+        self.attempt_delivery(client, event, None).await && self.acknowledge_event(client, event).await
     }
 
-    async fn handle_event(&self, client: &Client, event: &FeedEvent) {
+    async fn handle_event(&self, client: &Client, event: &FeedEvent, sequence_number: u64) {
         let (mut backoff, mut is_handled) = (Backoff::default(), false);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            is_handled = is_handled || self.attempt_delivery(client, event, attempt_index > 0).await;
+            is_handled = is_handled
+                || self.attempt_delivery(client, event, (attempt_index == 0).then_some(sequence_number)).await;
             if is_handled && self.acknowledge_event(client, event).await {
                 return;
             }

@@ -2,6 +2,7 @@
 
 mod ban_barrier;
 mod ban_keys;
+mod call_queue;
 mod delivery;
 mod destination;
 mod election;
