@@ -313,8 +313,12 @@ fn each_update_has_the_token_of_its_own_session() {
 #[test]
 fn acknowledgement_waits_for_the_earlier_ones_only_in_the_keyspace_of_an_undecided_race() {
     let gateway = create_gateway();
-    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"laps".to_vec());
-    for (keyspace, expected_request_count) in [("laps", 1), ("wins", 2)] {
+    *gateway.engine.triggers.write().unwrap() = Arc::new(crate::engine::TriggerIndex {
+        keyspace_names: [b"laps".to_vec(), b"wins".to_vec()].into(),
+        race_keyspaces: [b"laps".to_vec()].into(),
+        ..Default::default()
+    });
+    for (keyspace, expected_request_count) in [("laps", 1), ("wins", 2), ("unknown", 1)] {
         let mut harness = Harness::new(&gateway);
         for name in ["ada", "bob"] {
             harness.send_input(&format!("FEEDACK trigger group {keyspace}:{name}\r\n"));
