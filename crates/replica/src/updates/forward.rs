@@ -195,7 +195,7 @@ impl Forwarder {
             after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
         }
         let byte_count = byte_count + size_of_val(after.get_positions());
-        self.windows.entry(target).or_default().record_message(self.last_id, byte_count);
+        self.windows.entry(target).or_default().record_message(self.last_id, byte_count, state.get_time());
         let request = ForwardedRequest {
             incarnation: incarnation.unwrap_or(0),
             issuer: state.get_issuer(),
@@ -242,6 +242,9 @@ impl Forwarder {
 
     pub fn resolve_replies(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         self.windows.retain(|_, window| !window.is_empty());
+        for (&target, window) in self.windows.iter_mut().filter(|entry| entry.1.has_waiting_requests()) {
+            window.free_received_messages(|sent_at| state.get_replicator().has_answered_probe_since(target, sent_at));
+        }
         let blocked_targets = self.windows.iter().filter(|entry| entry.1.has_waiting_requests()).map(|entry| *entry.0);
         Vec::from_iter(blocked_targets).into_iter().for_each(|target| self.fill_window(state, outbox, open, target));
         let table = state.get_table();

@@ -75,6 +75,11 @@ impl Replicator {
         self.view.detector.get_base_round_trip(replica)
     }
 
+    /// Whether `peer` has answered a probe that was sent after `time`. If not, such a probe is scheduled.
+    pub fn has_answered_probe_since(&self, peer: ReplicaId, time: Micros) -> bool {
+        self.view.detector.is_confirmed_since(peer, time)
+    }
+
     /// Reports a limit that this replica has reached outside replication.
     pub fn set_reached_limit(&mut self, limit: Option<Impairment>) {
         self.reached_limit = limit;

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use latchdb_replication::Micros;
+
 /// The queue of the control lane holds 8 MiB, and also has the probes of the target.
 const MAX_WINDOW_BYTES: usize = 6 << 20;
 /// The rest of the window is reserved for small requests, so that batches do not delay them.
@@ -10,8 +12,8 @@ const MAX_SMALL_REQUEST_BYTES: usize = 64 << 10;
 
 /// The requests of type `T` for one target.
 pub(super) struct Window<T> {
-    /// By request ID, the size of each message that may still be queued.
-    unreceived_sizes: BTreeMap<u64, usize>,
+    /// By request ID, the size and the send time of each message that may still be queued.
+    unreceived_sizes: BTreeMap<u64, (usize, Micros)>,
     unreceived_bytes: usize,
     /// The small and the large requests that wait for room, each with its size.
     waiting: [VecDeque<(T, usize)>; 2],
@@ -43,21 +45,28 @@ impl<T> Window<T> {
         queues.find_map(|(queue, limit)| queue.pop_front_if(|entry| used_bytes == 0 || used_bytes + entry.1 <= limit))
     }
 
-    pub fn record_message(&mut self, id: u64, byte_count: usize) {
-        self.unreceived_sizes.insert(id, byte_count);
+    pub fn record_message(&mut self, id: u64, byte_count: usize, sent_at: Micros) {
+        self.unreceived_sizes.insert(id, (byte_count, sent_at));
         self.unreceived_bytes += byte_count;
     }
 
     /// A connection keeps its order, so a reply also frees the earlier requests, which may wait for seals at the target.
     pub fn record_reply(&mut self, id: u64) {
         while let Some(entry) = self.unreceived_sizes.first_entry().filter(|entry| *entry.key() <= id) {
-            self.unreceived_bytes -= entry.remove();
+            self.unreceived_bytes -= entry.remove().0;
+        }
+    }
+
+    /// Frees the messages that precede an answered probe on their connection. `is_confirmed_since` gets a send time.
+    pub fn free_received_messages(&mut self, is_confirmed_since: impl Fn(Micros) -> bool) {
+        while let Some(entry) = self.unreceived_sizes.first_entry().filter(|entry| is_confirmed_since(entry.get().1)) {
+            self.unreceived_bytes -= entry.remove().0;
         }
     }
 
     /// Frees a request that has failed without a reply.
     pub fn forget_message(&mut self, id: u64) {
-        self.unreceived_bytes -= self.unreceived_sizes.remove(&id).unwrap_or(0);
+        self.unreceived_bytes -= self.unreceived_sizes.remove(&id).map_or(0, |entry| entry.0);
     }
 
     pub fn take_waiting_requests(&mut self, mut is_selected: impl FnMut(&T) -> bool) -> Vec<T> {
@@ -79,7 +88,7 @@ mod tests {
     fn send_requests(window: &mut Window<u64>) -> Vec<u64> {
         let send_request = || {
             let (id, byte_count) = window.pop_sendable_request()?;
-            window.record_message(id, byte_count);
+            window.record_message(id, byte_count, id);
             Some(id)
         };
         std::iter::from_fn(send_request).collect()
@@ -97,6 +106,15 @@ mod tests {
         assert_eq!(window.take_waiting_requests(|_| true), [6]);
         [4, 5].into_iter().for_each(|id| window.forget_message(id));
         assert!(window.is_empty());
+    }
+
+    #[test]
+    fn answered_probe_frees_only_the_messages_that_were_sent_before_it() {
+        let mut window = Window::default();
+        (1..=4).for_each(|id| window.push_request(id, MAX_LARGE_WINDOW_BYTES / 2));
+        assert_eq!(send_requests(&mut window), [1, 2]);
+        window.free_received_messages(|sent_at| sent_at < 2);
+        assert_eq!(send_requests(&mut window), [3]);
     }
 
     #[test]
