@@ -20,7 +20,7 @@ use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{DiskReport, Holder, MissingCopy, RegionDisks};
 use rand::RngExt;
 
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::member_poll::{MemberPoll, scale_retry_interval};
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -34,6 +34,8 @@ const RETRY_INTERVAL: Micros = 500 * MILLISECOND;
 const MAX_DIRECT_QUERY_COUNT: usize = 8;
 /// After this many failed audits in a row, a learner uses no relay. It may not reach the members that it asks for copies.
 const MAX_RELAYED_FAILURE_COUNT: u32 = 2;
+/// For this long, audits that lack the report of a reachable member raise no alarm. A report follows a sync of its disk.
+const LATE_REPORT_TIMEOUT: Micros = 5 * SECOND;
 
 struct Audit {
     regions: RegionSet,
@@ -82,6 +84,8 @@ pub(crate) struct RedundancyMonitor {
     is_majority_unverified: bool,
     /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
     has_single_copy: bool,
+    /// The end of the first of the latest consecutive audits that have found such a batch.
+    copy_missing_since: Option<Micros>,
     /// The regions without their initial members in which a member has reported two copies since the last removal.
     rebuilt_regions: RegionSet,
     /// The other regions whose inherited entries have two copies on the disks of this region.
@@ -291,6 +295,7 @@ impl RedundancyMonitor {
         let is_requested = self.is_audit_requested();
         // The region whose copy was missing may have taken over meanwhile.
         self.has_single_copy &= !regions.is_empty();
+        self.copy_missing_since.take_if(|_| regions.is_empty());
         let has_failed = self.unconfirmed.is_some() || !self.verified.contains(view.region);
         let is_early_start = is_requested
             && self.audit.is_none()
@@ -314,6 +319,7 @@ impl RedundancyMonitor {
 
     fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, mut audit: Audit) {
         let has_majority = audit.has_majority(view);
+        let has_late_report = self.list_reporters(view).into_iter().any(|member| !audit.poll.has_reply(member));
         for (&member, report) in audit.poll.get_replies() {
             let streams = report.log.iter().filter(|(_, logged)| !logged.batches.is_empty()).map(|(&stream, _)| stream);
             self.unapplied_streams
@@ -361,6 +367,9 @@ impl RedundancyMonitor {
         }
         has_failed |= self.unconfirmed.is_some();
         self.failure_count = if has_failed { self.failure_count.saturating_add(1) } else { 0 };
+        self.copy_missing_since = has_single_copy.then(|| self.copy_missing_since.unwrap_or(view.now));
+        let is_recent = self.copy_missing_since.is_some_and(|since| view.now < since + LATE_REPORT_TIMEOUT);
+        has_single_copy &= self.has_single_copy || !(has_late_report && is_recent);
         // An excluded member still has its disk, so what is missing without it raises no alarm.
         self.has_single_copy = has_single_copy && (self.has_single_copy || self.excluded.is_empty());
     }
@@ -428,7 +437,6 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::clock::SECOND;
     use crate::failure_detection::detector::ProbeTarget;
     use crate::failure_detection::health::PeerStatus;
     use crate::replicator::testing::build_view;
