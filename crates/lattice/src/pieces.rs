@@ -27,6 +27,8 @@ pub type Cursor = Vec<Position>;
 pub struct Omissions {
     /// Writes each tally as if it were frozen.
     pub event_hashes: bool,
+    /// Writes a saturated tally without its events, as releases up to 0.4.0 store it.
+    pub saturated_events: bool,
     /// Writes slots without timestamps. The output can be hashed but not decoded.
     pub slot_timestamps: bool,
     /// Omits the leaves of sets, maps and tallies whose last change was before this time.

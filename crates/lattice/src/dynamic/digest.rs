@@ -29,7 +29,12 @@ impl DigestState {
     #[inline]
     fn new(as_frozen: bool) -> DigestState {
         DigestState {
-            omissions: Omissions { event_hashes: as_frozen, slot_timestamps: true, changed_before: 0 },
+            omissions: Omissions {
+                event_hashes: as_frozen,
+                saturated_events: true,
+                slot_timestamps: true,
+                changed_before: 0,
+            },
             ..Default::default()
         }
     }
@@ -67,8 +72,9 @@ impl Digester {
 }
 
 impl Value {
-    /// Returns a non-cryptographic hash of everything but slot timestamps. With `as_frozen`, it omits event hashes too,
-    /// so replicas agree on it even if only some of them have loaded a tally in its frozen form.
+    /// Returns a non-cryptographic hash of everything but slot timestamps and the events of saturated tallies. With
+    /// `as_frozen`, it omits all event hashes, so
+    /// replicas agree on it even if only some of them have loaded a tally in its frozen form.
     pub fn compute_digest(&self, as_frozen: bool) -> u128 {
         self.compute_digest_in(as_frozen, &mut Vec::new())
     }

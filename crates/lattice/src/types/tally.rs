@@ -22,7 +22,8 @@ const FROZEN_TAG: u8 = 3;
 /// A map from event hashes to amounts, in which the larger amount of an event wins.
 ///
 /// The parameter is the cap, in `1..=MAX_TOTAL`. When the total reaches it, the tally drops its events and absorbs
-/// all further ones. An event with amount 1 takes about 8 bytes, and any other 16.
+/// all further ones. With the cap `MAX_TOTAL`, it keeps them, and only its total saturates. An event with amount 1 takes
+/// about 8 bytes, and any other 16.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tally(State);
 
@@ -32,6 +33,7 @@ enum State {
     /// Within `EventList::MAX_LENGTH` and `EventList::MAX_TOTAL`.
     Small(EventList),
     Large(Arc<Events>),
+    /// Releases up to 0.4.0 also give a saturated tally this state.
     Capped(u64),
     /// The total of a final tally whose events storage version 1 dropped. Only decoding creates it.
     ///
@@ -82,7 +84,7 @@ impl Events {
 
     /// `amount` is greater than `old_amount`.
     fn raise_amount(&mut self, hash: u64, old_amount: u64, amount: u64) {
-        self.total += amount - old_amount;
+        self.total = add_amount(self.total, amount - old_amount);
         if amount == 1 {
             self.unit.insert_with(hash, &[], || UnitEvent(hash));
             return;
@@ -156,7 +158,7 @@ impl Tally {
         let Some(old_amount) = self.get_amount(event_hash).filter(|&old_amount| old_amount < amount) else {
             return false;
         };
-        if add_amount(self.get_total(), amount - old_amount) >= cap {
+        if cap < MAX_TOTAL && add_amount(self.get_total(), amount - old_amount) >= cap {
             self.0 = State::Capped(cap);
             return true;
         }
@@ -275,6 +277,10 @@ impl Split for Tally {
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
         let is_written_frozen = writer.omissions.event_hashes && self.has_events();
         match &self.0 {
+            State::Large(events) if writer.omissions.saturated_events && events.total == MAX_TOTAL => {
+                writer.output.push(CAPPED_TAG);
+                true
+            }
             State::Small(list) if !is_written_frozen => {
                 let has_amounts = list.get_total() > list.get_length() as u64;
                 if list.has_short_amounts() && writer.can_write_whole(list.get_length() * SHORT_EVENT_BYTES) {

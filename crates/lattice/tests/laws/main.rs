@@ -120,6 +120,23 @@ fn check_freezing(lattice_type: &LatticeType, value: &Value, history: &[Seed]) -
     frozen
 }
 
+/// Whether the values differ at most in the events of saturated tallies.
+fn is_equal_for_digest(left: &Value, right: &Value, lattice_type: &LatticeType) -> bool {
+    let is_child_equal = |name: &[u8], child_type| {
+        is_equal_for_digest(left.get_path(lattice_type, [name]), right.get_path(lattice_type, [name]), child_type)
+    };
+    match (left, right, lattice_type) {
+        (Value::Tally(left), Value::Tally(right), _) if left.get_total() == MAX_TOTAL => right.get_total() == MAX_TOTAL,
+        (Value::Map(left), Value::Map(right), LatticeType::Map(element)) => {
+            left.iter().chain(right.iter()).all(|(name, _)| is_child_equal(name, element))
+        }
+        (Value::Record(_), Value::Record(_), LatticeType::Record(fields)) => {
+            fields.iter().all(|field| is_child_equal(field.name.as_bytes(), &field.lattice_type))
+        }
+        _ => left == right,
+    }
+}
+
 fn check_laws(lattice_type: &LatticeType, histories: &[Vec<Seed>; 3], size_limit: usize, frozen_mask: u8) {
     assert_eq!(lattice_type.to_string().parse().as_ref(), Ok(lattice_type));
     let history = &histories[0];
@@ -137,7 +154,10 @@ fn check_laws(lattice_type: &LatticeType, histories: &[Vec<Seed>; 3], size_limit
     let mut digester = Digester::new(reordered, false);
     assert_eq!(std::iter::repeat_with(|| digester.poll()).flatten().next(), Some(value.compute_digest(false)));
     if !matches!(lattice_type, LatticeType::Slots { .. }) {
-        assert_eq!(joined.compute_digest(false) == value.compute_digest(false), joined == *value);
+        assert_eq!(
+            joined.compute_digest(false) == value.compute_digest(false),
+            is_equal_for_digest(&joined, value, lattice_type)
+        );
     }
 
     let mut masked = value.clone();

@@ -512,10 +512,11 @@ impl Store {
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
         let evicted = match summary {
             _ if is_removable => keyspace.evict_key(key, id, &mut self.observers),
-            // A tally at its cap takes no memory, and absorbs further events.
+            // A tally at its cap takes no memory, and absorbs further events. A saturated one has its events.
             Some(summary @ Summary::Tally { .. })
                 if keyspace.cells[cell_index].value.get_number(keyspace.get_type())
-                    == Some(keyspace.get_tally_cap()) =>
+                    == Some(keyspace.get_tally_cap())
+                    && keyspace.cells[cell_index].value.get_heap_size() == 0 =>
             {
                 keyspace.evict_value(id, keyspace.cells[cell_index].value.clone(), summary, &mut self.observers)
             }

@@ -31,8 +31,10 @@ impl Verdict {
 /// Whether `value`, which is a tally or bottom, has counted the event.
 fn has_event(value: &Value, event_hash: u64) -> Result<bool, CommandError> {
     let Value::Tally(tally) = value else { return Ok(false) };
-    let message = "the tally has no event IDs, because release 0.1.0 sealed it or its total has saturated";
-    tally.get_amount(event_hash).map(|amount| amount > 0).ok_or_else(|| CommandError::new_malformed(message))
+    let message = "the tally may lack event IDs, because release 0.1.0 sealed it or its total has saturated";
+    // An origin of release 0.4.0 acknowledges an event of a saturated tally without logging it, so its absence proves nothing.
+    let amount = tally.get_amount(event_hash).filter(|&amount| amount > 0 || tally.get_total() < lattice::MAX_TOTAL);
+    amount.map(|amount| amount > 0).ok_or_else(|| CommandError::new_malformed(message))
 }
 
 impl Evaluation<'_> {
@@ -151,19 +153,38 @@ mod tests {
     use super::*;
 
     #[test]
+    fn saturated_tally_keeps_its_events_and_has_the_digest_of_release_0_4_0() {
+        let (lattice_type, capped_type) = (LatticeType::Tally { cap: None }, LatticeType::Tally { cap: Some(5) });
+        let (mut saturated, mut capped) = (Value::default(), Value::default());
+        for (event_hash, amount) in [(1, 5), (2, lattice::MAX_TOTAL), (3, 1)] {
+            saturated.apply_update(&lattice_type, [], &Update::Tally { event_hash, amount }).unwrap();
+            capped.apply_update(&capped_type, [], &Update::Tally { event_hash, amount }).unwrap();
+        }
+        assert!((1..=3).all(|event_hash| has_event(&saturated, event_hash) == Ok(true)));
+        assert_eq!(saturated.get_number(&lattice_type), Some(i64::MAX));
+        for as_frozen in [false, true] {
+            assert_eq!(saturated.compute_digest(as_frozen), capped.compute_digest(as_frozen));
+        }
+    }
+
+    #[test]
     fn tally_without_event_ids_answers_neither_yes_nor_never() {
         let lattice_type = LatticeType::Tally { cap: None };
         let (mut saturated, mut frozen, mut encoding) = (Value::default(), Value::default(), Vec::new());
         saturated
             .apply_update(&lattice_type, [], &Update::Tally { event_hash: 1, amount: lattice::MAX_TOTAL })
             .unwrap();
-        saturated.encode(&mut encoding);
+        let (capped_type, mut capped) = (LatticeType::Tally { cap: Some(1) }, Value::default());
+        capped.apply_update(&capped_type, [], &Update::Tally { event_hash: 1, amount: 1 }).unwrap();
+        capped.encode(&mut encoding);
+        // Release 0.4.0 wrote a saturated tally like a capped one.
+        let legacy = Value::decode(&lattice_type, &mut Reader::new(&encoding)).unwrap();
         // Storage version 1 wrote the next tag and the total for a sealed tally.
         *encoding.last_mut().unwrap() += 1;
         encoding.push(5);
         frozen.join_encoded(&lattice_type, &mut Reader::new(&encoding), Counter::ALL_COLUMNS).unwrap();
         assert!(matches!(&frozen, Value::Tally(tally) if tally.is_frozen()));
-        for value in [saturated, frozen] {
+        for value in [saturated, legacy, frozen] {
             assert_eq!(has_event(&value, 2).map_err(|error| error.code), Err(ErrorCode::Malformed));
         }
     }
