@@ -35,4 +35,8 @@ That design, worked out against the code:
 It changes batches, checkpoints, backups and two peer messages, and was left out because no independent test of those could precede the release.
 It also refuses the hand-over of a retry to a token with fewer rights, which cannot be told from the misuse.
 
+A later attempt implemented most of that design, but was neither finished nor run. It checks the creator last in `open_run`, so that the retry of
+a counted increment keeps its reply, and drops the spare writers of one token when another's request waits. A mask with the token's secret,
+which is tried for each token of the file, was also rejected: it fails once a rotation deletes the old token.
+
 **Tests.** `security/writer_id_works_with_other_token`, which is expected to fail.
