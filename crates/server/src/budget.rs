@@ -17,7 +17,13 @@ impl ByteBudget {
     /// Succeeds while usage is below the limit, so small items cannot starve a large one, and usage exceeds the limit
     /// by one item at most.
     pub fn try_acquire(&self, byte_count: usize) -> bool {
-        let add_bytes = |used_bytes| (used_bytes < self.limit_bytes).then_some(used_bytes + byte_count);
+        self.try_acquire_with_allowance(byte_count, 0)
+    }
+
+    /// Like `try_acquire`, with a limit that is `allowance_bytes` higher.
+    fn try_acquire_with_allowance(&self, byte_count: usize, allowance_bytes: usize) -> bool {
+        let limit_bytes = self.limit_bytes.saturating_add(allowance_bytes);
+        let add_bytes = |used_bytes| (used_bytes < limit_bytes).then_some(used_bytes + byte_count);
         let is_acquired = self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok();
         if !is_acquired {
             self.refusal_count.fetch_add(1, Ordering::Relaxed);
@@ -55,9 +61,18 @@ impl Reservation {
 
     /// Returns `false`, and keeps its size, if the budget has no room to grow.
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
+        self.try_resize_item(byte_count, 0)
+    }
+
+    /// Like `try_resize`, for one item that grows in steps. Up to `max_item_bytes` of its own share do not count as usage, so an
+    /// item of that size is admitted even if it exceeds the whole budget.
+    pub fn try_resize_item(&mut self, byte_count: usize, max_item_bytes: usize) -> bool {
+        let allowance_bytes = self.byte_count.min(max_item_bytes);
         if byte_count < self.byte_count {
             self.budget.release_bytes(self.byte_count - byte_count);
-        } else if byte_count > self.byte_count && !self.budget.try_acquire(byte_count - self.byte_count) {
+        } else if byte_count > self.byte_count
+            && !self.budget.try_acquire_with_allowance(byte_count - self.byte_count, allowance_bytes)
+        {
             return false;
         }
         self.byte_count = byte_count;
@@ -82,5 +97,20 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.try_resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_growing_item_exceeds_the_limit() {
+        let budget = Arc::new(ByteBudget::new(10));
+        let [mut first, mut second] = [(); 2].map(|()| Reservation::new(&budget));
+        assert!(second.try_resize_item(5, 30));
+        assert!((1..=30).all(|byte_count| first.try_resize_item(byte_count, 30)));
+        assert!(!second.try_resize_item(6, 30));
+        assert!(first.try_resize_item(35, 30) && !first.try_resize_item(36, 30));
     }
 }

@@ -147,7 +147,10 @@ async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Ve
         }
         let parsed_bytes = elements.estimate_parsed_bytes().max(PARSED_SIZE_FACTOR * body.len());
         if body.len() > SMALL_BODY_BYTES
-            && !reservation.try_resize(parsed_bytes - PARSED_SIZE_FACTOR * SMALL_BODY_BYTES)
+            && !reservation.try_resize_item(
+                parsed_bytes - PARSED_SIZE_FACTOR * SMALL_BODY_BYTES,
+                PARSED_SIZE_FACTOR * MAX_BODY_BYTES,
+            )
         {
             return Err(build_buffer_budget_error(reservation).into());
         }
