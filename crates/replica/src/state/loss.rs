@@ -132,7 +132,7 @@ impl ReplicatedState {
         self.loss_evidence.rollback_evidence
     }
 
-    fn find_acceptance_timestamp(&self, stream: StreamId) -> Option<Timestamp> {
+    pub fn find_acceptance_timestamp(&self, stream: StreamId) -> Option<Timestamp> {
         self.store.find_catalog_close_timestamp(&format_acceptance_key(stream))
     }
 

@@ -109,6 +109,12 @@ fn build_loss_record(mut logs: [PeerLog; 2]) -> Descriptor {
     Descriptor { stream, generation: 1, holders: [origin, mirror, Holder { incarnation: 0, ..mirror }] }
 }
 
+/// Whether `descriptor` is a loss record of `DiskLossTracker::record_lost_pair`.
+pub(crate) fn is_removed_writer_record(descriptor: &Descriptor) -> bool {
+    let log_id = LogId::from_random_bits(REMOVED_WRITER_LOG_BITS);
+    descriptor.holders[..2].iter().all(|holder| LogId::from_incarnation(holder.incarnation) == log_id)
+}
+
 fn is_current_log(log_ids: &BTreeMap<ReplicaId, Option<LogId>>, &(peer, log_id): &PeerLog) -> bool {
     log_ids.get(&peer) == Some(&Some(log_id))
 }
