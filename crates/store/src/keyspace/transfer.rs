@@ -7,6 +7,7 @@ use super::{Keyspace, Layout, Observers, Residency, Summary, Target, get_cell_in
 use crate::cold::{LoadPriority, decode_stub};
 use crate::keyspace::cell::Cell;
 use crate::query::watch::WatchId;
+use crate::snapshot::scan::FIRST_EPOCH;
 use crate::table::{EntryId, HashedName, NameHasher};
 
 /// The cache of absent names is emptied at this size. It must hold those of one request.
@@ -43,10 +44,11 @@ impl Keyspace {
 
     /// Joins an acknowledgement by a group of this keyspace.
     pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, observers: &mut Observers) {
-        // In other keyspaces, every key with a record keeps its entry.
+        // In other keyspaces, every key with a record keeps its entry. So does each tally with an acknowledgement in this
+        // replica's checkpoint, where its stub follows.
         let can_keys_leave = self.definition.is_sealable
             || self.definition.seal_state != SealState::Open
-            || matches!(self.get_type(), LatticeType::Tally { .. });
+            || matches!(self.get_type(), LatticeType::Tally { .. }) && observers.epoch >= FIRST_EPOCH;
         if can_keys_leave && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
             match self.layout {
                 Layout::Cell => _ = self.insert_unknown_entry(key, observers),

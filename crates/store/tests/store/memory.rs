@@ -531,6 +531,21 @@ fn create_evicted_tally() -> Replica {
 }
 
 #[test]
+fn restart_loads_no_stub_of_an_acknowledged_tally() {
+    let (mut replica, disk) = create_prize_replica();
+    update_keys(&mut replica, "laps", 0..100, &[create_tally("first"), create_tally("second")]);
+    replica.finish_eviction();
+    update_keys(&mut replica, "laps", 0..100, &[Operation::FeedAck { trigger: "bronze", group: "payer" }]);
+    let (digest, checkpoint) = (replica.compute_digest(), replica.take_checkpoint(Vec::new()));
+    let (mut replica, _) = create_prize_replica();
+    replica.load_checkpoint(&disk, &checkpoint).unwrap();
+    replica.finish_loads();
+    assert_eq!(replica.get_load_count(), 0);
+    assert_eq!((replica.read_feed("bronze", "payer").len(), replica.read_feed("bronze", "auditor").len()), (0, 100));
+    assert_eq!(replica.compute_digest(), digest);
+}
+
+#[test]
 fn tally_that_has_left_memory_keeps_its_order_in_a_later_race() {
     let (mut replica, mut origin) = (create_evicted_tally(), Replica::new(1));
     let schema = format!("{PRIZE_SCHEMA}triggers.race = {{ at_least = 2, first = 1, groups = ['payer'] }}");
