@@ -80,8 +80,10 @@ pub enum AdminRequest {
     /// members have applied, are on disk in two failure groups.
     DeclareDestroyed { names: Vec<String> },
     /// Gives up the acknowledged updates that are still missing after a restore or a loss, so that final answers
-    /// resume. Returns `Done`.
+    /// resume. It includes each loss that is detected meanwhile, unlike `AcceptNamedLosses`. Returns `Done`.
     AcceptLoss,
+    /// Like `AcceptLoss`, but fails at a loss of logs that `loss_ids` do not name. They come from an earlier `Status`.
+    AcceptNamedLosses { loss_ids: Vec<String> },
     /// Irreversibly makes every replica send the wire version `version`, if all members support it. Returns `Done`.
     ActivateWireVersion { version: u16, is_dry_run: bool },
     /// Starts a snapshot with every update that has been acknowledged. If some may be missing, it fails with `LAGGING`,
@@ -111,18 +113,20 @@ pub enum AdminRequest {
 }
 
 /// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `PlanMoveCancellation`,
-/// `CancelNamedMove` and `InShard`.
+/// `CancelNamedMove`, `AcceptNamedLosses` and `InShard`.
 pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
 
 impl AdminRequest {
     /// Whether a shard accepts this request only within `InShard`, once `SHARD_REQUESTS_WIRE_VERSION` is active. It is
     /// irreversible, and a sender that does not know of the other shards would take its success for that of the cluster.
     pub fn needs_shard_index(&self) -> bool {
-        use AdminRequest::{AcceptLoss, CancelMove, MoveKeyspace, RetireKeyspace, SealKeyspace};
-        matches!(
-            self,
-            SealKeyspace { .. } | RetireKeyspace { .. } | MoveKeyspace { .. } | CancelMove { .. } | AcceptLoss
-        )
+        use AdminRequest::{CancelMove, MoveKeyspace, RetireKeyspace, SealKeyspace};
+        matches!(self, SealKeyspace { .. } | RetireKeyspace { .. } | MoveKeyspace { .. } | CancelMove { .. })
+            || self.is_loss_acceptance()
+    }
+
+    pub fn is_loss_acceptance(&self) -> bool {
+        matches!(self, AdminRequest::AcceptLoss | AdminRequest::AcceptNamedLosses { .. })
     }
 }
 
@@ -222,6 +226,12 @@ pub struct Status {
     /// Whether the alarm `logs_lost` is on.
     #[serde(default)]
     pub has_unaccepted_loss: bool,
+    /// The names of the replicas whose streams that alarm concerns.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_stream_origins: Vec<String>,
+    /// Opaque names of those losses and of the removed members, for `AcceptNamedLosses`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub loss_ids: Vec<String>,
     /// The open keyspaces that refuse updates even at a ready replica, each with the reason.
     #[serde(default)]
     pub refusing_keyspaces: BTreeMap<String, String>,

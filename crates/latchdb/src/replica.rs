@@ -17,7 +17,7 @@ use crate::bootstrap::print_start_steps;
 use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
-use crate::loss_scope::select_accepting_shards;
+use crate::loss_scope::{prepare_loss_acceptance, select_accepting_shards};
 use crate::member_shards::{check_member_change, check_new_regions, divide_names, divide_topology};
 use crate::shards::{Shards, format_shards};
 
@@ -208,14 +208,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Action::AcceptLoss { all_shards, yes } => {
             let mut results = select_accepting_shards(&shards, all_shards)?;
+            let indexes = Vec::from_iter(results.values.drain(..).map(|(index, ())| index));
+            let prepared = shards.run_on_shards(indexes.clone(), |_, connection| prepare_loss_acceptance(connection));
+            let requests = BTreeMap::from_iter(prepared.values);
+            results.errors.extend(prepared.errors);
             if !yes {
                 let warning = "closed keys become final without the acknowledged updates that have not been replayed, \
                                and their outcomes may contradict earlier answers";
                 require_confirmation(warning, "accept loss")?;
             }
-            let indexes = Vec::from_iter(results.values.drain(..).map(|(index, ())| index));
-            let accept_loss = |_, connection: &Connection| apply_change(connection, &AdminRequest::AcceptLoss);
-            results.append_results(shards.run_on_shards(indexes.clone(), accept_loss));
+            let accept_loss = |index, connection: &Connection| apply_change(connection, &requests[&index]);
+            results.append_results(shards.run_on_shards(requests.keys().copied(), accept_loss));
             results.require_success()?;
             let scope = shards.get_map().map(|_| format!(" in {}", format_shards(&indexes))).unwrap_or_default();
             println!("Every known loss is accepted{scope}, so final answers resume.");

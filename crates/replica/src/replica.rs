@@ -475,6 +475,7 @@ impl Replica {
             | AdminRequest::PlanMoveCancellation { .. }
             | AdminRequest::CancelNamedMove { .. }
             | AdminRequest::AcceptLoss
+            | AdminRequest::AcceptNamedLosses { .. }
             | AdminRequest::ActivateWireVersion { .. }
             | AdminRequest::SetAddresses { .. }
             | AdminRequest::DrainRegion { .. }

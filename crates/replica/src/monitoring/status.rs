@@ -11,6 +11,8 @@ use latchdb_store::{GrowthHistory, KeyState};
 
 use super::outage::{has_admitted_origin, has_working_origin, list_unreachable_regions};
 use crate::recovery::disk_losses::DiskLossTracker;
+use crate::recovery::loss_alarm::{list_lost_streams, list_origin_names};
+use crate::recovery::loss_ids::list_loss_ids;
 use crate::state::ReplicatedState;
 
 /// A healthy stream lags by a network delay or two, and is not reported.
@@ -176,8 +178,9 @@ pub(crate) fn build_status(
         refusing_keyspaces: list_refusing_keyspaces(state),
         is_restore_unaccepted: state.get_store().get_suspension_release_key().is_some(),
         has_trigger_event_ids: state.get_store().has_trigger_event_ids(),
-        has_unaccepted_loss: state.list_unaccepted_losses().next().is_some()
-            || state.list_unclosed_losses().next().is_some(),
+        has_unaccepted_loss: list_lost_streams(state).next().is_some(),
+        lost_stream_origins: list_origin_names(state, list_lost_streams(state)),
+        loss_ids: list_loss_ids(state),
         is_routable: replicator.is_routable(),
         impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
             reason: impairment.get_name().to_owned(),

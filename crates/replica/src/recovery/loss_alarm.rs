@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use latchdb_command::StreamId;
 use latchdb_replication::Micros;
 
 use crate::monitoring::alarms::Alarms;
@@ -30,11 +31,20 @@ impl LossReporter {
     }
 }
 
+/// Returns the streams that the alarm concerns.
+pub(crate) fn list_lost_streams(state: &ReplicatedState) -> impl Iterator<Item = StreamId> {
+    state.list_unaccepted_losses().map(|descriptor| descriptor.stream).chain(state.list_unclosed_losses())
+}
+
+/// Returns the name of each origin of `streams` once.
+pub(crate) fn list_origin_names(state: &ReplicatedState, streams: impl Iterator<Item = StreamId>) -> Vec<String> {
+    let names = BTreeSet::from_iter(streams.map(|stream| state.get_member_name(stream.get_origin())));
+    names.into_iter().map(str::to_owned).collect()
+}
+
 /// Raises or clears the alarm.
 pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
-    let streams =
-        state.list_unaccepted_losses().map(|descriptor| descriptor.stream).chain(state.list_unclosed_losses());
-    let origins = BTreeSet::from_iter(streams.map(|stream| state.get_member_name(stream.get_origin())));
+    let origins = list_origin_names(state, list_lost_streams(state));
     if origins.is_empty() {
         return alarms.clear_alarm(ALARM);
     }
@@ -42,7 +52,7 @@ pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
         "at least two replicas have lost their logs, or were declared destroyed, so acknowledged updates in the streams \
          of {} may be lost. Final answers that depend on them wait: replay those updates, and then run \
          `latchdb replica accept-loss`",
-        Vec::from_iter(origins).join(", ")
+        origins.join(", ")
     );
     let unreachable_names = list_unreachable_members(state).join(", ");
     if state.is_loss_suspected() && !unreachable_names.is_empty() {

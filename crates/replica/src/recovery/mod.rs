@@ -5,6 +5,7 @@ pub(crate) mod digest_check;
 pub(crate) mod disk_losses;
 pub(crate) mod divergence;
 pub(crate) mod loss_alarm;
+pub(crate) mod loss_ids;
 pub(crate) mod partial_digest_check;
 pub(crate) mod quarantine_cleaner;
 pub(crate) mod removed_updates;

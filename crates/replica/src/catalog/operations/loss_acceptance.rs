@@ -10,6 +10,7 @@ use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::membership::confirmed_removals::find_unfilled_removal_key;
 use crate::monitoring::status::list_unreachable_members;
+use crate::recovery::loss_ids::{check_named_losses, list_named_removals};
 use crate::state::ReplicatedState;
 
 pub(super) fn plan_fills(keys: impl IntoIterator<Item = impl AsRef<[u8]>>, value: &[u8]) -> Result<Step, CommandError> {
@@ -32,12 +33,19 @@ fn find_unused_check_key(state: &ReplicatedState) -> Vec<u8> {
 }
 
 impl CatalogOperation {
-    pub(super) fn plan_loss_acceptance(&mut self, state: &ReplicatedState) -> Result<Step, CommandError> {
+    /// Without `loss_ids`, it accepts every loss.
+    pub(super) fn plan_loss_acceptance(
+        &mut self,
+        state: &ReplicatedState,
+        loss_ids: Option<&[String]>,
+    ) -> Result<Step, CommandError> {
         let plan_wait = |message| Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
         let (store, acceptance_keys) = (state.get_store(), state.list_unfilled_acceptance_keys());
         if !acceptance_keys.is_empty() {
-            let removed = state.get_membership().list_removed().into_iter();
-            let removal_keys = removed.filter_map(|replica| find_unfilled_removal_key(state, replica));
+            loss_ids.map_or(Ok(()), |ids| check_named_losses(state, ids))?;
+            let removed =
+                loss_ids.map_or_else(|| state.get_membership().list_removed(), |ids| list_named_removals(state, ids));
+            let removal_keys = removed.into_iter().filter_map(|replica| find_unfilled_removal_key(state, replica));
             return plan_fills(removal_keys.chain(acceptance_keys), b"accepted");
         }
         // A client that retried would accept the loss as soon as the member returns, before any replay to a closed key.

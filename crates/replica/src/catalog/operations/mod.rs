@@ -411,7 +411,8 @@ impl CatalogOperation {
                 }
                 Ok(Step::Done)
             }
-            AdminRequest::AcceptLoss => self.plan_loss_acceptance(state),
+            AdminRequest::AcceptLoss => self.plan_loss_acceptance(state, None),
+            AdminRequest::AcceptNamedLosses { loss_ids } => self.plan_loss_acceptance(state, Some(&loss_ids.clone())),
             _ => Ok(Step::Done),
         }
     }

@@ -13,7 +13,7 @@ pub(super) fn add_timeout_causes(
     request: &AdminRequest,
     error: &CommandError,
 ) -> CommandError {
-    let is_accepting_loss = matches!(request, AdminRequest::AcceptLoss);
+    let is_accepting_loss = request.is_loss_acceptance();
     if !is_accepting_loss && *error != NOT_FINAL {
         return error.clone();
     }

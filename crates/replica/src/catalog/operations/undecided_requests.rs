@@ -84,8 +84,8 @@ fn is_proposal_of_request(state: &ReplicatedState, change: &CatalogChange, reque
             CatalogChange::ActivateWireVersion(proposed),
             AdminRequest::ActivateWireVersion { version, is_dry_run: false },
         ) => proposed == version,
-        (CatalogChange::DropInitialVoters(_), AdminRequest::ActivateWireVersion { is_dry_run: false, .. })
-        | (CatalogChange::SetHoldEnd(_), AdminRequest::AcceptLoss) => true,
+        (CatalogChange::DropInitialVoters(_), AdminRequest::ActivateWireVersion { is_dry_run: false, .. }) => true,
+        (CatalogChange::SetHoldEnd(_), _) => request.is_loss_acceptance(),
         _ => false,
     }
 }
