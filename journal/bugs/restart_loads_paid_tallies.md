@@ -10,4 +10,4 @@ the stubs, so no tally had an entry yet.
 **Fix.** An acknowledgement from the replica's own checkpoint loads no open tally. A tally leaves memory together with its acknowledgements,
 so that checkpoint also has its entry.
 
-**Tests.** `restart_loads_no_stub_of_an_acknowledged_tally`.
+**Tests.** `cold/restart_loads_paid_tallies`, and `restart_loads_no_stub_of_an_acknowledged_tally`.
