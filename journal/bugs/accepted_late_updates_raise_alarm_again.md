@@ -10,4 +10,4 @@ its replicas raised `logs_lost` for the same updates, and stopped the seals.
 **Fix.** It is also compared with the acceptance of each loss record for the late updates of that region. The acceptance of any other loss
 covers none of them, and an update after the last acceptance still counts.
 
-**Tests.** `recovery/accepted_late_updates_raise_alarm_again`.
+**Tests.** `recovery/accepted_late_updates_raise_alarm_again`, which fails in about nine of ten runs.

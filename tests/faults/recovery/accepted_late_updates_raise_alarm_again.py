@@ -32,6 +32,7 @@ def lose_wins_after_acceptance(cluster: Cluster) -> None:
     accept_loss(cluster)
     retry_update(cluster, "us-1", "TALLY", "wins:ada", 0)
     cluster.write_updates("us-1", *build_tallies("wins:ada", 100))
+    cluster.require_replies(US_NAMES, ("ATLEAST", "wins:ada", 100), 1)
     cluster.run_action("stop", *US_NAMES)
     cluster.run_action("heal")
 
