@@ -9,8 +9,8 @@
 without the updates that it relies on. No later rule can accept the replay: the seal may have given final answers at a replica that is cut off,
 and a replay looks like any new update. `FinishRekeying` has the same barrier. A move waits for checkpoints only in a cluster with several regions.
 
-**Remedy.** Make the replay unnecessary: propose the change only once `Task::poll_checkpoints` holds, as the activation of a group does. Each seal
-then waits for a checkpoint at every member. The simulator's scripts for a deferred `FinishSeal`, and their mutations, need a member that lacks
-its frontier, and have to be written anew with it.
+**Attempt.** The replay is unnecessary if `poll_final_barrier` also waits for `Task::poll_checkpoints`, as the activation of a group does. The
+script holds with that line. It is not merged: each seal would wait for a checkpoint at every member, which is unmeasured, and the simulator's
+scripts and mutations for a deferred `FinishSeal` need a member that lacks its frontier, so they have to be written anew.
 
 **Test.** `recovery/finished_seal_accepts_no_replay`, which is expected to fail.
