@@ -47,6 +47,8 @@ def check_winner(has_crash: bool, cluster: Cluster) -> Verdict:
         if has_crash:
             # The signal keeps eu-2 from reading the forward, and its connections open until the kill.
             os.kill(cluster.processes["eu-2"].pid, signal.SIGSTOP)
+            # The other threads run until the one that receives the signal is scheduled.
+            os.waitid(os.P_PID, cluster.processes["eu-2"].pid, os.WSTOPPED)
         connection.send_commands(commands)
         if has_crash:
             cluster.kill_replicas("eu-2")
@@ -57,7 +59,8 @@ def check_winner(has_crash: bool, cluster: Cluster) -> Verdict:
         raise RuntimeError(f"expected an error and two acknowledgements, got {replies}")
     events = read_events(cluster, "eu-1", race, "payer", wait_ms=20_000)
     require_equal(len(events), 1, "event count")
-    require_equal(connection.execute_command("ATLEAST", f"{race}:ada", 2), None, "whether command 1 has counted")
+    has_counted = connection.execute_command("ATLEAST", f"{race}:ada", 2)
+    require_equal(has_counted, None, f"whether command 1 has counted after {replies}")
     summary = f"after the replies {replies}, {events[0][0]} wins, expected {race}:ada"
     return Verdict(events[0][0] == f"{race}:ada", summary)
 
