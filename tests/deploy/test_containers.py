@@ -5,7 +5,6 @@ import json
 import os
 import re
 import shutil
-import socket
 import ssl
 import subprocess
 import urllib.request
@@ -41,12 +40,8 @@ def start_pod(root, name, pod, volumes):
     return run_process([BINARIES[program], *(re.sub("^/", f"{root}/", argument) for argument in arguments)])
 
 
-def is_listening(address, port):
-    with socket.socket() as connection:
-        return connection.connect_ex((address, port)) == 0
-
-
-def passes_probes(pod, address):
+def passes_probes(pod, address, path=None):
+    """`path` replaces that of each probe."""
     [container] = pod["containers"]
     ports = {port["name"]: port["containerPort"] for port in container["ports"]}
     probes = [container[name]["httpGet"] for name in container if name.endswith("Probe")]
@@ -58,7 +53,7 @@ def passes_probes(pod, address):
     try:
         for probe in probes:
             opener.open(
-                f"{probe['scheme'].lower()}://{address}:{ports[probe['port']]}{probe['path']}", timeout=5
+                f"{probe['scheme'].lower()}://{address}:{ports[probe['port']]}{path or probe['path']}", timeout=5
             ).close()
     except OSError:
         return False
@@ -107,7 +102,10 @@ def test_rendered_pods_pass_their_probes_and_pay_a_prize(tmp_path):
         processes = [stack.enter_context(start_pod(tmp_path / "connect", "connect", connector, volumes))]
         processes += [stack.enter_context(start_pod(tmp_path / name, name, replica, volumes)) for name in POD_ADDRESSES]
         for address in POD_ADDRESSES.values():
-            wait_until(lambda: is_listening(address, ports["resp"]), "the replica listens")
+            wait_until(lambda: passes_probes(replica, address, "/health"), "the replica is healthy")
+            assert not passes_probes(replica, address)
+        # No pod is ready before the bootstrap, so its readiness must not delay the start of another.
+        assert resources["StatefulSet"]["spec"]["podManagementPolicy"] == "Parallel"
         subprocess.run([BINARIES["latchdb"], "bootstrap", "--cluster-directory", production], check=True)
         for address in POD_ADDRESSES.values():
             wait_until(lambda: passes_probes(replica, address), "the replica passes its probes")
