@@ -733,61 +733,122 @@ A file in this directory records one design decision: the problem, each option w
 
 <details><summary>Bugs</summary>
 
+- [accept_loss_covers_later_loss](bugs/accept_loss_covers_later_loss.md)
 - [accept_loss_covers_other_shards](bugs/accept_loss_covers_other_shards.md)
+- [accepted_late_updates_raise_alarm_again](bugs/accepted_late_updates_raise_alarm_again.md)
+- [acknowledged_prizes_stay_in_memory](bugs/acknowledged_prizes_stay_in_memory.md)
 - [active_sink_without_one_shard_keeps_its_role](bugs/active_sink_without_one_shard_keeps_its_role.md)
+- [backfill_stalls_with_parts_at_several_replicas](bugs/backfill_stalls_with_parts_at_several_replicas.md)
+- [ban_misses_hash_tag_before_colon](bugs/ban_misses_hash_tag_before_colon.md)
 - [ban_recipe_fails_for_rotated_quest](bugs/ban_recipe_fails_for_rotated_quest.md)
+- [ban_recipe_ignores_hash_tags](bugs/ban_recipe_ignores_hash_tags.md)
+- [batch_of_fills_stays_in_dark_region](bugs/batch_of_fills_stays_in_dark_region.md)
+- [brace_in_name_escapes_ban](bugs/brace_in_name_escapes_ban.md)
 - [cancel_move_fails_at_shards_of_0_4_0](bugs/cancel_move_fails_at_shards_of_0_4_0.md)
 - [cancelled_commit_confirms_unreplicated_row](bugs/cancelled_commit_confirms_unreplicated_row.md)
+- [changing_token_delays_other_sessions](bugs/changing_token_delays_other_sessions.md)
+- [check_restart_ignores_idle_failed_disk](bugs/check_restart_ignores_idle_failed_disk.md)
 - [chosen_event_ids_collide_in_old_keyspace](bugs/chosen_event_ids_collide_in_old_keyspace.md)
 - [corrupt_kafka_record_counts](bugs/corrupt_kafka_record_counts.md)
 - [current_schema_after_restore_pays_twice](bugs/current_schema_after_restore_pays_twice.md)
+- [cut_off_replica_hides_stalled_seals](bugs/cut_off_replica_hides_stalled_seals.md)
+- [dark_region_hides_new_keyspace](bugs/dark_region_hides_new_keyspace.md)
+- [dark_region_pages_for_acknowledged_event](bugs/dark_region_pages_for_acknowledged_event.md)
+- [dashboard_hides_failures_of_one_shard](bugs/dashboard_hides_failures_of_one_shard.md)
 - [dead_first_postgres_host_stops_ledger](bugs/dead_first_postgres_host_stops_ledger.md)
 - [dead_letter_is_truncated](bugs/dead_letter_is_truncated.md)
 - [dead_letters_at_connector_start_raise_no_alert](bugs/dead_letters_at_connector_start_raise_no_alert.md)
 - [dead_letters_have_one_replica](bugs/dead_letters_have_one_replica.md)
+- [dead_member_is_unremovable_after_addition](bugs/dead_member_is_unremovable_after_addition.md)
+- [declaration_hangs_without_initial_members](bugs/declaration_hangs_without_initial_members.md)
+- [declaration_stays_in_other_region](bugs/declaration_stays_in_other_region.md)
+- [default_budgets_exceed_cgroup_with_full_store](bugs/default_budgets_exceed_cgroup_with_full_store.md)
+- [disk_loss_during_removal_raises_logs_lost](bugs/disk_loss_during_removal_raises_logs_lost.md)
+- [disruption_budget_counts_failed_replica](bugs/disruption_budget_counts_failed_replica.md)
+- [divided_finishers_commit_one_by_one](bugs/divided_finishers_commit_one_by_one.md)
 - [earlier_command_line_seals_one_shard](bugs/earlier_command_line_seals_one_shard.md)
 - [edited_rotation_file_splits_period](bugs/edited_rotation_file_splits_period.md)
 - [events_that_time_out_delay_others](bugs/events_that_time_out_delay_others.md)
+- [evicted_key_is_shipped_whole](bugs/evicted_key_is_shipped_whole.md)
+- [explain_accepts_oversized_key](bugs/explain_accepts_oversized_key.md)
 - [explain_of_unknown_keyspace_lags_forever](bugs/explain_of_unknown_keyspace_lags_forever.md)
 - [export_splits_unfinished_move](bugs/export_splits_unfinished_move.md)
+- [extended_declaration_omits_added_names](bugs/extended_declaration_omits_added_names.md)
+- [failed_finisher_lets_later_key_win](bugs/failed_finisher_lets_later_key_win.md)
 - [fallback_backup_is_ignored_for_emptied_shard](bugs/fallback_backup_is_ignored_for_emptied_shard.md)
+- [finished_seal_accepts_no_replay](bugs/finished_seal_accepts_no_replay.md)
 - [flipped_bit_changes_final_value](bugs/flipped_bit_changes_final_value.md)
 - [foreign_open_state_drops_apostrophe](bugs/foreign_open_state_drops_apostrophe.md)
 - [forwarded_feedack_ranks_by_clock_skew](bugs/forwarded_feedack_ranks_by_clock_skew.md)
+- [forwarded_late_update_changes_winner](bugs/forwarded_late_update_changes_winner.md)
 - [forwarded_tokens_drop_other_updates](bugs/forwarded_tokens_drop_other_updates.md)
+- [frozen_group_makes_shard_unavailable](bugs/frozen_group_makes_shard_unavailable.md)
+- [frozen_shard_blocks_ioredis_for_other_shard](bugs/frozen_shard_blocks_ioredis_for_other_shard.md)
+- [full_origin_refuses_updates_of_ready_learner](bugs/full_origin_refuses_updates_of_ready_learner.md)
+- [group_loss_after_replacement_stops_feeds](bugs/group_loss_after_replacement_stops_feeds.md)
+- [group_without_backfill_exceeds_memory_limit](bugs/group_without_backfill_exceeds_memory_limit.md)
 - [hash_tag_escapes_ban](bugs/hash_tag_escapes_ban.md)
 - [heartbeat_keyspace_divides_shard_schemas](bugs/heartbeat_keyspace_divides_shard_schemas.md)
 - [heartbeats_prevent_digest_comparison](bugs/heartbeats_prevent_digest_comparison.md)
 - [held_updates_restart_lag_timeouts](bugs/held_updates_restart_lag_timeouts.md)
 - [idle_feed_consumer_splits_session](bugs/idle_feed_consumer_splits_session.md)
+- [interrupted_rekeying_refuses_replay](bugs/interrupted_rekeying_refuses_replay.md)
+- [interrupted_removal_raises_logs_lost](bugs/interrupted_removal_raises_logs_lost.md)
 - [invalid_addition_changes_one_shard](bugs/invalid_addition_changes_one_shard.md)
 - [invalid_message_counts_before_its_keyspace_exists](bugs/invalid_message_counts_before_its_keyspace_exists.md)
+- [ioredis_closes_connections_in_large_shard](bugs/ioredis_closes_connections_in_large_shard.md)
 - [ioredis_seal_passes_earlier_updates](bugs/ioredis_seal_passes_earlier_updates.md)
-- [interrupted_rekeying_refuses_replay](bugs/interrupted_rekeying_refuses_replay.md)
 - [ioredis_slot_refresh_lets_seal_pass](bugs/ioredis_slot_refresh_lets_seal_pass.md)
 - [isolated_new_region_is_lost_without_alarm](bugs/isolated_new_region_is_lost_without_alarm.md)
 - [isolated_replica_hides_ban](bugs/isolated_replica_hides_ban.md)
+- [isolated_replica_hides_new_keyspace](bugs/isolated_replica_hides_new_keyspace.md)
+- [isolated_replica_never_replies_lagging](bugs/isolated_replica_never_replies_lagging.md)
 - [kafka_consumer_protocol_stops_source](bugs/kafka_consumer_protocol_stops_source.md)
 - [kafka_offset_beyond_log_end_skips_messages](bugs/kafka_offset_beyond_log_end_skips_messages.md)
+- [lagging_owner_misses_ranked_finisher](bugs/lagging_owner_misses_ranked_finisher.md)
+- [lagging_spanning_waits_stall_replica](bugs/lagging_spanning_waits_stall_replica.md)
 - [large_failed_fills_let_seal_pass](bugs/large_failed_fills_let_seal_pass.md)
+- [large_schema_stops_connectors_and_imports](bugs/large_schema_stops_connectors_and_imports.md)
+- [large_token_with_two_races_stalls_replica](bugs/large_token_with_two_races_stalls_replica.md)
+- [late_result_counts_after_retirement](bugs/late_result_counts_after_retirement.md)
 - [late_update_at_learner_fails_other_keys](bugs/late_update_at_learner_fails_other_keys.md)
 - [late_update_at_learner_splits_client_session](bugs/late_update_at_learner_splits_client_session.md)
+- [late_updates_fill_forward_window](bugs/late_updates_fill_forward_window.md)
 - [learner_drops_forwarded_updates](bugs/learner_drops_forwarded_updates.md)
 - [learner_timeout_disputes_closed_round](bugs/learner_timeout_disputes_closed_round.md)
 - [library_keeps_six_failed_addresses](bugs/library_keeps_six_failed_addresses.md)
 - [limited_nats_consumer_is_healthy_and_idle](bugs/limited_nats_consumer_is_healthy_and_idle.md)
 - [long_s3_download_is_not_resumed](bugs/long_s3_download_is_not_resumed.md)
+- [long_type_stops_schema_readers](bugs/long_type_stops_schema_readers.md)
+- [lost_disks_accept_no_replay_with_member_down](bugs/lost_disks_accept_no_replay_with_member_down.md)
 - [lost_increments_cannot_be_replayed](bugs/lost_increments_cannot_be_replayed.md)
 - [lost_region_accepts_no_replay_with_member_down](bugs/lost_region_accepts_no_replay_with_member_down.md)
+- [many_keyspaces_delay_eviction](bugs/many_keyspaces_delay_eviction.md)
+- [many_update_tokens_stall_replica](bugs/many_update_tokens_stall_replica.md)
 - [merge_drops_increments_of_state_deltas](bugs/merge_drops_increments_of_state_deltas.md)
 - [missing_kafka_topic_is_healthy](bugs/missing_kafka_topic_is_healthy.md)
 - [move_across_cut_is_rejected_but_happens](bugs/move_across_cut_is_rejected_but_happens.md)
+- [move_loads_abandoned_rounds](bugs/move_loads_abandoned_rounds.md)
+- [move_loads_sealed_race_losers](bugs/move_loads_sealed_race_losers.md)
+- [move_loads_unswept_events](bugs/move_loads_unswept_events.md)
 - [move_turns_messages_into_dead_letters](bugs/move_turns_messages_into_dead_letters.md)
+- [moved_bans_stop_sinks](bugs/moved_bans_stop_sinks.md)
 - [moved_number_reads_as_pending](bugs/moved_number_reads_as_pending.md)
+- [nested_json_exceeds_buffer_budget](bugs/nested_json_exceeds_buffer_budget.md)
 - [new_dead_letter_subject_stops_source](bugs/new_dead_letter_subject_stops_source.md)
+- [new_session_keeps_positions_of_dark_region](bugs/new_session_keeps_positions_of_dark_region.md)
+- [old_client_evicts_writers_of_dark_region](bugs/old_client_evicts_writers_of_dark_region.md)
+- [old_disk_knows_no_living_peer](bugs/old_disk_knows_no_living_peer.md)
+- [one_way_cut_keeps_sink_on_standby](bugs/one_way_cut_keeps_sink_on_standby.md)
 - [orphaned_transaction_blocks_ledger](bugs/orphaned_transaction_blocks_ledger.md)
+- [outage_keeps_closed_keys_in_memory](bugs/outage_keeps_closed_keys_in_memory.md)
+- [outcomes_of_ruled_round_stall_replica](bugs/outcomes_of_ruled_round_stall_replica.md)
+- [outdated_replica_reorders_pipeline_of_new_race](bugs/outdated_replica_reorders_pipeline_of_new_race.md)
+- [partial_cut_destroys_running_replica](bugs/partial_cut_destroys_running_replica.md)
+- [partial_cut_refuses_rounds](bugs/partial_cut_refuses_rounds.md)
 - [partial_retirement_strands_prizes](bugs/partial_retirement_strands_prizes.md)
 - [paused_first_postgres_host_stops_ledger](bugs/paused_first_postgres_host_stops_ledger.md)
+- [pipelined_finisher_passes_unclaimed_keys](bugs/pipelined_finisher_passes_unclaimed_keys.md)
 - [pooler_sends_rows_to_other_table](bugs/pooler_sends_rows_to_other_table.md)
 - [postgres_sink_falls_back_to_cleartext](bugs/postgres_sink_falls_back_to_cleartext.md)
 - [python_batch_timeouts_add_up](bugs/python_batch_timeouts_add_up.md)
@@ -798,25 +859,48 @@ A file in this directory records one design decision: the problem, each option w
 - [python_request_timeout_splits_other_sessions](bugs/python_request_timeout_splits_other_sessions.md)
 - [python_threads_fail_behind_balancer](bugs/python_threads_fail_behind_balancer.md)
 - [read_only_connections_stop_ledger](bugs/read_only_connections_stop_ledger.md)
+- [read_only_host_displaces_slow_primary](bugs/read_only_host_displaces_slow_primary.md)
+- [readded_region_hides_refusing_keyspace](bugs/readded_region_hides_refusing_keyspace.md)
 - [ready_replica_refuses_other_shard](bugs/ready_replica_refuses_other_shard.md)
+- [redelivery_takes_over_20_seconds](bugs/redelivery_takes_over_20_seconds.md)
+- [redirect_to_ipv6_address_has_brackets](bugs/redirect_to_ipv6_address_has_brackets.md)
+- [redis_py_stays_at_isolated_replica](bugs/redis_py_stays_at_isolated_replica.md)
 - [refusal_by_barrier_blocks_no_seal](bugs/refusal_by_barrier_blocks_no_seal.md)
 - [refused_acknowledgement_lets_import_fire_event](bugs/refused_acknowledgement_lets_import_fire_event.md)
 - [refused_retirement_deletes_moved_keys](bugs/refused_retirement_deletes_moved_keys.md)
 - [region_is_added_to_one_shard](bugs/region_is_added_to_one_shard.md)
+- [region_outage_stops_cold_file_checks](bugs/region_outage_stops_cold_file_checks.md)
 - [region_removal_accepts_loss](bugs/region_removal_accepts_loss.md)
 - [rejected_result_counts_as_win](bugs/rejected_result_counts_as_win.md)
+- [rejected_rulings_stall_replica](bugs/rejected_rulings_stall_replica.md)
 - [rekeyed_tally_blocks_seal](bugs/rekeyed_tally_blocks_seal.md)
 - [reloaded_asynchronous_commit_loses_rows](bugs/reloaded_asynchronous_commit_loses_rows.md)
+- [removal_after_addition_is_refused](bugs/removal_after_addition_is_refused.md)
 - [remove_discards_last_copy_of_unseen_member](bugs/remove_discards_last_copy_of_unseen_member.md)
+- [removed_address_is_refused_for_other_shard](bugs/removed_address_is_refused_for_other_shard.md)
+- [removed_initial_members_block_other_region](bugs/removed_initial_members_block_other_region.md)
+- [removed_replica_redirects_clients](bugs/removed_replica_redirects_clients.md)
+- [repair_loads_abandoned_rounds](bugs/repair_loads_abandoned_rounds.md)
 - [repeated_no_backfill_delivers_old_event](bugs/repeated_no_backfill_delivers_old_event.md)
 - [replaced_dot_blocks_seal_forever](bugs/replaced_dot_blocks_seal_forever.md)
 - [replaced_kafka_topic_skips_messages](bugs/replaced_kafka_topic_skips_messages.md)
 - [replay_after_restore_pays_banned_player](bugs/replay_after_restore_pays_banned_player.md)
+- [replay_counts_forgotten_increments_twice](bugs/replay_counts_forgotten_increments_twice.md)
 - [replay_gives_race_position_twice](bugs/replay_gives_race_position_twice.md)
 - [replayed_feedack_reorders_cold_winners](bugs/replayed_feedack_reorders_cold_winners.md)
 - [replayed_feedack_skips_acknowledged_winner](bugs/replayed_feedack_skips_acknowledged_winner.md)
 - [requested_seal_gives_wrongtype](bugs/requested_seal_gives_wrongtype.md)
+- [restart_loads_paid_tallies](bugs/restart_loads_paid_tallies.md)
+- [restart_raises_false_single_copy](bugs/restart_raises_false_single_copy.md)
+- [restart_with_group_down_in_region_cut_fills_log](bugs/restart_with_group_down_in_region_cut_fills_log.md)
+- [restarted_destroyed_region_raises_no_alarm](bugs/restarted_destroyed_region_raises_no_alarm.md)
+- [restarted_minority_counts_writes_before_cut](bugs/restarted_minority_counts_writes_before_cut.md)
+- [restarted_source_ships_whole_nested_value](bugs/restarted_source_ships_whole_nested_value.md)
 - [restore_accepts_incomplete_backup](bugs/restore_accepts_incomplete_backup.md)
+- [restore_accepts_records_of_other_type](bugs/restore_accepts_records_of_other_type.md)
+- [restore_loads_all_abandoned_rounds](bugs/restore_loads_all_abandoned_rounds.md)
+- [restore_procedure_fails_after_move](bugs/restore_procedure_fails_after_move.md)
+- [restored_cluster_stalls_seals_without_page](bugs/restored_cluster_stalls_seals_without_page.md)
 - [restored_move_of_one_shard_refuses_replay](bugs/restored_move_of_one_shard_refuses_replay.md)
 - [restored_region_misdirects_lost_writer](bugs/restored_region_misdirects_lost_writer.md)
 - [resumed_region_rejects_new_keyspace](bugs/resumed_region_rejects_new_keyspace.md)
@@ -824,8 +908,10 @@ A file in this directory records one design decision: the problem, each option w
 - [retired_round_drops_win_of_accepted_result](bugs/retired_round_drops_win_of_accepted_result.md)
 - [retirement_with_shard_down_deletes_moved_keys](bugs/retirement_with_shard_down_deletes_moved_keys.md)
 - [retiring_keyspace_accepts_no_replay](bugs/retiring_keyspace_accepts_no_replay.md)
+- [retried_finisher_keeps_unconfirmed_rank](bugs/retried_finisher_keeps_unconfirmed_rank.md)
 - [retried_nats_messages_starve_other_shards](bugs/retried_nats_messages_starve_other_shards.md)
 - [retry_confirms_unreplicated_row](bugs/retry_confirms_unreplicated_row.md)
+- [rotation_ignores_failed_schema_fetch](bugs/rotation_ignores_failed_schema_fetch.md)
 - [rotation_retires_with_unreachable_replica](bugs/rotation_retires_with_unreachable_replica.md)
 - [rotation_skips_missed_period](bugs/rotation_skips_missed_period.md)
 - [rotation_stops_at_moved_period](bugs/rotation_stops_at_moved_period.md)
@@ -836,9 +922,14 @@ A file in this directory records one design decision: the problem, each option w
 - [rust_merged_update_splits_other_sessions](bugs/rust_merged_update_splits_other_sessions.md)
 - [rust_retry_joins_tokens_of_two_shards](bugs/rust_retry_joins_tokens_of_two_shards.md)
 - [rust_spanning_increment_fails_whole_batch](bugs/rust_spanning_increment_fails_whole_batch.md)
+- [saturated_links_refuse_all_updates](bugs/saturated_links_refuse_all_updates.md)
+- [saturated_tally_forgets_counted_event](bugs/saturated_tally_forgets_counted_event.md)
+- [seal_after_fallback_restore_hides_unmoved_keys](bugs/seal_after_fallback_restore_hides_unmoved_keys.md)
 - [seal_after_move_is_rejected_elsewhere](bugs/seal_after_move_is_rejected_elsewhere.md)
 - [seal_guard_expires](bugs/seal_guard_expires.md)
 - [seal_on_other_connection_omits_unknown_increment](bugs/seal_on_other_connection_omits_unknown_increment.md)
+- [seal_stalls_in_split_region](bugs/seal_stalls_in_split_region.md)
+- [second_move_of_bans_stops_sink](bugs/second_move_of_bans_stops_sink.md)
 - [second_restore_drops_part_of_cold_counter](bugs/second_restore_drops_part_of_cold_counter.md)
 - [second_sink_overrides_ban](bugs/second_sink_overrides_ban.md)
 - [session_of_dark_region_stops_verdicts](bugs/session_of_dark_region_stops_verdicts.md)
@@ -847,19 +938,36 @@ A file in this directory records one design decision: the problem, each option w
 - [short_s3_outage_fails_backup](bugs/short_s3_outage_fails_backup.md)
 - [silent_destination_prevents_failover](bugs/silent_destination_prevents_failover.md)
 - [simultaneous_s3_backups_overwrite](bugs/simultaneous_s3_backups_overwrite.md)
+- [sink_of_dark_region_displaces_leader](bugs/sink_of_dark_region_displaces_leader.md)
+- [sink_without_verdict_shard_keeps_its_role](bugs/sink_without_verdict_shard_keeps_its_role.md)
 - [slash_in_name_escapes_ban](bugs/slash_in_name_escapes_ban.md)
+- [slow_link_stalls_state_delta](bugs/slow_link_stalls_state_delta.md)
+- [small_machine_refuses_allowed_http_body](bugs/small_machine_refuses_allowed_http_body.md)
+- [source_of_empty_replica_exceeds_cgroup_limit](bugs/source_of_empty_replica_exceeds_cgroup_limit.md)
+- [source_rejects_constant_hash_tag](bugs/source_rejects_constant_hash_tag.md)
 - [sources_with_one_consumer_divide_messages](bugs/sources_with_one_consumer_divide_messages.md)
 - [spanning_default_gives_one_name_two_definitions](bugs/spanning_default_gives_one_name_two_definitions.md)
 - [split_regions_reorder_finishers_of_new_race](bugs/split_regions_reorder_finishers_of_new_race.md)
 - [stale_nats_acknowledgement_drops_message](bugs/stale_nats_acknowledgement_drops_message.md)
+- [standby_repeats_calls_during_backlog](bugs/standby_repeats_calls_during_backlog.md)
+- [status_hides_refused_rounds](bugs/status_hides_refused_rounds.md)
 - [stopped_nats_server_blocks_source_start](bugs/stopped_nats_server_blocks_source_start.md)
+- [successive_disk_losses_raise_logs_lost](bugs/successive_disk_losses_raise_logs_lost.md)
+- [survivors_with_slow_disks_forget_lost_region](bugs/survivors_with_slow_disks_forget_lost_region.md)
 - [timeouts_exhaust_postgres_connections](bugs/timeouts_exhaust_postgres_connections.md)
+- [tokens_after_large_session_stall_connections](bugs/tokens_after_large_session_stall_connections.md)
 - [truncated_count_fires_paid_prize](bugs/truncated_count_fires_paid_prize.md)
 - [uncopied_join_catalog_trusts_destroyed_pair](bugs/uncopied_join_catalog_trusts_destroyed_pair.md)
 - [unknown_admin_field_retires_keyspace](bugs/unknown_admin_field_retires_keyspace.md)
 - [unlisted_marker_seals_round](bugs/unlisted_marker_seals_round.md)
+- [unread_update_passes_failed_seal](bugs/unread_update_passes_failed_seal.md)
+- [unread_writer_replies_exceed_buffer_budget](bugs/unread_writer_replies_exceed_buffer_budget.md)
+- [unreadable_feed_is_reported_late](bugs/unreadable_feed_is_reported_late.md)
+- [unstarted_replicas_hide_running_region](bugs/unstarted_replicas_hide_running_region.md)
 - [unusual_subject_blocks_nats_messages](bugs/unusual_subject_blocks_nats_messages.md)
 - [update_behind_query_passes_failed_seal](bugs/update_behind_query_passes_failed_seal.md)
 - [url_with_secret_is_quoted_in_errors](bugs/url_with_secret_is_quoted_in_errors.md)
+- [waiting_feed_follows_moved_trigger](bugs/waiting_feed_follows_moved_trigger.md)
+- [writer_of_dark_region_is_refused_elsewhere](bugs/writer_of_dark_region_is_refused_elsewhere.md)
 
 </details>

@@ -7,7 +7,7 @@ If us is only cut off, eu [refuses rounds](region_restart_in_cut_refuses_rounds.
 
 **Cause.** A replica applies a remote batch, answers from it and announces a watermark past it, before any disk of its region has it.
 
-This entry describes an attempt, which closed the window for batches and not for state deltas. The code has it if `crates/replication/src/fetch/write_ahead.rs` exists.
+This entry describes an attempt, which closed the window for batches and not for state deltas. It is not merged: its code is `experiments/durable-remote-entries.patch`.
 
 ## Design
 
