@@ -8,11 +8,12 @@
 **Cause.** `parse_setting_template` in `crates/connect/src/config.rs` takes every `{{text}}` for the placeholder of another
 template language, also if the template has a field elsewhere.
 
-**Fix.** The first `{{text}}` in the name of a key is accepted, if that name also has a field.
+**Fix.** The first `{{text}}` in the name of a key is accepted, if a field follows it.
 
 **Failed attempt.** Every template with a field accepted `{{text}}`. An independent tester (a model) showed that the mistake
-`event_id = "{round}-{{match}}"` then passed `--check`, and would have merged the wins of a round.
+`event_id = "{round}-{{match}}"` then passed `--check`, and would have merged the wins of a round. A second version accepted the tag
+anywhere in a key with a field, so `quests:{season}/{{winner}}` would have merged all players.
 
-**Cost.** A key that mixes both notations by mistake, such as `quests:{day}/{{winner}}`, is accepted.
+**Cost.** A mistyped field before a correct one, as in `quests:{{winner}}/{day}`, is accepted as a tag.
 
-**Tests.** `connectors/source_rejects_constant_hash_tag`, `test_invalid_file_is_rejected_with_its_cause`.
+**Tests.** `connectors/source_rejects_constant_hash_tag`, `test_key_with_hash_tag_is_valid`, `test_invalid_file_is_rejected_with_its_cause`.

@@ -21,6 +21,12 @@ def test_documented_file_is_valid(tmp_path, text):
     assert check_config(tmp_path, text.encode()).stdout == "connect.toml is valid. Sources: 1. Sinks: 1.\n"
 
 
+@pytest.mark.parametrize("key", ["race:{{cup}}{winner}", "race:{day}/{{cup}}/{winner}", "wins:{day}/{{{winner}}}"])
+def test_key_with_hash_tag_is_valid(tmp_path, key):
+    process = check_config(tmp_path, CONFIG.replace("wins:{winner}", key).encode())
+    assert process.returncode == 0, process.stderr
+
+
 @pytest.mark.parametrize(
     ("old", "new", "expected"),
     [
@@ -32,6 +38,8 @@ def test_documented_file_is_valid(tmp_path, text):
         ("wins:{winner}", "wins_{day}:{{winner}}", "write a field as {name}"),
         ("wins:{winner}", "wins_{{day}}:{winner}", "write a field as {name}"),
         ("wins:{winner}", "wins:{{cup}}{day}{{winner}}", "write a field as {name}"),
+        ("wins:{winner}", "quests:{season}/{{winner}}", "write a field as {name}"),
+        ("wins:{winner}", "quests:{season}/{{winner}}/daily", "write a field as {name}"),
         ("{match_id}", "{round}-{{match}}", "write a field as {name}"),
         ("wins:{winner}", "wins:${winner}", "write a field as {name}"),
         ("wins:{winner}", "wins:", "expected keyspace:name"),

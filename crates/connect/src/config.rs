@@ -95,11 +95,12 @@ pub fn parse_setting_template(text: &str) -> anyhow::Result<Template<String>> {
     parse_checked_template(text, false)
 }
 
-/// Like `parse_setting_template`, but the first `{{cup}}` is a constant hash tag if the key's name also has a field.
+/// Like `parse_setting_template`, but the first `{{cup}}` is a constant hash tag if a field follows it.
 pub fn parse_key_template(text: &str) -> anyhow::Result<Template<String>> {
     check_key_template(text)?;
     let (keyspace, name) = text.split_once(':').unwrap_or(("", text));
-    let has_field = parse_template(name).is_ok_and(|template| iter_columns(&template).next().is_some());
+    let suffix = name.split_once("{{").and_then(|(_, rest)| rest.split_once("}}")).map_or("", |(_, suffix)| suffix);
+    let has_field = parse_template(suffix).is_ok_and(|template| iter_columns(&template).next().is_some());
     parse_checked_template(text, has_field && !keyspace.contains("{{"))
 }
 
