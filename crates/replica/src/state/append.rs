@@ -92,6 +92,11 @@ impl StreamSuccession for AppliedStreams<'_> {
     fn is_restored(&self) -> bool {
         self.is_restored
     }
+
+    fn has_all_restored_batches(&self) -> bool {
+        let table = self.replicator.get_table();
+        !table.list_regions().any(|region| table.lacks_restored_batch(region))
+    }
 }
 
 impl OpenBatch<'_> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{Dot, ErrorCode, Operation, RegionSet, ReplicaId, StreamId, WriterId};
+use latchdb_command::{Dot, ErrorCode, Operation, RegionId, RegionSet, ReplicaId, StreamId, WriterId};
 use latchdb_store::{StreamSuccession, UpdateBatch, ValidationOutcome, WriterOwner};
 use proptest::prelude::*;
 
@@ -21,6 +21,33 @@ impl StreamSuccession for ClosedGenesis {
 
     fn find_open_stream(&self, _: StreamId) -> Option<StreamId> {
         Some(SUCCESSOR)
+    }
+}
+
+/// A restored cluster in which region 1 is closed.
+struct RestoredCluster {
+    has_all_restored_batches: bool,
+}
+
+impl StreamSuccession for RestoredCluster {
+    fn get_genesis_stream(&self) -> StreamId {
+        STREAM
+    }
+
+    fn find_open_stream(&self, stream: StreamId) -> Option<StreamId> {
+        Some(stream)
+    }
+
+    fn is_region_closed(&self, region: RegionId) -> bool {
+        region == RegionId(1)
+    }
+
+    fn is_restored(&self) -> bool {
+        true
+    }
+
+    fn has_all_restored_batches(&self) -> bool {
+        self.has_all_restored_batches
     }
 }
 
@@ -133,6 +160,22 @@ fn forgets_the_least_recently_used_writers() {
     assert!(replica.get_statistics().memory_bytes < 2_000_000);
     assert_eq!(replica.validate_update(create_unit_increment("shots:a", 2, 1)), UNKNOWN_WRITER);
     assert_eq!(replica.validate_update(create_unit_increment("shots:a", 29_000, 1)), Outcome::Contained);
+}
+
+#[test]
+fn restored_cluster_reports_an_unknown_writer_as_uncounted_only_if_all_tables_are_complete() {
+    let issuer = ReplicaId(1);
+    let dot = Dot { writer_id: WriterId::new(issuer, 7), sequence: 1 };
+    let update = create_update("shots:a", Operation::Increment { amount: 1, dot });
+    let undecided = Outcome::Undecided(WriterOwner::Unknown { issuer });
+    let mut replica = Replica::new(0);
+    replica.context.streams = &RestoredCluster { has_all_restored_batches: false };
+    assert_eq!(replica.validate_update(update.clone()), undecided);
+    replica.context.streams = &RestoredCluster { has_all_restored_batches: true };
+    assert_eq!(replica.validate_update(update.clone()), Outcome::Rejected(ErrorCode::Expired));
+    // In the topology of the backup, `issuer` may have been in region 2.
+    fill_writer_table(&mut replica, 2, 3);
+    assert_eq!(replica.validate_update(update), undecided);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use latchdb_command::{
 
 use super::Writers;
 use super::other_regions::OtherRegions;
-use super::table::Writer;
+use super::table::{Writer, WriterTable};
 use super::window::DotState;
 use crate::codec::payload::{PayloadBuilder, Registration};
 use crate::keyspace::Keyspace;
@@ -38,6 +38,10 @@ pub trait StreamSuccession {
     }
     /// Whether the cluster was restored, so that the issuer of an unknown writer may be a replica of another topology.
     fn is_restored(&self) -> bool {
+        false
+    }
+    /// In a restored cluster, whether the store has the restored writers of every region.
+    fn has_all_restored_batches(&self) -> bool {
         false
     }
 }
@@ -343,11 +347,16 @@ impl<'a> DotValidator<'a> {
 
     /// Whether no surviving batch has registered or used `writer_id`, whose issuer was in `issuer_region`.
     fn is_registration_lost(&self, writer_id: WriterId, issuer_region: RegionId) -> bool {
-        let streams = self.context.streams;
+        let (streams, tables) = (self.context.streams, &self.writers.tables);
+        // A writer of the backup can be in the table of any region, because its ID has an index of the old topology.
+        let are_tables_complete = if streams.is_restored() {
+            streams.has_all_restored_batches() && !tables.iter().any(WriterTable::has_forgotten_writers)
+        } else {
+            !tables[usize::from(issuer_region.0)].has_forgotten_writers()
+        };
         issuer_region != self.context.region
-            && !streams.is_restored()
             && streams.is_region_closed(issuer_region)
-            && !self.writers.tables[usize::from(issuer_region.0)].has_forgotten_writers()
+            && are_tables_complete
             && !RegionSet::ALL.iter().any(|region| self.has_writer_or_alias(region, writer_id))
     }
 
