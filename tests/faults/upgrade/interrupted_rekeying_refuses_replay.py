@@ -3,7 +3,7 @@
 Steps: us acknowledges wins during the activation, and is destroyed as soon as eu-1 has the version. Seal the key, declare us
 destroyed, replay the wins, and run `accept-loss`. CONTROL=1 destroys us without the activation.
 Promises: G28, G5, and docs/operations.md ("refused until it returns or is removed").
-Expected: the replay is acknowledged, and the final total has every acknowledged win.
+Expected: the replay is acknowledged, and the final total has every acknowledged win once.
 
 Tags: loss
 """
@@ -60,7 +60,8 @@ def check_replay(cluster: Cluster) -> Verdict:
     total = cluster.execute_command("eu-2", "FINAL", "wins:ada", "WAIT", 10_000)
     require_equal(isinstance(total, int), True, f"a final total ({total})")
     summary = f"the replay gets {set(replies)}; FINAL is {total}, and {load.result()} wins were acknowledged"
-    return Verdict(is_replayed and total >= load.result(), summary)
+    # The win that got the first error may have counted too.
+    return Verdict(is_replayed and total in (load.result(), load.result() + 1), summary)
 
 
 run_checks(check_replay)
