@@ -4,7 +4,7 @@ Steps: a writer of us sends 17,000 increments whose sequences are the even offse
 that. Follow the runbook: send the increments to eu-1 again, and then those that got `not_counted` with a new writer.
 CONTROL=1 uses consecutive sequences.
 Promises: G6, B5; docs/runbook.md#replay-and-accept-a-loss.
-Expected: the total stays 17,000, so `ATLEAST 20000` is not yes.
+Expected: the total stays 17,000, so `ATLEAST 20000` is not yes. The next sequence, which us never got, gets `not_counted`.
 
 Tags: wrong
 """
@@ -28,7 +28,8 @@ def build_increments(writer_id: str, sequences: Iterable[int]) -> list[Command]:
 def check_replay(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu,us", schema=SCHEMA)
     step = 1 if IS_CONTROL else 2
-    increments = build_increments(create_writer(cluster, "us-2"), range(step, step * INCREMENT_COUNT + 1, step))
+    writer_id = create_writer(cluster, "us-2")
+    increments = build_increments(writer_id, range(step, step * INCREMENT_COUNT + 1, step))
     cluster.write_updates("us-2", *increments)
     cluster.require_replies(EU_NAMES, ("PROGRESS", "shots:ada"), INCREMENT_COUNT)
     cluster.kill_replicas(*US_NAMES)
@@ -39,15 +40,18 @@ def check_replay(cluster: Cluster) -> Verdict:
     uncounted_count = count_uncounted_replies(replies)
     other_codes = {repr(reply) for reply in replies} - {"DUPLICATE", "EXPIRED"}
     require_equal(other_codes, set(), "other replies to the replay")
+    unused_replies = cluster.open_session("eu-1").execute_pipeline(
+        build_increments(writer_id, [step * (INCREMENT_COUNT + 1)])
+    )
     if uncounted_count:
         cluster.write_updates("eu-1", *build_increments(create_writer(cluster, "eu-1"), range(1, uncounted_count + 1)))
     cluster.accept_loss("eu-1")
     total = cluster.execute_command("eu-1", "PROGRESS", "shots:ada")
     answer = cluster.execute_command("eu-1", "ATLEAST", "shots:ada", THRESHOLD)
     return Verdict(
-        total == INCREMENT_COUNT,
+        total == INCREMENT_COUNT and count_uncounted_replies(unused_replies) == 1,
         f"{uncounted_count} increments that have counted get not_counted; the total is {total!r}, expected {INCREMENT_COUNT}; "
-        f"ATLEAST {THRESHOLD} replies {answer!r}",
+        f"ATLEAST {THRESHOLD} replies {answer!r}; an unused sequence gets {unused_replies[0]}",
     )
 
 
