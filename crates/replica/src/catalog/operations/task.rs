@@ -23,6 +23,8 @@ use crate::wire::{OldEventCheck, PairReport, StreamReport};
 const RETRY_DELAY: Micros = 150 * MILLISECOND;
 /// Two proposals conflict unless they are a trip between regions apart, which can exceed `RETRY_DELAY`.
 const BACKOFF_DELAY: Micros = 1500 * MILLISECOND;
+/// Several trips between regions, so that the earliest of the competing proposals usually closes the version alone.
+const MAX_JITTER: Micros = 800 * MILLISECOND;
 
 pub(super) struct Task {
     id: u64,
@@ -34,6 +36,10 @@ pub(super) struct Task {
     proposal: Option<(u32, CatalogChange, Vec<String>)>,
     /// A new global key that must be final before `proposal` is sent to the spanning region.
     check_key: Option<Vec<u8>>,
+    /// The number of this task's proposals to the spanning region that conflicts have voided since its last decided one.
+    conflict_count: u32,
+    /// Whether `proposal` waits for a random delay before it is sent. The delay starts once `check_key` is final.
+    needs_jitter: bool,
     /// The catalog keys that are filled in the same request as `proposal`.
     pub accompanying_keys: Vec<Vec<u8>>,
     has_updates_in_flight: bool,
@@ -56,6 +62,8 @@ impl Task {
             backoff_until: 0,
             proposal: None,
             check_key: None,
+            conflict_count: 0,
+            needs_jitter: false,
             accompanying_keys: Vec::new(),
             has_updates_in_flight: false,
             have_updates_failed: false,
@@ -77,7 +85,11 @@ impl Task {
         if let Some((version, change, description)) =
             self.proposal.take_if(|proposal| proposal.0 <= state.get_catalog().get_version())
         {
-            if state.get_catalog().get_changes()[version as usize - 1].decode() == change {
+            let decided_change = state.get_catalog().get_changes()[version as usize - 1].decode();
+            let is_spanning_conflict = decided_change == CatalogChange::Void && state.find_catalog_home().is_some();
+            self.conflict_count += u32::from(is_spanning_conflict);
+            if decided_change == change {
+                self.conflict_count = 0;
                 self.report.extend(description);
                 self.next_step_at = state.get_time();
             } else {
@@ -86,6 +98,14 @@ impl Task {
             }
         }
         if self.has_updates_in_flight || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {
+            return Ok(false);
+        }
+        // The check keys of competing tasks become final together, which cancels any earlier random delay.
+        if self.proposal.is_some()
+            && self.check_key.as_ref().is_none_or(|key| is_key_final(state, key))
+            && std::mem::take(&mut self.needs_jitter)
+        {
+            self.next_step_at = state.get_time() + self.random.random_range(0..MAX_JITTER);
             return Ok(false);
         }
         self.check_key.take_if(|key| is_key_final(state, key));
@@ -113,6 +133,7 @@ impl Task {
             state.find_catalog_home().is_some() && change.needs_global_finality(state.get_store().get_schema());
         self.check_key =
             needs_check.then(|| format!("{CATALOG_KEYSPACE}:change-check-{:x}", self.draw_id()).into_bytes());
+        self.needs_jitter = self.conflict_count > 1;
         self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
     }
 
