@@ -749,6 +749,7 @@ A file in this directory records one design decision: the problem, each option w
 - [changing_token_delays_other_sessions](bugs/changing_token_delays_other_sessions.md)
 - [check_restart_ignores_idle_failed_disk](bugs/check_restart_ignores_idle_failed_disk.md)
 - [chosen_event_ids_collide_in_old_keyspace](bugs/chosen_event_ids_collide_in_old_keyspace.md)
+- [concurrent_changes_void_each_other](bugs/concurrent_changes_void_each_other.md)
 - [corrupt_kafka_record_counts](bugs/corrupt_kafka_record_counts.md)
 - [current_schema_after_restore_pays_twice](bugs/current_schema_after_restore_pays_twice.md)
 - [cut_off_replica_hides_stalled_seals](bugs/cut_off_replica_hides_stalled_seals.md)
@@ -900,6 +901,7 @@ A file in this directory records one design decision: the problem, each option w
 - [restore_accepts_records_of_other_type](bugs/restore_accepts_records_of_other_type.md)
 - [restore_loads_all_abandoned_rounds](bugs/restore_loads_all_abandoned_rounds.md)
 - [restore_procedure_fails_after_move](bugs/restore_procedure_fails_after_move.md)
+- [restored_cluster_omits_lost_writer_from_replay](bugs/restored_cluster_omits_lost_writer_from_replay.md)
 - [restored_cluster_stalls_seals_without_page](bugs/restored_cluster_stalls_seals_without_page.md)
 - [restored_move_of_one_shard_refuses_replay](bugs/restored_move_of_one_shard_refuses_replay.md)
 - [restored_region_misdirects_lost_writer](bugs/restored_region_misdirects_lost_writer.md)

@@ -26,3 +26,5 @@ and 7.7, 3.3 and 3.8 MiB crossed. The first is too close to the script's 70 s, a
 asks other owners for the whole window.
 
 **Test.** `repair/slow_link_stalls_state_delta`, which fails only sometimes.
+
+The code of the attempt is `experiments/slow-link-state-delta.patch`.
