@@ -65,15 +65,16 @@ Nothing was tuned.
 
 ## The cost of the fixes
 
-Release 0.4.0 ran alternately with each run above.
+Release 0.4.0 ran alternately with each commit, three times. The first column is from the runs beside c92c68e7.
 
-| | 0.4.0 | 8a6bb5bc |
-|---|---|---|
-| Preload | 10.6 (13.1) s | 9.7 (9.7) s |
-| Peak: acknowledgement, p99 | 30 (184) ms | 31 (68) ms |
-| Threshold excess, p99 | 179 (234) ms | 191 (203) ms |
-| Sealed answer, p99 | 618 (856) ms | 607 (664) ms |
-| Engine thread | 51% (52%) | 55% (55%) |
-| CPU time of the whole run | 1,575 (1,646) s | 1,587 (1,618) s |
+| | 0.4.0 | 8a6bb5bc | c92c68e7 |
+|---|---|---|---|
+| Preload | 9.5 (12.0) s | 9.7 (9.7) s | 9.2 (9.8) s |
+| Peak: acknowledgement, p99 | 26 (65) ms | 31 (68) ms | 32 (79) ms |
+| Threshold excess, p99 | 188 (189) ms | 191 (203) ms | 180 (193) ms |
+| Sealed answer, p99 | 615 (638) ms | 607 (664) ms | 602 (639) ms |
+| Engine thread | 50% (50%) | 55% (55%) | 52% (53%) |
+| CPU time of the whole run | 1,528 (1,701) s | 1,587 (1,618) s | 1,513 (1,516) s |
 
-At 6 million a second, 0.4.0 acknowledged 4.3 (4.1) million, and fd29a4d1 4.4 (4.3). Only the preload and the engine's share lie outside the range of 0.4.0.
+The engine's share is 2 to 4 points higher than in the runs of 0.4.0 beside it. No other cost shows. At 6 million a second, 0.4.0 acknowledged 4.3 (4.1)
+million, and fd29a4d1 4.4 (4.3). The workload has no race, no shards and no connector, so it does not measure the fixes for those.

@@ -36,3 +36,6 @@ and 70009358 took 11 s for its schema changes.
 
 At `dfb39068`, 1,906 schedules of at most 12 replicas had no safety failure and no hang. Seed 1082000016 took 12 s to report the repair after a site
 was destroyed. It was not traced. The test `repair_after_the_destruction_of_a_site_is_reported_in_time` runs it. Since wire version 7 that seed passes, without a fix, and no other seed has been sought.
+
+**At c92c68e7,** 7,179 schedules from seed 91000000 had no failure. Of 611 from seed 1092000000, with a spanning region, two were slow, and were not traced:
+1092000487 reported a repair after 11.2 s, and 1092000584 converged after 10.6 s.
