@@ -1,4 +1,4 @@
-# `check-restart` passes beside a peer whose disk has failed while idle (open)
+# `check-restart` passes beside a peer whose disk has failed while idle
 
 **Found by** an independent tester (a model).
 
@@ -7,8 +7,11 @@ the region acknowledged no update.
 
 **Cause.** The check trusts each peer's status. An idle replica writes nothing, so that status describes its last sync.
 
-**Fix.** None. An audit would not help, because `report_disk` replies without a sync if no write is pending. A periodic sync breaks the
-promise that an idle cluster writes nothing. One attempt was neither finished nor run: the command sends an admin request with a random ID,
-and each other holder of the replica's streams confirms that ID after it has synced a new record. That needs two peer messages.
+**Fix.** Once the status has no blocker, the command sends `CheckPeerSyncs`. The replica asks each other holder of its streams to write a record, and replies
+once all have synced it. An audit would not have helped, because `report_disk` replies without a sync if no write is pending. A periodic sync would break the
+promise that an idle cluster writes nothing.
 
-**Test.** `membership/check_restart_ignores_idle_failed_disk`, which is expected to fail.
+**Cost.** One sync at each such peer for each check, and two peer messages of wire version 7. Before the activation the check is as it was.
+`latchdb_safe_to_restart` causes no sync, so it still describes the last one.
+
+**Test.** `membership/check_restart_ignores_idle_failed_disk`.

@@ -1,6 +1,6 @@
 # One origin at its memory limit makes its healthy learners refuse all growth
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
+**Found by** an independent tester (a model), in release 0.4.0.
 
 **Symptom.** One origin cannot evict, and reaches its memory limit. Its learners have room, and report `latchdb_ready` 1, but reply
 `OVERLOADED .. [reason=memory_limit]` to every new key, win and result, for as long as that origin is full. Five other origins accept them. A load balancer
@@ -19,5 +19,12 @@ limit. The full replica thus stays a working origin, and `RoleSelector::select_t
 **The same mistake.** By reading, `rate_update_receiver` keeps sending a share of other regions' updates of a home keyspace to that origin,
 and the writers that it owns cannot create keys from any replica.
 
-**Suggested fix (a guess).** Report the limit in `RoleStatus`. Rank such an origin last in `select_target` and `rate_update_receiver`, or demote it while
-others have room. If every origin is full, let the learner report that impairment.
+**Fix.** In a region with learners, an origin at its memory limit becomes a learner while another origin reports no impairment, as a slow one does. Its writers pass on with
+the `Close` of its stream. If all origins are full, none sees an unimpaired one, and the roles stay. Other regions prefer an unimpaired receiver for a home keyspace.
+The peers' service level was already in each probe reply, so this works under wire version 6 too.
+
+Ranking the full origin last in `select_target` was not built: the writers that it owns would still have been refused everywhere.
+
+**Cost.** One change of roles. The full replica then forwards its own clients' updates, and must apply them like those of all other clients.
+
+**Test.** `limits/full_origin_refuses_updates_of_ready_learner`.

@@ -1,6 +1,6 @@
 # A client of release 0.3.0 evicts all writers of a dark region
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
+**Found by** an independent tester (a model), in release 0.4.0.
 
 **Symptom.** While eu is cut off, one Python client of release 0.3.0 keeps incrementing a counter with `survives = "region"`. After 3,000 refused calls, the retry of another client's
 increment of an ordinary counter gets `EXPIRED`, so an unknown outcome of that client could never be settled.
@@ -17,4 +17,8 @@ prefixes for that library, but the new refusals lack them: `no spanning member i
 
 **Same mistake (by reading).** The Rust library of 0.3.0 matches the same prefixes. The current libraries retire a writer after `minority_backlog` too, while `WRITER` keeps succeeding.
 
-**Fix (a guess).** Start both messages with `keyspace ` when they answer a forwarded update. Or state in the changelog that the libraries must be upgraded before a counter survives a region.
+**Fix.** Both messages now start with `keyspace option survives = "region"`, which also names the setting that causes the refusal. No code was added, and there is no cost.
+
+Evicting unused writers first would have covered every client. It was not built, because it would shorten the time for which a new writer is guaranteed to stay known.
+
+**Test.** `regions/old_client_evicts_writers_of_dark_region`.

@@ -1,6 +1,6 @@
 # A read-only keyspace is no longer reported once its destroyed home is added again
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
+**Found by** an independent tester (a model), in release 0.4.0.
 
 **Symptom.** us is destroyed, and later added again under its name. A keyspace with `home_region = "us"` refuses every update for good, with "its home region was declared destroyed". Yet every replica is
 ready, `refusing_keyspaces` is empty, and `latchdb_keyspace_refusing_updates` names nothing, so `LatchdbKeyspaceRefusesUpdates` resolves as if the rebuild had repaired the keyspace.
@@ -15,4 +15,7 @@ ready, `refusing_keyspaces` is empty, and `latchdb_keyspace_refusing_updates` na
 
 **Other places.** By reading, the same holds for keyspaces with `survives = "region"` if spanning members are added after all were destroyed.
 
-**Suggested fix (a guess).** Share the test of `check_home_regions`, with a reason such as `home_region_destroyed`.
+**Fix.** The status and the schema's check share `is_destroyed_home`. The keyspace has the reason `home_region_destroyed`, with or without new members.
+The spanning region is a home region, so the same test covers it. There is no cost.
+
+**Test.** `membership/readded_region_hides_refusing_keyspace`.

@@ -1,4 +1,4 @@
-# A writer ID is not bound to a token (K38, open)
+# A writer ID is not bound to a token (K38)
 
 **Found by** the project's own review, as K38.
 
@@ -7,7 +7,7 @@ counter. The owner's increment then gets `ERR`.
 
 **Cause.** A writer belongs to a region. Tokens are local files, which the replica that validates a forwarded dot does not see.
 
-**Fix.** None. Two were worked out, and neither was built. Masking the ID with the token's hash at each interface needs no
+**Rejected designs.** Masking the ID with the token's hash at each interface needs no
 replicated state, but after a token is rotated, the retry of an unknown increment names another writer, and can never be settled.
 Storing the token's name with the writer needs that name in every forwarded request and in the writer table, and ends the
 documented hand-over of a retry to a client with another token.
@@ -21,22 +21,14 @@ variant without replicated state implements it:
 | In a mask that depends on the write rights | A change of rights, or the upgrade, makes every unknown increment impossible to settle. |
 | In the memory of the replica that answered `WRITER` | The script would hold, but any other replica would still accept the ID. |
 
-What remains is the creator's name in the registration, the writer table, and the forwarded requests for writers and updates. Spare
-writers would have to be registered for each token. That was not built. The owner's increment gets `ERR` and does not count, so it can be
-sent again. Another token can make it get `OK` only by making the same increment, which needs the right, or `DUPLICATE` by 16,384 further ones.
+A mask with the token's secret, which is tried for each token of the file, fails once a rotation deletes the old token.
 
-That design, worked out against the code:
+**Fix.** From wire version 7 on, the registration and the writer table have a 64-bit hash of the name of the creator's token. An alias copies it.
+Each token's rights list the hashes of the tokens in the same file that may write a keyspace that it may not. That list goes with each request and each forward, and the
+writer's owner replies `NOPERM` for a writer of one of them. It checks that last, so the retry of an increment that has counted keeps its reply.
+A rotation to the same rights works at once, and one to fewer rights once the old token is deleted. Spare writers are registered for the tokens of the waiting requests.
 
-- `Registration` and `Writer` get a 64-bit hash of the creator's token name, as they got `alias_stream`. An alias copies it. Writers of 0.2.0 have none, and stay unbound.
-- Each token's rights list the hashes of the tokens in the same file that may write a keyspace that it may not. That list goes with each
-  request and `Forward`, and `DotValidator::open_run` replies `NOPERM` for a writer of one of them.
-- A rotation to the same rights works at once, and one to fewer rights once the old token is deleted.
+**Cost.** A registration is 18 bytes longer, and a forward 8 bytes for each denied token. Loading a tokens file compares each pair of tokens. A retry can no longer be handed
+to a token with fewer rights, which cannot be told from the misuse. Writers from before the activation stay unbound.
 
-It changes batches, checkpoints, backups and two peer messages, and was left out because no independent test of those could precede the release.
-It also refuses the hand-over of a retry to a token with fewer rights, which cannot be told from the misuse.
-
-A later attempt implemented most of that design, but was neither finished nor run. It checks the creator last in `open_run`, so that the retry of
-a counted increment keeps its reply, and drops the spare writers of one token when another's request waits. A mask with the token's secret,
-which is tried for each token of the file, was also rejected: it fails once a rotation deletes the old token.
-
-**Tests.** `security/writer_id_works_with_other_token`, which is expected to fail.
+**Tests.** `security/writer_id_works_with_other_token`, `denied_token_uses_no_dot_of_a_writer_or_its_alias` and `token_may_use_the_writers_of_tokens_whose_write_rights_it_has`.

@@ -108,6 +108,8 @@ pub enum AdminRequest {
     CheckAdditions { replicas: Vec<MemberDefinition> },
     /// Validates like `SetAddresses`, and changes nothing. Returns `Done`.
     CheckAddresses { replicas: Vec<MemberDefinition> },
+    /// Returns `Done` once the other holders of this replica's streams have each synced a new record.
+    CheckPeerSyncs,
     /// Runs `inner`, if this replica belongs to the shard at index `shard`. See `needs_shard_index`.
     InShard { shard: usize, inner: Box<AdminRequest> },
 }
@@ -115,6 +117,8 @@ pub enum AdminRequest {
 /// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `PlanMoveCancellation`,
 /// `CancelNamedMove`, `AcceptNamedLosses` and `InShard`.
 pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
+/// The first wire version with `CheckPeerSyncs`.
+pub const SYNC_CHECK_WIRE_VERSION: u16 = 7;
 
 impl AdminRequest {
     /// Whether a shard accepts this request only within `InShard`, once `SHARD_REQUESTS_WIRE_VERSION` is active. It is

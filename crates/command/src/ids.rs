@@ -130,6 +130,10 @@ impl WriterId {
     }
 }
 
+/// A hash of the name of the access token that has created a writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CreatorId(pub u64);
+
 /// Identifies one counter increment. Sequences start at 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Dot {

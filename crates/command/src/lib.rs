@@ -27,7 +27,9 @@ pub use error::{
     redact_access_tokens,
 };
 pub use frontier::Frontier;
-pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, SPANNING_REGION_NAME, StreamId, Timestamp, WriterId};
+pub use ids::{
+    ClusterId, CreatorId, Dot, RegionId, RegionSet, ReplicaId, SPANNING_REGION_NAME, StreamId, Timestamp, WriterId,
+};
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
 pub use refusal::{BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL, QUEUE_FULL, QUEUE_TIMED_OUT, ReasonCode};

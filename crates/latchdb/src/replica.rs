@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_client::{CommandError, ErrorCode};
 use latchdb_command::SPANNING_REGION_NAME;
-use latchdb_command::admin::{AdminRequest, AdminResponse, MemberStatus, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberStatus, SYNC_CHECK_WIRE_VERSION, Status};
 use latchdb_server::{ClusterDirectory, JoinOptions, ListenConfig, Topology, TopologyReplica};
 
 use crate::bootstrap::print_start_steps;
@@ -543,7 +543,7 @@ fn wait_until_ready(
 /// Returns the replica's name if it is safe to stop, according to reports of its region from after `started_at`.
 fn check_restart(connection: &Connection, started_at: Instant) -> Result<String, CommandError> {
     let max_age = started_at.elapsed();
-    let Status { name, region, members, restart_blocker, peer_status_age_ms, .. } =
+    let Status { name, region, members, restart_blocker, peer_status_age_ms, wire_version, .. } =
         check_readiness(connection.get_status())?;
     // The `restart_blocker` of release 0.2.0 omits unreachable members.
     let unreachable = members.iter().find(|member| member.region == region && member.is_reachable == Some(false));
@@ -552,6 +552,7 @@ fn check_restart(connection: &Connection, started_at: Instant) -> Result<String,
         None if Duration::from_millis(peer_status_age_ms) >= max_age => {
             Err(build_transient_error("a member of the region has not answered since this command started".to_owned()))
         }
-        None => Ok(name),
+        None if wire_version < SYNC_CHECK_WIRE_VERSION => Ok(name),
+        None => connection.send_request(AdminRequest::CheckPeerSyncs).map(|_| name),
     }
 }

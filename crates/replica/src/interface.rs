@@ -1,8 +1,10 @@
 //! The inputs and outputs of a replica.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, PackedUpdates, ReplicaId, Request, StreamId, Timestamp, UpdateTokens};
+use latchdb_command::{CommandError, CreatorId, PackedUpdates, ReplicaId, Request, StreamId, Timestamp, UpdateTokens};
 use latchdb_replication::{Lane, Message, Micros};
 
 use crate::persistence::disk::{CheckpointCommand, DiskEvent, LogCommand};
@@ -29,6 +31,8 @@ pub struct UpdateContext {
     pub needs_race_report: bool,
     /// Set if earlier updates of their connection are in flight. A finisher of a race that this schema lacks is refused.
     pub connection_schema: Option<latchdb_store::ConnectionSchema>,
+    /// The access tokens that may write a keyspace which that of the request may not. It must not use up their writers' dots.
+    pub denied_creators: Option<Arc<[CreatorId]>>,
 }
 
 pub enum Input {
@@ -39,6 +43,12 @@ pub enum Input {
     Admin {
         id: RequestId,
         request: AdminRequest,
+    },
+    /// `CreateWriter`, or with `is_spanning` `CreateSpanningWriter`, from a client with an access token.
+    CreateBoundWriter {
+        id: RequestId,
+        is_spanning: bool,
+        creator: CreatorId,
     },
     /// A `Request::Updates` whose `context` is not the default.
     UpdatesWithContext {

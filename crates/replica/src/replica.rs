@@ -28,6 +28,7 @@ use crate::monitoring::memory::check_memory;
 use crate::monitoring::overload_alarm::OverloadAlarm;
 use crate::monitoring::replication_alarms::check_replication;
 use crate::monitoring::status::{ArrivalTimes, build_status, explain_key};
+use crate::monitoring::sync_checks::SyncChecks;
 use crate::monitoring::unknown_explanations::UnknownExplanations;
 use crate::outbox::Outbox;
 use crate::persistence::checkpoint::Checkpointer;
@@ -50,7 +51,7 @@ use crate::recovery::state_transfer_host::RepairHost;
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::Requester;
-use crate::updates::{TOKEN_TIMEOUT, UpdatePipeline, WriterRequester};
+use crate::updates::{ForwardOptions, TOKEN_TIMEOUT, UpdatePipeline, WriterRequester};
 use crate::wire::frame_router::FrameRouter;
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
 
@@ -77,6 +78,7 @@ pub struct Replica {
     queries: QueryPipeline,
     operations: Operations,
     unknown_explanations: UnknownExplanations,
+    sync_checks: SyncChecks,
     removals: Removals,
     loss_reporter: LossReporter,
     backups: BackupSource,
@@ -143,6 +145,7 @@ impl Replica {
                 ChaCha8Rng::from_rng(&mut random),
             ),
             remote_log: RemoteLog::replay(directory.clone(), &mut state, options.settings.memory_limit_bytes)?,
+            sync_checks: SyncChecks::default(),
             loss_reporter: LossReporter::default(),
             arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),
@@ -333,6 +336,9 @@ impl Replica {
             Input::Request { id, request: Request::Updates(updates) } => {
                 self.updates.submit_request(state, outbox, Requester::Client(id), updates)
             }
+            Input::CreateBoundWriter { id, is_spanning, creator } => {
+                self.updates.writer_issuer.submit_bound_request(state, outbox, id, is_spanning, creator)
+            }
             Input::UpdatesWithContext { id, updates, context } => {
                 self.updates.submit_request_with_context(state, outbox, id, updates, context)
             }
@@ -417,10 +423,10 @@ impl Replica {
                 result => result.map(Box::new).map(AdminResponse::Explanation),
             },
             AdminRequest::CreateWriter => {
-                return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), state.get_time());
+                return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), None, state.get_time());
             }
             AdminRequest::CreateSpanningWriter => {
-                return self.updates.writer_issuer.submit_spanning_request(state, outbox, id);
+                return self.updates.writer_issuer.submit_spanning_request(state, outbox, id, None);
             }
             // The server answers it in a deployment with shards.
             AdminRequest::ListShards => Err(CommandError::new_malformed("this cluster has no shards")),
@@ -461,6 +467,7 @@ impl Replica {
                 Ok(updates) => return self.updates.submit_request(state, outbox, Requester::Import(id), updates),
                 Err(error) => Err(error),
             },
+            AdminRequest::CheckPeerSyncs => return self.sync_checks.begin_check(state, outbox, id),
             AdminRequest::CheckAdditions { replicas } => Operations::check_additions(state, &replicas),
             AdminRequest::CheckAddresses { replicas } => Operations::check_addresses(state, &replicas),
             AdminRequest::ApplySchema { .. }
@@ -577,7 +584,7 @@ impl Replica {
             }
             PeerMessage::Forward(request) => {
                 let tokens = (UpdateTokens::default(), TOKEN_TIMEOUT / 2);
-                self.updates.submit_forwarded_request(state, outbox, source, request, tokens, (None, None, None))
+                self.updates.submit_forwarded_request(state, outbox, source, request, tokens, ForwardOptions::default())
             }
             PeerMessage::ForwardWithTokens { request, tokens, token_timeout } => {
                 if let Some(tokens) = UpdateTokens::decode(&tokens) {
@@ -587,11 +594,19 @@ impl Replica {
                         source,
                         request,
                         (tokens, token_timeout),
-                        (None, None, None),
+                        ForwardOptions::default(),
                     )
                 }
             }
-            PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks, connection_schema } => {
+            PeerMessage::ForwardWithTimeouts {
+                request,
+                tokens,
+                token_timeout,
+                timeouts,
+                ranks,
+                connection_schema,
+                denied_creators,
+            } => {
                 if let Some(tokens) =
                     tokens.map_or(Some(UpdateTokens::default()), |tokens| UpdateTokens::decode(&tokens))
                 {
@@ -602,7 +617,7 @@ impl Replica {
                         source,
                         request,
                         tokens,
-                        (Some(timeouts), ranks, connection_schema),
+                        ForwardOptions { timeouts: Some(timeouts), ranks, connection_schema, denied_creators },
                     )
                 }
             }
@@ -612,8 +627,14 @@ impl Replica {
                 }
             }
             PeerMessage::RequestWriter { id } => {
-                self.updates.writer_issuer.submit_request(WriterRequester::Peer { source, id }, state.get_time())
+                self.updates.writer_issuer.submit_request(WriterRequester::Peer { source, id }, None, state.get_time())
             }
+            PeerMessage::RequestBoundWriter { id, creator } => {
+                let requester = WriterRequester::Peer { source, id };
+                self.updates.writer_issuer.submit_request(requester, Some(creator), state.get_time())
+            }
+            PeerMessage::RequestSync { id } => self.sync_checks.handle_request(state, source, id),
+            PeerMessage::ConfirmSync { id } => self.sync_checks.handle_confirmation(source, id),
             PeerMessage::Writer { id, result } => self.updates.writer_issuer.handle_reply(state, outbox, id, result),
             PeerMessage::BackupLog(message) => self.backups.handle_message(state, outbox, source, message),
             PeerMessage::RequestReport { id, removed } => {
@@ -775,6 +796,7 @@ impl Replica {
         self.queries.check_lagging_requests(state, outbox);
         self.operations.run_timers(state, outbox, &mut self.updates);
         self.unknown_explanations.run_timers(state, outbox);
+        self.sync_checks.run_timers(state, outbox);
         self.removals.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);

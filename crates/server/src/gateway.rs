@@ -175,6 +175,7 @@ impl Gateway {
                     *tokens = tokens.select_tokens(skip_denied_items(0..updates.get_count(), &denied_items));
                     *updates = packer.finish();
                 }
+                delivery.update_context.denied_creators = rights.denied_creators.clone();
                 (true, updates.get_count())
             }
             Request::Queries { queries, after, .. } => {
@@ -230,7 +231,8 @@ impl Gateway {
         byte_count: usize,
         sender: &ReplySender,
     ) -> Result<RequestId, CommandError> {
-        self.get_current_identity(identity)?.rights.authorize_admin(&request).inspect_err(|_| {
+        let rights = &self.get_current_identity(identity)?.rights;
+        rights.authorize_admin(&request).inspect_err(|_| {
             self.metrics.denied_commands.inc();
         })?;
         if let Some(directory) = &self.shards {
@@ -239,7 +241,7 @@ impl Gateway {
                 return Ok(self.engine.send_admin_response(AdminResponse::Shards(directory.build_listing()), sender));
             }
         }
-        self.engine.submit_admin(request, byte_count, sender)
+        self.engine.submit_admin(request, rights.creator, byte_count, sender)
     }
 
     /// Submits `request` and waits for its response. Dropping the future cancels a query.

@@ -100,6 +100,7 @@ impl Shard {
             memory_pressure: MemoryPressure::Normal,
             is_state_durable: true,
             is_privileged: false,
+            denied_creators: &[],
             is_baseline: false,
             is_import: false,
         };

@@ -48,6 +48,7 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
         may_lack_proposal: false,
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
+        denied_creators: &[],
         is_baseline: false,
         is_import: false,
         is_state_durable: true,

@@ -39,13 +39,6 @@ pub(crate) fn find_other_region(state: &ReplicatedState, name: &str) -> Result<R
 /// Fails if `changes` add a keyspace or a race to a home region that was declared destroyed. Its regional watermark stays
 /// infinite even if it gets new members, so no key could close there and no race could be decided.
 pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChange]) -> Result<(), CommandError> {
-    let is_destroyed = |name: &String| {
-        let mut regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
-        regions.find(|(_, other)| *other == name).is_some_and(|(region, _)| {
-            state.get_membership().get_region_members(region).is_empty()
-                || state.get_table().get_watermark(Scope::Regional, region) == Timestamp::MAX
-        })
-    };
     for (index, change) in changes.iter().enumerate() {
         let is_race = matches!(changes.get(index + 1), Some(SchemaChange::LimitTrigger { .. }));
         let (keyspace, home_region) = match change {
@@ -59,7 +52,7 @@ pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChang
             }
             _ => continue,
         };
-        if let Some(name) = home_region.filter(|name| is_destroyed(name)) {
+        if let Some(name) = home_region.filter(|name| is_destroyed_home(state, name)) {
             return Err(CommandError::new_malformed(format!(
                 "keyspace {keyspace:?}: home_region {name:?} was declared destroyed, and cannot be a home region again. \
                  Use another region, or add its new replicas under a new region name"
@@ -117,4 +110,13 @@ pub(crate) fn checkpoint_drained_updates(state: &mut ReplicatedState) -> bool {
         frontier.join(drained);
     }
     state.checkpoint_frontier(&frontier)
+}
+
+/// Whether the region `name` can never log an update as a home region again, even if it has new members.
+pub(crate) fn is_destroyed_home(state: &ReplicatedState, name: &str) -> bool {
+    let mut regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
+    regions.find(|(_, other)| *other == name).is_some_and(|(region, _)| {
+        state.get_membership().get_region_members(region).is_empty()
+            || state.get_table().get_watermark(Scope::Regional, region) == Timestamp::MAX
+    })
 }

@@ -6,4 +6,5 @@ mod outage;
 pub(crate) mod overload_alarm;
 pub(crate) mod replication_alarms;
 pub(crate) mod status;
+pub mod sync_checks;
 pub mod unknown_explanations;

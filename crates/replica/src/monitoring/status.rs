@@ -10,6 +10,7 @@ use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
 use super::outage::{has_admitted_origin, has_working_origin, list_unreachable_regions};
+use crate::membership::region_departure::is_destroyed_home;
 use crate::recovery::disk_losses::DiskLossTracker;
 use crate::recovery::loss_alarm::{list_lost_streams, list_origin_names};
 use crate::recovery::loss_ids::list_loss_ids;
@@ -98,6 +99,8 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
     let unreachable_regions = Vec::from_iter(
         regions.filter_map(|(region, name)| state.list_reachable_members(region).is_empty().then_some(name)),
     );
+    let destroyed_regions =
+        Vec::from_iter(state.get_catalog().get_regions().iter().filter(|name| is_destroyed_home(state, name)));
     let is_spanning_region_refusing =
         state.get_membership().get_spanning_region().is_some_and(|region| !has_working_origin(state, region));
     let is_spanning_region_unadmitted =
@@ -108,6 +111,9 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
         _ if keyspace.is_retiring => Some("retiring"),
         _ if keyspace.is_sealing() || state.get_store().get_requested_seals().contains(&keyspace.name) => {
             Some("sealing")
+        }
+        Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } if destroyed_regions.contains(&name) => {
+            Some("home_region_destroyed")
         }
         Keyspace { seal_state: SealState::Open, .. } if keyspace.is_spanning() => (is_spanning_region_refusing
             .then_some("no_second_region"))

@@ -4,7 +4,9 @@
 //! watermark could pass the close timestamp of a key that the batch still changes.
 
 use bytes::Bytes;
-use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, UpdateTokens, WriterId};
+use latchdb_command::{
+    CreatorId, ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, Timestamp, UpdateTokens, WriterId,
+};
 use latchdb_replication::{Micros, Replicator, SECOND};
 use latchdb_store::{
     ConnectionSchema, FinisherRanks, MemoryPressure, OriginContext, PayloadBuilder, PreparedUpdates, RaceContext,
@@ -39,13 +41,15 @@ pub(crate) struct OpenBatch<'a> {
 }
 
 /// What the requester of some updates may do.
-pub(crate) struct UpdatePermissions {
+pub(crate) struct UpdatePermissions<'a> {
     pub memory_pressure: MemoryPressure,
     pub is_privileged: bool,
     pub is_baseline: bool,
     pub is_import: bool,
     /// See `SubRequest::has_confirmed_copies`.
     pub has_confirmed_copies: bool,
+    /// See `UpdateContext::denied_creators`.
+    pub denied_creators: &'a [CreatorId],
 }
 
 pub(crate) struct Validation {
@@ -101,11 +105,11 @@ impl StreamSuccession for AppliedStreams<'_> {
 
 impl OpenBatch<'_> {
     /// Returns a new writer, which belongs to this batch's stream once the batch is applied.
-    pub fn register_writer(&mut self, random_number: u64) -> WriterId {
+    pub fn register_writer(&mut self, random_number: u64, creator: Option<CreatorId>) -> WriterId {
         let writer_id = WriterId::new(self.context.stream.get_origin(), random_number);
         let alias_streams = self.list_alias_streams();
         let alias_stream = alias_streams.get(random_number as usize % alias_streams.len().max(1)).copied();
-        self.payload.register_writer_with_alias_stream(writer_id, self.context.stream, alias_stream);
+        self.payload.register_writer_with_alias_stream(writer_id, self.context.stream, alias_stream, creator);
         self.is_needed = true;
         writer_id
     }
@@ -131,17 +135,30 @@ impl OpenBatch<'_> {
         &mut self,
         updates: &PackedUpdates,
         tokens: &UpdateTokens,
-        permissions: UpdatePermissions,
+        permissions: UpdatePermissions<'_>,
         after: Option<&Frontier>,
         ranks: Option<&FinisherRanks>,
         connection_schema: Option<ConnectionSchema>,
     ) -> Validation {
-        let UpdatePermissions { memory_pressure, is_privileged, is_baseline, is_import, has_confirmed_copies } =
-            permissions;
+        let UpdatePermissions {
+            memory_pressure,
+            is_privileged,
+            is_baseline,
+            is_import,
+            has_confirmed_copies,
+            denied_creators,
+        } = permissions;
         // A disk may have been lost unnoticed, so a client's repetition needs evidence from after its arrival.
         let is_state_durable = has_confirmed_copies || is_privileged && self.context.is_state_durable;
-        let mut context =
-            OriginContext { memory_pressure, is_privileged, is_baseline, is_import, is_state_durable, ..self.context };
+        let mut context = OriginContext {
+            memory_pressure,
+            is_privileged,
+            is_baseline,
+            is_import,
+            is_state_durable,
+            denied_creators,
+            ..self.context
+        };
         let is_token_applied = self.observed_positions.build_token_test(tokens);
         context.is_token_applied = &is_token_applied;
         let has_newer_catalog = tokens.iter_tokens().any(|token| token.catalog_version > self.catalog_version);
@@ -240,6 +257,7 @@ impl ReplicatedState {
             may_lack_proposal: !self.replicator.is_admitted(Scope::Regional),
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
+            denied_creators: &[],
             is_baseline: false,
             is_import: false,
             is_state_durable: !self.is_in_replay_period()

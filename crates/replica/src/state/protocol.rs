@@ -95,6 +95,10 @@ impl ReplicatedState {
         self.replicator.request_entries(stream, sequence);
     }
 
+    pub fn write_probe_record(&mut self) -> latchdb_replication::SyncTicket {
+        self.replicator.write_probe_record()
+    }
+
     pub fn set_reached_limit(&mut self, limit: Option<Impairment>) {
         self.replicator.set_reached_limit(limit);
     }

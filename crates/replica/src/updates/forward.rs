@@ -97,7 +97,7 @@ pub(super) fn select_receiver(
     };
     members.into_iter().max_by_key(rate_member).ok_or_else(|| {
         if is_spanning {
-            let message = "no spanning member is reachable, so the update could not survive this region";
+            let message = "keyspace option survives = \"region\" needs a spanning member, and none is reachable";
             return CommandError::new_refused(ReasonCode::HomeRegionUnreachable, message);
         }
         let name = &state.get_catalog().get_regions()[usize::from(home.0)];
@@ -159,12 +159,13 @@ impl Forwarder {
     ) {
         let update_bytes = sub_request.updates.as_bytes().len();
         let token_bytes = find_needed_tokens(state, &sub_request).map_or(0, UpdateTokens::get_heap_size);
+        let creator_bytes = sub_request.denied_creators.as_deref().map_or(0, size_of_val);
         self.sent_bytes += update_bytes;
         let unsent = UnsentSubRequest { sub_request, queued_at: state.get_time() };
         self.windows
             .entry(target)
             .or_default()
-            .push_request(unsent, update_bytes + token_bytes + MESSAGE_OVERHEAD_BYTES);
+            .push_request(unsent, update_bytes + token_bytes + creator_bytes + MESSAGE_OVERHEAD_BYTES);
         self.fill_window(state, outbox, open, target);
     }
 
@@ -318,7 +319,16 @@ fn build_forward_message(
         let timeouts = sub_request.deadlines.compute_receiver_timeouts(state.get_time(), round_trip);
         let ranks = sub_request.ranks.as_deref().cloned();
         let connection_schema = sub_request.connection_schema;
-        return PeerMessage::ForwardWithTimeouts { request, tokens, token_timeout, timeouts, ranks, connection_schema };
+        let denied_creators = sub_request.denied_creators.as_deref().map(Vec::from);
+        return PeerMessage::ForwardWithTimeouts {
+            request,
+            tokens,
+            token_timeout,
+            timeouts,
+            ranks,
+            connection_schema,
+            denied_creators,
+        };
     }
     match tokens {
         Some(tokens) => PeerMessage::ForwardWithTokens { request, tokens, token_timeout },

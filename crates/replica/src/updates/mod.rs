@@ -87,6 +87,15 @@ struct PendingBatch {
     sub_requests: Vec<SubRequest>,
 }
 
+/// The fields that only `PeerMessage::ForwardWithTimeouts` has.
+#[derive(Default)]
+pub(crate) struct ForwardOptions {
+    pub timeouts: Option<Timeouts>,
+    pub ranks: Option<FinisherRanks>,
+    pub connection_schema: Option<ConnectionSchema>,
+    pub denied_creators: Option<Vec<latchdb_command::CreatorId>>,
+}
+
 pub(crate) struct UpdatePipeline {
     pub open: OpenRequests,
     pub forwarder: Forwarder,
@@ -199,6 +208,7 @@ impl UpdatePipeline {
         sub_request.tokens = context.tokens;
         sub_request.race_report_id = context.needs_race_report.then_some(id);
         sub_request.connection_schema = context.connection_schema;
+        sub_request.denied_creators = context.denied_creators;
         sub_request.is_backdated = counted_delay > 0;
         sub_request.deadlines.ruling -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_sub_request(state, outbox, sub_request, &context.failed_updates);
@@ -211,7 +221,7 @@ impl UpdatePipeline {
         source: ReplicaId,
         request: ForwardedRequest,
         (tokens, token_timeout): (UpdateTokens, Micros),
-        (timeouts, ranks, connection_schema): (Option<Timeouts>, Option<FinisherRanks>, Option<ConnectionSchema>),
+        ForwardOptions { timeouts, ranks, connection_schema, denied_creators }: ForwardOptions,
     ) {
         let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
         let Ok(updates) = PackedUpdates::parse(updates) else { return };
@@ -231,6 +241,7 @@ impl UpdatePipeline {
         let mut sub_request = self.open.open_request(requester, updates, state.get_time());
         (sub_request.after, sub_request.ranks) = (Some(Arc::new(after)), ranks.map(Arc::new));
         sub_request.connection_schema = connection_schema;
+        sub_request.denied_creators = denied_creators.map(Arc::from);
         let timeouts = timeouts.unwrap_or_else(|| Timeouts::from_hop_count(hop_count));
         sub_request.deadlines.apply_timeouts(state.get_time(), timeouts);
         (sub_request.tokens, sub_request.token_deadline) =
@@ -470,6 +481,7 @@ impl UpdatePipeline {
                     is_baseline: sub_request.kind == RequestKind::Baseline,
                     is_import: matches!(sub_request.kind, RequestKind::Baseline | RequestKind::Import),
                     has_confirmed_copies: sub_request.has_confirmed_copies,
+                    denied_creators: sub_request.denied_creators.as_deref().unwrap_or_default(),
                 };
                 validated.push((
                     batch.add_updates(

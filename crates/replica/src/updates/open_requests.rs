@@ -117,6 +117,8 @@ pub(crate) struct SubRequest {
     pub race_keyspaces: Option<Arc<RaceKeyspaces>>,
     /// See `UpdateContext::connection_schema`.
     pub connection_schema: Option<ConnectionSchema>,
+    /// See `UpdateContext::denied_creators`.
+    pub denied_creators: Option<Arc<[latchdb_command::CreatorId]>>,
     pub kind: RequestKind,
     /// Whether it has only repeated increments, whose originals had two copies after the request arrived.
     pub has_confirmed_copies: bool,
@@ -218,6 +220,7 @@ impl SubRequest {
             indexes: Some(offsets.into_iter().map(|offset| self.get_index(offset)).collect()),
             excluded: Vec::new(),
             after: self.after.clone(),
+            denied_creators: self.denied_creators.clone(),
             is_awaiting_finality: false,
             is_urgent_remainder: false,
             ..*self
@@ -298,6 +301,7 @@ impl OpenRequests {
             race_report_id: None,
             race_keyspaces: None,
             connection_schema: None,
+            denied_creators: None,
             kind: requester.get_kind(),
             has_confirmed_copies: false,
             is_awaiting_finality: false,
@@ -404,6 +408,7 @@ impl OpenRequests {
             awaited_group: Some(group),
             race_keyspaces: sub_request.race_keyspaces.clone(),
             is_urgent_remainder: false,
+            denied_creators: sub_request.denied_creators.clone(),
             ..*sub_request
         });
     }

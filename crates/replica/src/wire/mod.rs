@@ -7,7 +7,7 @@ pub(crate) mod frame_router;
 pub(crate) mod version;
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, Timestamp, WriterId};
+use latchdb_command::{CommandError, CreatorId, Frontier, ReplicaId, StreamId, Timestamp, WriterId};
 use latchdb_replication::{Lane, Message, Micros};
 use latchdb_state_transfer::DeltaMessage;
 use latchdb_stream::{Batch, Descriptor, Holder, LogId};
@@ -221,6 +221,19 @@ pub(crate) enum PeerMessage {
         timeouts: Timeouts,
         ranks: Option<latchdb_store::FinisherRanks>,
         connection_schema: Option<latchdb_store::ConnectionSchema>,
+        denied_creators: Option<Vec<CreatorId>>,
+    },
+    /// A `RequestWriter` for a client with an access token. Since wire version 7.
+    RequestBoundWriter {
+        id: u64,
+        creator: CreatorId,
+    },
+    /// Asks for a `ConfirmSync`, after the receiver has synced a new record. Since wire version 7.
+    RequestSync {
+        id: u64,
+    },
+    ConfirmSync {
+        id: u64,
     },
     /// Asks the receiver to confirm that it has stored the ID of the sender's log. Since wire version 7.
     RegisterLog(LogId),

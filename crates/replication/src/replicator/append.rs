@@ -33,7 +33,9 @@ pub enum Refusal {
     RegionNotAdmitted,
     #[strum(to_string = "no replica in another failure group of this region is reachable")]
     NoMirror,
-    #[strum(to_string = "no spanning member in another region is reachable")]
+    #[strum(
+        to_string = "keyspace option survives = \"region\" needs a spanning member in another region, and none is reachable"
+    )]
     NoSpanningMirror,
     #[strum(to_string = "no origin of this region is available, and this replica has not become one yet")]
     NoOrigin,

@@ -6,7 +6,7 @@ use latchdb_stream::{Descriptor, Record};
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
 use crate::commit::mirrors::{can_mirror, select_mirrors};
-use crate::commit::role::is_working_origin;
+use crate::commit::role::{is_unimpaired, is_working_origin};
 use crate::failure_detection::health::RESPONSE_TIMEOUT;
 use crate::message::Message;
 
@@ -128,7 +128,7 @@ impl Replicator {
     /// Rates `replica` as the receiver of updates from another region. Greater is better.
     pub fn rate_update_receiver(&self, replica: ReplicaId) -> impl Ord + use<> {
         let accepts_updates = self.view.get_live_status(replica).is_some_and(|status| status.role.accepts_updates);
-        (accepts_updates, self.is_working_origin(replica))
+        (accepts_updates, self.is_working_origin(replica), is_unimpaired(&self.view, replica))
     }
 
     /// Returns how far this replica trails most of its region. Unlike a backlog, that includes batches that have not
@@ -179,7 +179,8 @@ impl Replicator {
         // A change of role delays more updates than a busy origin does. With this delay, a commit takes the response timeout.
         let is_overwhelmed = self.is_serving()
             && (self.is_lagging() || self.is_inbox_backlogged() || self.health.own_delay > RESPONSE_TIMEOUT / 2);
-        let is_demoted = self.roles.update_demotion(&self.view, is_overwhelmed, has_failed);
+        let is_full = self.has_reached_memory_limit();
+        let is_demoted = self.roles.update_demotion(&self.view, is_overwhelmed, is_full, has_failed);
         let has_mirror = self.is_mirror_available();
         self.view.status.role.is_eligible = has_mirror
             && !is_demoted

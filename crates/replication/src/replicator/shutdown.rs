@@ -1,12 +1,15 @@
 //! Hands over this replica's stream before it stops.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::{ReplicaId, StreamId};
-use latchdb_stream::{Descriptor, Holder};
+use latchdb_stream::{Descriptor, Holder, Record};
 
 use super::Replicator;
 use crate::clock::Micros;
 use crate::commit::mirrors::can_mirror;
 use crate::message::Message;
+use crate::outbox::SyncTicket;
 
 impl Replicator {
     /// Stops accepting updates and new streams to mirror, and lets the mirrors close this replica's stream.
@@ -71,6 +74,22 @@ impl Replicator {
             };
             others.clone().find(is_blocker).map(|holder| holder.replica)
         })
+    }
+
+    /// Returns the members that hold an open stream together with this replica.
+    pub fn list_stream_partners(&self) -> BTreeSet<ReplicaId> {
+        let shared = self.closer.list_open_streams().filter(|open| open.find_holder(self.view.replica).is_some());
+        let holders = shared.flat_map(Descriptor::list_replicas);
+        holders.filter(|&holder| holder != self.view.replica && self.view.membership.is_member(holder)).collect()
+    }
+
+    /// Logs a record without content, whose sync shows that the disk works.
+    pub fn write_probe_record(&mut self) -> SyncTicket {
+        self.outbox.write_record(Record::Probe)
+    }
+
+    pub fn is_record_synced(&self, ticket: SyncTicket) -> bool {
+        self.disk.is_log_working() && self.outbox.get_sync_progress().1 >= ticket
     }
 
     /// Returns an open stream of any region whose `Close` needs the vote of every member of the cluster.

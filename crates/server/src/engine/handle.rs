@@ -205,13 +205,18 @@ impl EngineHandle {
     pub fn submit_admin(
         &self,
         request: AdminRequest,
+        creator: Option<latchdb_command::CreatorId>,
         byte_count: usize,
         sender: &ReplySender,
     ) -> Result<RequestId, CommandError> {
         let charged_bytes = byte_count + REQUEST_OVERHEAD_BYTES;
-        self.submit_input(RequestKind::Admin, charged_bytes, sender, Delivery::default(), |id| Input::Admin {
-            id,
-            request,
+        self.submit_input(RequestKind::Admin, charged_bytes, sender, Delivery::default(), |id| {
+            match (creator, &request) {
+                (Some(creator), inner @ (AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter)) => {
+                    Input::CreateBoundWriter { id, is_spanning: *inner == AdminRequest::CreateSpanningWriter, creator }
+                }
+                _ => Input::Admin { id, request },
+            }
         })
     }
 

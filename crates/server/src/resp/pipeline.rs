@@ -515,6 +515,7 @@ impl Pipeline {
             tokens: std::mem::take(&mut self.update_tokens),
             needs_race_report: self.races.has_race_updates(),
             connection_schema: self.races.find_connection_schema(),
+            ..UpdateContext::default()
         };
         let delivery = Delivery { update_context, refused_indexes, ..Delivery::default() };
         self.submit_group(context, open.index, Request::Updates(updates.clone()), delivery);

@@ -53,7 +53,8 @@ impl Credentials {
     fn load_tokens(&mut self, config: &Config) -> Result<(), ServerError> {
         let Some(path) = &config.tokens_file else { return Ok(()) };
         let entries = TokensFile::load(path)?.tokens;
-        self.rights_by_hash = entries.iter().map(|entry| (entry.sha256, Arc::new(Rights::from_entry(entry)))).collect();
+        self.rights_by_hash =
+            entries.iter().map(|entry| (entry.sha256, Arc::new(Rights::from_entry(entry, &entries)))).collect();
         Ok(())
     }
 

@@ -1,12 +1,16 @@
 //! Which right each command needs.
 
+use std::sync::Arc;
+
 use hashbrown::HashMap;
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Query, Update, get_keyspace, quote_bytes};
+use latchdb_command::{
+    CommandError, CreatorId, ErrorCode, Operation, PackedUpdates, Query, Update, get_keyspace, quote_bytes,
+};
 use latchdb_schema::NamePattern;
 
 use super::tokens::parse_prefix_pattern;
-use super::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry};
+use super::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry, compute_sha256};
 use crate::engine::TriggerIndex;
 
 /// The rights of one access token.
@@ -15,6 +19,16 @@ pub(crate) struct Rights {
     on_all_keyspaces: Vec<Right>,
     by_keyspace: HashMap<Vec<u8>, Vec<Right>>,
     by_prefix: Vec<(NamePattern, Vec<Right>)>,
+    /// What the writers of this token record. `None` without a tokens file.
+    pub creator: Option<CreatorId>,
+    /// See `UpdateContext::denied_creators`. `None` if there are none.
+    pub denied_creators: Option<Arc<[CreatorId]>>,
+}
+
+/// It depends only on the name, so a token keeps its writers if its secret or its rights change.
+fn compute_creator_id(entry: &TokenEntry) -> CreatorId {
+    let hash = compute_sha256(entry.name.as_bytes());
+    CreatorId(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
 }
 
 impl Rights {
@@ -24,17 +38,30 @@ impl Rights {
             on_all_keyspaces: Right::list_all(),
             by_keyspace: HashMap::new(),
             by_prefix: Vec::new(),
+            creator: None,
+            denied_creators: None,
         }
     }
 
-    pub fn from_entry(entry: &TokenEntry) -> Rights {
+    /// `all_entries` are those of the tokens file.
+    pub fn from_entry(entry: &TokenEntry, all_entries: &[TokenEntry]) -> Rights {
         let mut by_keyspace: HashMap<_, _> =
             entry.rights.iter().map(|(keyspace, rights)| (keyspace.clone().into_bytes(), rights.clone())).collect();
         let on_all_keyspaces = by_keyspace.remove(ALL_KEYSPACES.as_bytes()).unwrap_or_default();
         let by_prefix = (entry.rights.keys())
             .filter_map(|keyspace| Some((parse_prefix_pattern(keyspace)?, by_keyspace.remove(keyspace.as_bytes())?)))
             .collect();
-        Rights { token_name: entry.name.clone(), on_all_keyspaces, by_keyspace, by_prefix }
+        let (token_name, creator) = (entry.name.clone(), Some(compute_creator_id(entry)));
+        let rights = Rights { token_name, on_all_keyspaces, by_keyspace, by_prefix, creator, denied_creators: None };
+        let denied = all_entries.iter().filter(|other| other.name != entry.name && !rights.has_write_rights_of(other));
+        let denied_creators = Arc::from_iter(denied.map(compute_creator_id));
+        Rights { denied_creators: (!denied_creators.is_empty()).then_some(denied_creators), ..rights }
+    }
+
+    /// A prefix matches the text of every pattern that it covers, since that text starts with it.
+    fn has_write_rights_of(&self, other: &TokenEntry) -> bool {
+        let mut grants = other.rights.iter().filter(|(_, rights)| rights.contains(&Right::Write));
+        grants.all(|(pattern, _)| self.has_right(pattern.as_bytes(), |right| *right == Right::Write))
     }
 
     /// Whether `authorize_update` succeeds for all of `updates`, so that a caller need not decode the items.
@@ -94,6 +121,7 @@ impl Rights {
             AdminRequest::GetStatus { include_digest: false }
             | AdminRequest::GetSchema
             | AdminRequest::ListOrigins
+            | AdminRequest::CheckPeerSyncs
             | AdminRequest::ListShards => Ok(()),
             AdminRequest::GetStatus { include_digest: true } => {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
@@ -156,11 +184,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn token_may_use_the_writers_of_tokens_whose_write_rights_it_has() {
+        let patterns = ["*", "q*", "quests_*", "quests_1", "wins"];
+        let entries = patterns.map(|name| TokenEntry::generate(name, [(name.to_owned(), vec![Right::Write])].into()).0);
+        let expected: [&[usize]; 5] = [&[], &[0, 4], &[0, 1, 4], &[0, 1, 2, 4], &[0, 1, 2, 3]];
+        for (entry, indexes) in entries.iter().zip(expected) {
+            let denied = Rights::from_entry(entry, &entries).denied_creators.unwrap_or_default();
+            let expected = Vec::from_iter(indexes.iter().map(|&index| compute_creator_id(&entries[index])));
+            assert_eq!(*denied, expected, "{}", entry.name);
+        }
+    }
+
+    #[test]
     fn a_prefix_grants_its_rights_on_exactly_the_keyspaces_that_start_with_it() {
         let grants = [("quests_*", Right::Write), ("quests_2027*", Right::Seal), ("q*", Right::Admin)];
         let (entry, _) =
             TokenEntry::generate("game", grants.map(|(name, right)| (name.to_owned(), vec![right])).into());
-        let rights = Rights::from_entry(&entry);
+        let rights = Rights::from_entry(&entry, &[]);
         for (keyspace, expected) in [
             ("quests_2027-01", [true, true, false]),
             ("quests_2028-01", [true, false, false]),

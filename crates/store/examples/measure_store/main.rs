@@ -128,6 +128,7 @@ fn prepare_payload(
         may_lack_proposal: false,
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
+        denied_creators: &[],
         is_baseline: false,
         is_import: false,
         is_state_durable: true,

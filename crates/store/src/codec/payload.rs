@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{Dot, Path, RegionId, StreamId, Timestamp, WriterId};
+use latchdb_command::{CreatorId, Dot, Path, RegionId, StreamId, Timestamp, WriterId};
 use latchdb_encoding::varint::{HIGH_BITS, gather_septets};
 use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 use latchdb_lattice::Update;
@@ -46,6 +46,8 @@ pub(super) const SECTIONS_HEADER: u8 = REGISTRATION | PATH_FLAG;
 
 /// In place of the `issued_at` of a registration, it means that an `alias_stream` follows. Wire version 5 introduces it.
 const ALIAS_STREAM_ESCAPE: Timestamp = Timestamp::MAX;
+/// Before the `issued_at` of a registration, it means that a `creator` comes first. Wire version 7 introduces it.
+const CREATOR_ESCAPE: Timestamp = Timestamp::MAX - 1;
 
 const KEYSPACE_CACHE_LENGTH: usize = 32;
 
@@ -68,6 +70,8 @@ pub struct Registration {
     pub issued_at: Option<Timestamp>,
     /// See `Writer::alias_stream`. Only a registration without `issued_at` has one.
     pub alias_stream: Option<StreamId>,
+    /// See `Writer::creator`.
+    pub creator: Option<CreatorId>,
 }
 
 /// The first dot of a run of increments.
@@ -174,7 +178,7 @@ impl PayloadBuilder {
 
     /// Issues `writer_id`, which must be new. The payload must be appended to `stream`, which then owns the writer.
     pub fn register_writer(&mut self, writer_id: WriterId, stream: StreamId) {
-        self.register_writer_with_alias_stream(writer_id, stream, None);
+        self.register_writer_with_alias_stream(writer_id, stream, None, None);
     }
 
     /// Like `register_writer`. Until `alias_stream` is closed, no other stream of its region registers the writer's alias.
@@ -183,8 +187,9 @@ impl PayloadBuilder {
         writer_id: WriterId,
         stream: StreamId,
         alias_stream: Option<StreamId>,
+        creator: Option<CreatorId>,
     ) {
-        self.put_registration(Registration { writer_id, stream, issued_at: None, alias_stream });
+        self.put_registration(Registration { writer_id, stream, issued_at: None, alias_stream, creator });
     }
 
     #[cold]
@@ -303,9 +308,13 @@ impl SectionBuilder {
                 put_bytes(output, value);
                 FILL
             }
-            Change::Registration(Registration { writer_id, stream, issued_at, alias_stream }) => {
+            Change::Registration(Registration { writer_id, stream, issued_at, alias_stream, creator }) => {
                 put_fixed(output, writer_id.0);
                 put_fixed(output, stream.0);
+                if let Some(creator) = creator {
+                    put_varint(output, CREATOR_ESCAPE);
+                    put_fixed(output, creator.0);
+                }
                 put_varint(output, issued_at.or(alias_stream.and(Some(ALIAS_STREAM_ESCAPE))).unwrap_or(0));
                 alias_stream.into_iter().for_each(|stream| put_fixed(output, stream.0));
                 REGISTRATION
@@ -443,12 +452,16 @@ impl RecordHead {
             FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
             REGISTRATION if self.format != SECTIONS_HEADER => {
                 let (writer_id, stream) = (WriterId(reader.read_fixed()?), StreamId(reader.read_fixed()?));
-                let (issued_at, alias_stream) = match reader.read_varint()? {
+                let (creator, issued_at) = match reader.read_varint()? {
+                    CREATOR_ESCAPE => (Some(CreatorId(reader.read_fixed()?)), reader.read_varint()?),
+                    issued_at => (None, issued_at),
+                };
+                let (issued_at, alias_stream) = match issued_at {
                     0 => (None, None),
                     ALIAS_STREAM_ESCAPE => (None, Some(StreamId(reader.read_fixed()?))),
                     issued_at => (Some(issued_at), None),
                 };
-                Change::Registration(Registration { writer_id, stream, issued_at, alias_stream })
+                Change::Registration(Registration { writer_id, stream, issued_at, alias_stream, creator })
             }
             SEAL => Change::Seal { timestamp },
             PROPOSAL => Change::Proposal(Proposal::decode(reader, timestamp)?),

@@ -1,6 +1,6 @@
 //! The inputs of validation that are not in the store.
 
-use latchdb_command::{RegionId, StreamId};
+use latchdb_command::{CreatorId, RegionId, StreamId};
 
 use crate::deduplication::writers::StreamSuccession;
 
@@ -50,4 +50,6 @@ pub struct OriginContext<'a> {
     /// Whether all that the state contains of these updates is on two disks. Otherwise such an update enters the batch
     /// again, unless it is an increment.
     pub is_state_durable: bool,
+    /// The increments of the writers of these access tokens are rejected.
+    pub denied_creators: &'a [CreatorId],
 }

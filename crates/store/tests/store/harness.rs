@@ -145,6 +145,7 @@ impl Replica {
             may_lack_proposal: false,
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
+            denied_creators: &[],
             is_baseline: false,
             is_import: false,
             is_state_durable: true,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{Dot, ErrorCode, Operation, RegionId, RegionSet, ReplicaId, StreamId, WriterId};
-use latchdb_store::{StreamSuccession, UpdateBatch, ValidationOutcome, WriterOwner};
+use latchdb_command::{CreatorId, Dot, ErrorCode, Operation, RegionId, RegionSet, ReplicaId, StreamId, WriterId};
+use latchdb_store::{PayloadBuilder, StreamSuccession, UpdateBatch, ValidationOutcome, WriterOwner};
 use proptest::prelude::*;
 
 use crate::harness::*;
@@ -90,6 +90,29 @@ fn acknowledges_a_used_dot_only_for_the_same_keyspace_key_path_and_amount() {
                 assert_eq!(replica.validate_update(create_item(key, member, sequence, amount)), expected);
             }
         }
+    }
+}
+
+#[test]
+fn denied_token_uses_no_dot_of_a_writer_or_its_alias() {
+    const CREATOR: CreatorId = CreatorId(7);
+    for (region, key) in [(0, "shots:a"), (1, "spend_eu:a")] {
+        let writer_id = WriterId::new(ReplicaId(region.into()), 2);
+        let create_item =
+            |sequence| create_update(key, Operation::Increment { amount: 1, dot: Dot { writer_id, sequence } });
+        let (mut builder, mut origin) = (PayloadBuilder::default(), Replica::new(0));
+        builder.register_writer_with_alias_stream(writer_id, STREAM, Some(STREAM), Some(CREATOR));
+        origin.apply_batches([&Batch { region: RegionId(region), timestamp: 2, payload: builder.take_payload() }]);
+        origin.context.denied_creators = &[CREATOR];
+        assert_eq!(origin.validate_update(create_item(1)), Outcome::Rejected(ErrorCode::NoPerm));
+        origin.context.denied_creators = &[CreatorId(8)];
+        origin.commit_updates(&[create_item(1)], 3);
+        for replica in [&mut Replica::from_snapshot(0, &origin.take_snapshot(0)), &mut origin] {
+            replica.context.denied_creators = &[CREATOR];
+            assert_eq!(replica.validate_update(create_item(2)), Outcome::Rejected(ErrorCode::NoPerm));
+            assert_eq!(replica.validate_update(create_unit_increment(key, 1, 1)), Outcome::Added);
+        }
+        assert_eq!(origin.validate_update(create_item(1)), Outcome::Contained);
     }
 }
 

@@ -13,6 +13,7 @@ use self::load::LoadMonitor;
 use crate::clock::{MILLISECOND, Micros};
 use crate::commit::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_sync_slow};
 use crate::failure_detection::health::Health;
+use crate::failure_detection::readiness::ServiceLevel;
 use crate::view::ClusterView;
 
 /// For this many failure timeouts, a learner leaves it to the first candidates of its failure group to become origins.
@@ -70,6 +71,15 @@ fn get_role(view: &ClusterView, replica: ReplicaId) -> RoleStatus {
 
 pub(crate) fn is_working_origin(view: &ClusterView, replica: ReplicaId) -> bool {
     matches!(get_role(view, replica), RoleStatus { is_origin: true, is_eligible: true, .. })
+}
+
+pub(crate) fn is_unimpaired(view: &ClusterView, replica: ReplicaId) -> bool {
+    view.get_live_status(replica).is_some_and(|status| status.readiness.offered_level == ServiceLevel::Full)
+}
+
+/// Whether a replica at its memory limit refuses the updates of learners, although another origin would accept them.
+fn has_origin_with_free_memory(view: &ClusterView) -> bool {
+    has_learners(view) && view.list_local_peers().any(|peer| is_working_origin(view, peer) && is_unimpaired(view, peer))
 }
 
 fn counts_toward_quota(view: &ClusterView, replica: ReplicaId) -> bool {
@@ -161,8 +171,15 @@ impl RoleSelector {
     }
 
     /// Returns whether this replica must leave its updates to another origin. Call it before `select_role`.
+    /// `is_full` says whether it is at its memory limit.
     /// `has_failed` says whether, since the last call, it has stalled again or mirrors have closed its stream.
-    pub fn update_demotion(&mut self, view: &ClusterView, is_overwhelmed: bool, has_failed: bool) -> bool {
+    pub fn update_demotion(
+        &mut self,
+        view: &ClusterView,
+        is_overwhelmed: bool,
+        is_full: bool,
+        has_failed: bool,
+    ) -> bool {
         self.load.observe_origins(view);
         self.load.update_expansion(view);
         self.select_target(view);
@@ -170,8 +187,9 @@ impl RoleSelector {
             // A slow origin is better than none.
             self.backoff = Backoff::default();
         }
-        let is_replaceable =
-            is_overwhelmed && (self.is_demoted || view.status.role.is_origin && self.load.has_spare_capacity(view));
+        let is_replaceable = is_overwhelmed
+            && (self.is_demoted || view.status.role.is_origin && self.load.has_spare_capacity(view))
+            || is_full && has_origin_with_free_memory(view);
         // The scaled failure timeout would grow with the delay that this replica itself causes.
         let timeout = view.settings.failure_timeout_ms * MILLISECOND;
         let is_slow = self.overwhelmed.update_flag(view.now, is_replaceable, timeout) || view.status.role.has_slow_disk;

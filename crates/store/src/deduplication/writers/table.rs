@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use hashbrown::HashTable;
-use latchdb_command::{StreamId, Timestamp, WriterId};
+use latchdb_command::{CreatorId, StreamId, Timestamp, WriterId};
 use latchdb_encoding::{Reader, put_fixed, put_varint};
 
 use super::other_regions::OtherRegions;
@@ -23,6 +23,8 @@ const PIECE_BYTES: usize = 4 << 10;
 /// The ID of no writer or alias. The floor of its record is `WriterTable::alias_horizon`. Release 0.2.0 takes that record
 /// for its least recently used writer, and so drops it as soon as it forgets any alias.
 const ALIAS_HORIZON_ID: WriterId = WriterId(u64::MAX);
+/// In the stream count of an encoded writer, it means that a `creator` follows the streams. Wire version 7 introduces it.
+const CREATOR_FLAG: u8 = 0x80;
 
 /// The fields that every applied run accesses come first, in one cache line.
 #[derive(Debug, Default)]
@@ -40,6 +42,8 @@ pub struct Writer {
     /// A stream of a home region that registers the writer's alias there, for as long as it is open. It is fixed at the
     /// issue, so all origins of that region agree on it.
     pub alias_stream: Option<StreamId>,
+    /// `None` for a writer that was issued without an access token, or before wire version 7. Every token may use that.
+    pub creator: Option<CreatorId>,
 }
 
 #[derive(Debug, Default)]
@@ -99,18 +103,22 @@ impl Writer {
         put_varint(output, self.issued_at);
         put_varint(output, self.used_at - self.issued_at);
         let streams = [self.stream.get(), self.stream.get().and(self.alias_stream)].into_iter().flatten();
-        output.push(streams.clone().count() as u8);
+        output.push(streams.clone().count() as u8 | self.creator.map_or(0, |_| CREATOR_FLAG));
         streams.for_each(|stream| put_fixed(output, stream.0));
+        self.creator.into_iter().for_each(|creator| put_fixed(output, creator.0));
         self.window.encode(fingerprint_divisor, output);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Option<Writer> {
         let (id, issued_at) = (WriterId(reader.read_fixed()?), reader.read_varint()?);
         let used_at = issued_at.checked_add(reader.read_varint()?)?;
-        let stream_count = reader.read_byte()?;
+        let header = reader.read_byte()?;
+        let stream_count = header & !CREATOR_FLAG;
         let stream = if stream_count == 0 { None } else { Some(StreamId(reader.read_fixed()?)) };
         let alias_stream = if stream_count < 2 { None } else { Some(StreamId(reader.read_fixed()?)) };
-        Some(Writer { id, used_at, window: DotWindow::decode(reader)?, issued_at, stream: stream.into(), alias_stream })
+        let creator = if header & CREATOR_FLAG == 0 { None } else { Some(CreatorId(reader.read_fixed()?)) };
+        let window = DotWindow::decode(reader)?;
+        Some(Writer { id, used_at, window, issued_at, stream: stream.into(), alias_stream, creator })
     }
 }
 
@@ -145,7 +153,7 @@ impl WriterTable {
             let writer = find_or_insert_writer(&mut self.writers, &mut self.alias_count, registration.writer_id);
             (writer.issued_at, writer.used_at) = (issued_at, writer.used_at.max(issued_at).max(timestamp));
             writer.stream.set(Some(registration.stream));
-            writer.alias_stream = registration.alias_stream;
+            (writer.alias_stream, writer.creator) = (registration.alias_stream, registration.creator);
         }
     }
 

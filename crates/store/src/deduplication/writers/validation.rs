@@ -118,6 +118,12 @@ fn reject_reused_dot(dot: Dot) -> ValidationOutcome {
     reject_dot(ErrorCode::Malformed, dot, problem)
 }
 
+fn reject_denied_dot(dot: Dot) -> ValidationOutcome {
+    let problem =
+        "has not counted: the writer's access token may write a keyspace that this one may not, so use WRITER";
+    reject_dot(ErrorCode::NoPerm, dot, problem)
+}
+
 fn reject_foreign_dot(dot: Dot) -> ValidationOutcome {
     reject_dot(ErrorCode::WrongRegion, dot, "belongs to another region: retry there, or use WRITER")
 }
@@ -225,8 +231,8 @@ impl<'a> DotValidator<'a> {
                     let cache = &table.genesis_successor;
                     self.check_ownership(dot, cache.get().unwrap_or(self.context.streams.get_genesis_stream()), cache)?;
                 }
-                let (writer_id, stream) = (logged_dot.writer_id, self.context.stream);
-                Some(Registration { writer_id, stream, issued_at: Some(issued_at), alias_stream: None })
+                let (writer_id, stream, creator) = (logged_dot.writer_id, self.context.stream, foreign_writer.creator);
+                Some(Registration { writer_id, stream, issued_at: Some(issued_at), alias_stream: None, creator })
             }
         };
         let issued_at = registration.and_then(|registration| registration.issued_at).unwrap_or(issued_at);
@@ -246,6 +252,11 @@ impl<'a> DotValidator<'a> {
         } else {
             self.find_last_unused_elsewhere(logged_dot).ok_or_else(|| reject_reused_dot(dot))?
         });
+        // This comes last, so that the retry of an increment that has counted keeps its reply.
+        let creator = registration.map_or_else(|| writer?.creator, |registration| registration.creator);
+        if creator.is_some_and(|creator| self.context.denied_creators.contains(&creator)) {
+            return Err(reject_denied_dot(dot));
+        }
         registration.into_iter().for_each(|registration| builder.put_registration(registration));
         let has_home_region = (!is_issued_here).then_some(has_home_region);
         let copy_timestamp = keyspace.find_copy_timestamp();
