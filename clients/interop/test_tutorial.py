@@ -12,19 +12,20 @@ from latchdb.testing import LocalCluster
 
 # Twelve replicas take four ports each, plus one.
 PORT_COUNT = 49
-MAX_ATTEMPT_COUNT = 20
+ANSWER_TIMEOUT_SECONDS = 30
 STATUS_TIMEOUT_SECONDS = 20
 
 
-def read_replies(transcript: str, directory: Path, attempt_count: int) -> list[str]:
-    """Sends the requests of `transcript` up to `attempt_count` times, until none is refused or undecided."""
+def read_replies(transcript: str, directory: Path, may_repeat: bool) -> list[str]:
+    """Sends the requests of `transcript`. With `may_repeat`, it repeats them while one is refused or undecided."""
     command, *lines = transcript.removeprefix("$ ").splitlines()
     requests = "".join(f"{line.removeprefix('> ')}\n" for line in lines if line.startswith("> "))
-    for _ in range(attempt_count):
+    deadline = time.monotonic() + ANSWER_TIMEOUT_SECONDS
+    while True:
         output = run_script(f"{command} --no-raw", directory, requests)
-        if not re.search(r"REFUSED|UNKNOWN|\(nil\)", output):
-            break
-    return normalize_replies(output.splitlines())
+        assert time.monotonic() < deadline, output
+        if not (may_repeat and re.search(r"REFUSED|UNKNOWN|\(nil\)", output)):
+            return normalize_replies(output.splitlines())
 
 
 def wait_until_output_includes(transcript: str, directory: Path) -> None:
@@ -39,19 +40,19 @@ def test_tutorial_gives_the_documented_replies(tmp_path: Path) -> None:
     base_port = find_free_base_port(PORT_COUNT)
     installation, *blocks = list_code_blocks("docs/tutorial.md")
     assert installation.startswith("cargo install")  # scripts/test-install covers it.
-    attempt_count = 1
+    may_repeat = False
     try:
         for block in blocks:
             block = re.sub(r"\b740(\d)\b", lambda match: str(base_port + int(match[1])), block)
             if block.startswith("$ redis-cli"):
                 expected = normalize_replies(line for line in block.splitlines() if not line.startswith(("$ ", "> ")))
-                assert read_replies(block, tmp_path, attempt_count) == expected
+                assert read_replies(block, tmp_path, may_repeat) == expected
             elif block.startswith("$ "):
                 wait_until_output_includes(block, tmp_path)
             else:
                 assert not re.search("REFUSED|UNKNOWN", run_script(block, tmp_path))
             if "cluster isolate" in block:
                 # From the outage on, the tutorial tells its reader to repeat requests.
-                attempt_count = MAX_ATTEMPT_COUNT
+                may_repeat = True
     finally:
         LocalCluster(tmp_path / "latchdb-cluster").run_action("stop")

@@ -89,7 +89,7 @@ enum Command {
 /// Names the formats that decide whether two releases can run in one cluster, and read each other's files.
 fn describe_versions() -> &'static str {
     let (wire, storage, backup) =
-        (latchdb_replica::WireVersions::SUPPORTED, latchdb_disk::FORMAT_VERSION, latchdb_replica::BACKUP_VERSION);
+        (latchdb_replica::WireVersions::SUPPORTED, latchdb_disk::FORMAT_VERSION, latchdb_server::NEWEST_BACKUP_VERSION);
     let release = env!("CARGO_PKG_VERSION");
     format!("{release} ({wire}, storage version {storage}, backup version {backup})").leak()
 }

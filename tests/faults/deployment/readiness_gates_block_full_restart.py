@@ -11,59 +11,17 @@ Tags: hang
 """
 
 import re
+from functools import partial
 from pathlib import Path
 
-from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
+from harness import EU_NAMES, Cluster, Verdict, run_checks, wait_until
 from mock_environment import IS_CONTROL, NamedRegion
+from readiness_gates import TIMEOUT_SECONDS, check_gated_names, check_ordered_start, list_routable_names
 
-TIMEOUT_SECONDS = 30
 CHART_TEXT = Path("deploy/helm/latchdb/templates/replicas.yaml").read_text()
 [PROBE_PATH] = re.findall(r"readinessProbe:\s+httpGet: \{ path: (/\w+)", CHART_TEXT)
 IS_START_GATED = not IS_CONTROL and "\n  podManagementPolicy: Parallel\n" not in CHART_TEXT
 ARE_NAMES_GATED = not IS_CONTROL and "\n  publishNotReadyAddresses: true\n" not in CHART_TEXT
-
-
-def create_stopped_region(cluster: Cluster) -> NamedRegion:
-    region = NamedRegion(cluster)
-    region.start_replicas()
-    require_equal(region.execute_command(region.get_address("eu-1"), "TALLY", "wins:ada", 1), "OK", "TALLY")
-    cluster.kill_replicas(*EU_NAMES)
-    return region
-
-
-def list_routable_names(region: NamedRegion) -> list[str]:
-    return [name for name in EU_NAMES if region.get_status(name).get("is_routable")]
-
-
-def list_probed_names(region: NamedRegion) -> list[str]:
-    return [name for name in EU_NAMES if region.fetch_path(name, PROBE_PATH, {}) is not None]
-
-
-def check_ordered_start(cluster: Cluster) -> Verdict:
-    region = create_stopped_region(cluster)
-
-    def start_next_replica() -> bool:
-        started_count, routable_count = len(cluster.processes), len(list_routable_names(region))
-        if not IS_START_GATED or len(list_probed_names(region)) == started_count:
-            cluster.start_replicas(*EU_NAMES[started_count : started_count + 1])
-        return routable_count == len(EU_NAMES)
-
-    holds = wait_until(start_next_replica, TIMEOUT_SECONDS)
-    return Verdict(holds, f"with an ordered start, {len(list_routable_names(region))} of 3 pass /ready")
-
-
-def check_gated_names(cluster: Cluster) -> Verdict:
-    region = create_stopped_region(cluster)
-
-    def publish_routable_names() -> bool:
-        names = list_routable_names(region)
-        region.publish_names(*(list_probed_names(region) if ARE_NAMES_GATED else EU_NAMES))
-        return len(names) == len(EU_NAMES)
-
-    publish_routable_names()
-    cluster.start_replicas(*EU_NAMES)
-    holds = wait_until(publish_routable_names, TIMEOUT_SECONDS)
-    return Verdict(holds, f"with gated names, {len(list_routable_names(region))} of 3 pass /ready")
 
 
 def check_first_start(cluster: Cluster) -> Verdict:
@@ -84,4 +42,8 @@ def check_first_start(cluster: Cluster) -> Verdict:
     return Verdict(holds, f"after bootstrap, {len(list_routable_names(region))} of 3 pass /ready")
 
 
-run_checks(check_ordered_start, check_gated_names, check_first_start)
+run_checks(
+    partial(check_ordered_start, PROBE_PATH, IS_START_GATED),
+    partial(check_gated_names, PROBE_PATH, ARE_NAMES_GATED),
+    check_first_start,
+)

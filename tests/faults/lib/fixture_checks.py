@@ -9,7 +9,6 @@ from harness import EU_NAMES, Cluster, Verdict, require_equal, wait_until
 from release_fixtures import REMOTE_QUERY, read_contents
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/latchdb/tests/fixtures"
-SINGLE_COPY_TEXT = "on disk in only one reachable failure group"
 AUDIT_TIMEOUT_SECONDS = 5
 
 
@@ -40,19 +39,17 @@ def list_differences(cluster: Cluster, expected: dict[str, object]) -> list[tupl
 
 
 def list_unexpected_alarms(cluster: Cluster) -> list[str]:
-    """An audit can raise `single_copy` while a peer is still starting, so that alarm counts only if it lasts."""
-
-    def list_alarms() -> list[str]:
-        return [alarm for name in EU_NAMES for alarm in cluster.get_status(name)["alarms"]]
+    """Returns every alarm that a status shows from now until each replica has verified two copies."""
+    alarms: list[str] = []
 
     def has_two_copies() -> bool:
-        is_verified = all(cluster.get_status(name)["redundancy"] == "two_copies" for name in EU_NAMES)
-        return is_verified and not any(SINGLE_COPY_TEXT in alarm for alarm in list_alarms())
+        statuses = [cluster.get_status(name) for name in EU_NAMES]
+        alarms.extend(alarm for status in statuses for alarm in status["alarms"] if alarm not in alarms)
+        return all(status["redundancy"] == "two_copies" for status in statuses)
 
-    alarms = [alarm for alarm in list_alarms() if SINGLE_COPY_TEXT not in alarm]
     if not wait_until(has_two_copies, AUDIT_TIMEOUT_SECONDS):
         alarms.append(f"two copies are not verified after {AUDIT_TIMEOUT_SECONDS} s")
-    return alarms + list_alarms()
+    return alarms
 
 
 def check_fixture(fixture_name: str, cluster: Cluster) -> Verdict:

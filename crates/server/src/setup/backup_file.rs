@@ -17,7 +17,7 @@ use latchdb_replica::BackupHeader;
 use crate::ServerError;
 
 /// It shares its numbers with `BACKUP_VERSION`, so that an earlier release names the version that it cannot read.
-const SHARDED_VERSION: u8 = 3;
+pub const SHARDED_VERSION: u8 = 3;
 
 /// One thread for each shard may write at a time. Dropping it removes the partial file.
 pub struct BackupWriter {

@@ -8,7 +8,7 @@ mod restore;
 mod shard_plan;
 mod topology;
 
-pub use backup_file::{Backup, BackupSnapshot, BackupWriter};
+pub use backup_file::{Backup, BackupSnapshot, BackupWriter, SHARDED_VERSION as NEWEST_BACKUP_VERSION};
 pub use cluster_directory::{ClusterDirectory, InitOptions, JoinOptions, initialize_cluster};
 pub use permit::Permit;
 pub use topology::{Topology, TopologyReplica};
