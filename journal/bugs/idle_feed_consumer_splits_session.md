@@ -12,4 +12,9 @@ only the session's later feed reads to that region.
 **Limit.** A page with events still joins the session to the other side, because its next query must reflect those events. After an empty page from
 there, the first region can deliver an event that the other has acknowledged, which at-least-once delivery permits.
 
+That `LAGGING` cannot be avoided within one session. The session has read eu before the page, and the page has shown that a key of us has met its
+threshold. G4 requires its next `ATLEAST` of either key to say yes, and each side can answer that only for its own. A token holds positions of
+streams and no keys, so a replica cannot tell which queries it could still answer. A consumer that must continue uses a session of its own, as a
+sink does [for each region](cut_off_first_region_hides_prizes.md).
+
 **Test.** `regions/idle_feed_consumer_splits_session`.

@@ -14,6 +14,6 @@ repeated calls. Only a success starts a takeover, for 30 s, so an event that the
 overdue, the standby's failures show in its `/health`.
 
 **Cost.** One feed query a second for each trigger, shard and standby. During such a fault, a prize can be 10 s late, and calls can be
-repeated. An event that always fails gets one more call every 10 s from each standby. 1,024 such events hide later ones from a standby.
+repeated. An event that always fails gets one more call every 10 s from each standby. 1,024 such events [hid later ones](failing_events_hide_prize_from_standby.md) from a standby.
 
 **Tests.** `connectors/one_way_cut_keeps_sink_on_standby`.

@@ -12,7 +12,30 @@ message. NATS counts the deliveries, and the metadata of Kafka's committed offse
 that a fill was accepted, so [a late result got a prize](late_result_counts_after_retirement.md). A dead letter keeps the message, and a
 prize cannot be recalled, so the attempt was reverted.
 
-**What remains.** A durable record of each accepted fill would narrow the window, but not close it. After a crash between a fill and
-its reply, an accepted and a rejected result look the same. The dead letter's reason says that the other updates have not been applied.
+**Partial fix.** An instance that has seen the fills acknowledged [no longer sends them again](retry_after_retirement_drops_win.md).
 
-**Test.** `connectors/retired_round_drops_win_of_accepted_result`, which is expected to fail.
+**Why no connector can fix the rest.** Take a round with one slot, a message with bob's result, and another client that fills the slot with ada.
+
+1. The connector writes whatever it likes, and sends the fill. The round accepts it, and is final with bob. The connector is killed before it
+   reads the reply. The other client's fill gets `SEALED`.
+2. The connector does the same, but the other client's fill arrives just before its own. The round is final with ada, and replies `SEALED`.
+   The connector is killed before it reads that.
+
+Then the keyspace is retired. The connector has seen the same in both executions, so the broker and every other key are the same: no update
+depends on the outcome of one to another key. The round was the only difference, and it is deleted. The next instance thus acts alike in both, but
+must count the win in the first and must not in the second. Sending the win first counts it in the second. So a connector can only choose the
+error, and a dead letter can be repaired, while a prize cannot be recalled.
+
+**Rejected.**
+
+- A durable receipt after each acknowledged fill leaves this window open. It costs a commit and a permanent key for each message.
+- A retirement that keeps a hash of each slot would close it, but its storage would grow forever, which retirement exists to prevent.
+- A retirement that waits for the sources needs a lease that never expires, since a killed connector can return at any time. One connector that
+  is removed for good would then block every retirement.
+
+**The dead letter** has the payload, and its reason ends with the missing commands, such as `TALLY "wins:ada" "1" 1`, unless they exceed the
+header's 1,000 bytes. They are idempotent, so the operator need not know whether an earlier attempt has applied them. The operator must know only
+whether the round had this result, from the event of the round's trigger or from an export.
+
+**Tests.** `connectors/retired_round_drops_win_of_accepted_result`, which is expected to fail. `test_first_attempt_after_the_retirement_of_its_round_is_no_win`
+checks the commands.

@@ -12,7 +12,7 @@ answers an ordinary keyspace with empty pages.
 **Fix.** The standby [delivers overdue events](one_way_cut_keeps_sink_on_standby.md), whatever the reason. The election is unchanged, so the
 leader is still displaced.
 
-**Cost.** A prize can be 10 s late. If every instance lists the cut-off region first, none sees the events of ordinary keyspaces in
-the other regions until the cut ends.
+**Cost.** A prize can be 10 s late. If every instance lists the cut-off region first, none saw the events of ordinary keyspaces in
+the other regions. That is [fixed](cut_off_first_region_hides_prizes.md).
 
 **Tests.** `connectors/sink_of_dark_region_displaces_leader`.

@@ -14,6 +14,6 @@ template language, also if the template has a field elsewhere.
 `event_id = "{round}-{{match}}"` then passed `--check`, and would have merged the wins of a round. A second version accepted the tag
 anywhere in a key with a field, so `quests:{season}/{{winner}}` would have merged all players.
 
-**Cost.** A mistyped field before a correct one, as in `quests:{{winner}}/{day}`, is accepted as a tag.
+**Cost.** A mistyped field before a correct one, as in `quests:{{winner}}/{day}`, was accepted as a tag. That is [fixed](mistyped_field_is_hash_tag.md).
 
 **Tests.** `connectors/source_rejects_constant_hash_tag`, `test_key_with_hash_tag_is_valid`, `test_invalid_file_is_rejected_with_its_cause`.

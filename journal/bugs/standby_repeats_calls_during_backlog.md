@@ -17,7 +17,7 @@ were scheduled, which need not begin with its first event.
 **Rejected.** Counting the progress of any feed for all. Steady traffic in one feed would then hide the events of another that the leader
 cannot deliver.
 
-**Limit.** A standby still repeats calls if the first event of a feed needs over 10 s for its wait and its call together. That takes calls
-of about 5 s or more, or far more feeds with a backlog than concurrent calls.
+**Limit.** A standby still repeats calls if the first event of a feed needs over 10 s for its wait and its call together. That takes far
+more feeds with a backlog than concurrent calls. [Slow calls](standby_repeats_slow_calls.md) no longer cause it.
 
 **Tests.** `connectors/standby_repeats_calls_during_backlog`, `permits_alternate_between_feeds_and_follow_the_sequence_numbers`.

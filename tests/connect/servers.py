@@ -5,6 +5,8 @@ import contextlib
 import json
 import os
 import re
+import socket
+import socketserver
 import subprocess
 import threading
 import urllib.error
@@ -114,6 +116,36 @@ class WebhookServer(ThreadingHTTPServer):
 
     def list_keys(self):
         return sorted(request.decode_json()["key"] for request in list(self.requests))
+
+
+class ProxyHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        host, port = self.server.target_address.rsplit(":", 1)
+        with socket.create_connection((host, int(port))) as target:
+            threading.Thread(target=self.copy_bytes, args=(target, self.request, len), daemon=True).start()
+            self.copy_bytes(self.request, target, self.server.inspect_request)
+
+    def copy_bytes(self, source, destination, inspect_chunk):
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(65536):
+                inspect_chunk(chunk)
+                destination.sendall(chunk)
+
+
+class RequestProxy(socketserver.ThreadingTCPServer):
+    """Calls `inspect_request` with each chunk of a client, before it forwards that to `target_address`."""
+
+    daemon_threads = True
+
+    def __init__(self, target_address, inspect_request):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.target_address, self.inspect_request = target_address, inspect_request
+        self.address = f"127.0.0.1:{self.server_address[1]}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def __exit__(self, *exception_info):
+        self.shutdown()
+        self.server_close()
 
 
 class NatsBroker:

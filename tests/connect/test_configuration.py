@@ -47,6 +47,7 @@ def test_key_with_hash_tag_is_valid(tmp_path, key):
         ("127.0.0.1:7400", "redis://127.0.0.1:7400", "not host:port"),
         ("invalid.matches", "invalid.*", "dead_letter_subject has the invalid name"),
         (SINK, SINK + VERDICT.replace("{name}", "name"), "names no player"),
+        (SINK, SINK + VERDICT.replace(" }", ', key_layouts = ["wins:{name}"] }'), "expected the field {player}"),
         ('"prize"', '"*_prize"', "*_prize"),
         ('"prizes"', "'a\"b'", "expected table or schema.table"),
         ('"prizes"', '"prizes", password_file = "hunter2"', "cannot read postgres.password_file"),

@@ -1,4 +1,5 @@
 import base64
+import json
 import signal
 import threading
 
@@ -6,12 +7,16 @@ import psycopg
 import pytest
 from local_servers import reserve_port, start_postgres, wait_until
 from queue_to_ledger import query_rows
-from servers import ReceivedMessage
+from servers import Connector, ReceivedMessage, RequestProxy
 from standardwebhooks import Webhook
 
 import latchdb
 
 VERDICT = 'verdict = { keyspace = "verdicts", ban_key = "bans:{suffix}" }\n'
+
+
+def build_verdict(*key_layouts):
+    return VERDICT.replace(" }", f", key_layouts = {json.dumps(key_layouts)} }}")
 
 
 def build_sink(destination, trigger="prize"):
@@ -186,7 +191,7 @@ def test_ban_withholds_later_prizes_of_a_paid_player(client, webhook, start_conn
     client.raise_max("bans:eve", 1)
     verdict_keys = {event.key: f"verdicts:{event.event_id}" for event in list_pending_events(client)}
     client.fill_slot(verdict_keys[b"wins:kim"], 0, "withhold")
-    connector = start_connector(build_webhook_sink(webhook.url, "*") + VERDICT)
+    connector = start_connector(build_webhook_sink(webhook.url, "*") + build_verdict("wins:{day}/{player}"))
     wait_until_handled(client)
     with pytest.raises(latchdb.SealedError):
         client.fill_slot(verdict_keys[b"wins:ada"], 0, "withhold")
@@ -204,11 +209,12 @@ def test_sink_for_each_key_layout_bans_exactly_the_players_with_a_slash(client, 
     keys = [f"wins:{day}{player}" for day in ["", "09/"] for player in ["AC/DC", "team/eve"]]
     client.submit_updates(latchdb.Tally(key, event_id) for key in keys for event_id in "123")
     name_sink = build_webhook_sink(webhook.url, "veteran").replace("payout", "names")
-    start_connector(build_webhook_sink(webhook.url) + VERDICT + name_sink + VERDICT.replace("suffix", "name"))
+    verdict = build_verdict("wins:09/{player}", "wins:{player}")
+    start_connector(build_webhook_sink(webhook.url) + verdict + name_sink + VERDICT.replace("suffix", "name"))
     for trigger in ["prize", "veteran"]:
         wait_until_handled(client, trigger)
     paid_events = {(event["trigger"], event["key"]) for event in map(ReceivedMessage.decode_json, webhook.requests)}
-    assert {("prize", "wins:09/team/eve"), ("veteran", "wins:team/eve")} <= paid_events
+    assert {("prize", "wins:09/team/eve"), ("prize", "wins:team/eve"), ("veteran", "wins:team/eve")} <= paid_events
     assert not {("prize", "wins:09/AC/DC"), ("prize", "wins:AC/DC"), ("veteran", "wins:AC/DC")} & paid_events
 
 
@@ -224,7 +230,7 @@ def test_prize_with_a_final_verdict_is_paid_despite_a_later_ban(client, webhook,
 
 
 @pytest.mark.parametrize("cluster", [["eu", "us"]], indirect=True)
-def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook, start_connector):
+def test_no_sink_proposes_to_pay_during_a_partition(cluster, client, webhook, start_connector):
     config = "[failover]\nenabled = false\n" + build_webhook_sink(webhook.url) + VERDICT
     with latchdb.Client(cluster.list_addresses("us")) as us_client:
         fire_prizes(client, ["wins:ada", "wins:eve"])
@@ -238,13 +244,42 @@ def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook
         wait_until(lambda: us_client.get_filled_slots(eve_key), "us proposes to withhold the prize of eve")
         assert us_client.get_filled_slots(ada_key) == []
         assert [client.get_filled_slots(key) for key in (ada_key, eve_key)] == [[], []]
-        # A sink proposes this if it has read the ban just before the partition.
-        client.fill_slot(eve_key, 0, "pay")
     assert webhook.requests == []
     cluster.run_action("heal")
     wait_until_handled(client)
-    assert client.get_disputed_slots(eve_key) == [0]
+    assert client.get_final(eve_key, wait_seconds=30) == latchdb.Sealed([b"withhold"])
     assert set(webhook.list_keys()) == {"wins:ada"}
+
+
+@pytest.mark.parametrize("cluster", [["eu", "us"]], indirect=True)
+def test_ban_on_one_side_of_a_partition_has_one_outcome(cluster, client, webhook, start_connector, tmp_path):
+    config = "[failover]\nenabled = false\n" + build_webhook_sink(webhook.url) + VERDICT
+    partition_lock, is_partitioned = threading.Lock(), threading.Event()
+
+    def partition_before_proposal(request):
+        """The sink of eu has then read that there is no ban. The value of a fill follows its length."""
+        with partition_lock:
+            if b"\x03pay" in request and not is_partitioned.is_set():
+                cluster.run_action("partition", "eu", "us")
+                is_partitioned.set()
+
+    with (
+        latchdb.Client(cluster.list_addresses("us")) as us_client,
+        RequestProxy(cluster.list_addresses("eu")[0], partition_before_proposal) as proxy,
+    ):
+        fire_prizes(client, ["wins:eve"])
+        us_client.join_session(client.export_session())
+        [verdict_key] = [f"verdicts:{event.event_id}" for event in list_pending_events(us_client)]
+        with Connector(tmp_path, [proxy.address], config):
+            wait_until(lambda: client.get_filled_slots(verdict_key), "eu proposes to pay")
+            assert is_partitioned.is_set()
+            us_client.raise_max("bans:eve", 1)
+            start_connector(config, "us")
+            wait_until(lambda: us_client.get_filled_slots(verdict_key), "us proposes to withhold")
+            cluster.run_action("heal")
+            wait_until_handled(client)
+    assert client.get_disputed_slots(verdict_key) == [0]
+    assert webhook.requests == []
 
 
 def test_sink_follows_moves_of_the_bans_and_the_verdicts(
@@ -264,9 +299,26 @@ def test_sink_follows_moves_of_the_bans_and_the_verdicts(
 def test_ban_covers_a_hash_tag_that_colons_separate(client, webhook, start_connector):
     client.submit_updates(latchdb.Max(f"bans:{player}", 1) for player in ["eve", "solo"])
     fire_prizes(client, ["wins:{ada}:solo", "wins:{eve}:solo", "wins:solo:{eve}", "wins:{eve}ada"])
-    start_connector(build_webhook_sink(webhook.url) + VERDICT)
+    start_connector(
+        build_webhook_sink(webhook.url) + build_verdict("wins:{{{player}}}:{mode}", "wins:{mode}:{{{player}}}")
+    )
     wait_until_handled(client)
     assert webhook.list_keys() == ["wins:{ada}:solo", "wins:{eve}ada"]
+
+
+def test_key_with_two_possible_players_gets_no_verdict_if_only_one_is_banned(client, webhook, start_connector):
+    client.raise_max("bans:ada", 1)
+    fire_prizes(client, ["wins:{cup}:ada", "wins:{ada}:solo", "wins:{cup}:bob", "wins:{ada}:ada"])
+    verdict_keys = {event.key: f"verdicts:{event.event_id}" for event in list_pending_events(client)}
+    connector = start_connector(build_webhook_sink(webhook.url) + VERDICT)
+    wait_until(lambda: len(list_pending_events(client)) <= 2, "the unambiguous events are handled")
+    assert webhook.list_keys() == ["wins:{cup}:bob"]
+    wait_until(lambda: "sinks.payout.verdicts" in connector.list_failing_components(), "the sink reports the others")
+    assert {event.key for event in list_pending_events(client)} == {b"wins:{cup}:ada", b"wins:{ada}:solo"}
+    client.fill_slot(verdict_keys[b"wins:{cup}:ada"], 0, "withhold")
+    client.fill_slot(verdict_keys[b"wins:{ada}:solo"], 0, "pay")
+    wait_until_handled(client)
+    assert webhook.list_keys() == ["wins:{ada}:solo", "wins:{cup}:bob"]
 
 
 def test_ledger_stores_quotes_and_backslashes_unchanged(client, start_connector):

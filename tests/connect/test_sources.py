@@ -97,6 +97,18 @@ def test_first_attempt_after_the_retirement_of_its_round_is_no_win(broker, clien
     assert reason.startswith("RETIRED")
     assert "updates other than fills have not been applied" in reason
     assert_progress(client, "wins:bob", 0)
+    assert reason.endswith(
+        'if the round had this result, send them yourself, which counts none twice: TALLY "wins:bob" "1" 1'
+    )
+
+
+def test_mistyped_field_is_no_hash_tag(broker, client, start_connector):
+    broker.publish_payloads([encode_message(id=1, winner="ada", day=9)])
+    start_connector(build_source(broker, '{ key = "wins:{{winner}}/{day}", event_id = "{id}" }'))
+    wait_until_acknowledged(broker)
+    assert_progress(client, "wins:{winner}/9", 0)
+    [reason] = [message.headers["Latchdb-Reason"] for message in broker.read_messages("invalid")]
+    assert reason.startswith("INVALID") and "write a field as {winner}" in reason
 
 
 def test_missing_keyspace_is_retried_and_retired_one_is_late(

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::backoff::Backoff;
 use crate::monitoring::Health;
+use crate::region_clients::{RegionClients, connect_regions};
 use crate::schema_reader::SchemaReader;
 
 const SCHEMA_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,11 +42,16 @@ pub struct Cluster {
     client: Client,
     /// `None` for a shard that has not replied yet.
     schemas: watch::Receiver<Vec<Option<Arc<Schema>>>>,
+    region_clients: watch::Receiver<RegionClients>,
 }
 
 impl Cluster {
     /// Waits until a replica has returned its schema. Fails if the options or the credentials are rejected.
-    pub async fn connect(options: ClientOptions, health: Arc<Health>) -> anyhow::Result<Cluster> {
+    pub async fn connect(
+        options: ClientOptions,
+        needs_region_clients: bool,
+        health: Arc<Health>,
+    ) -> anyhow::Result<Cluster> {
         let mut backoff = Backoff::default();
         let client = loop {
             match Client::connect(options.clone()).await {
@@ -62,12 +68,27 @@ impl Cluster {
         }
         schemas.changed().await?;
         tracing::info!("connected to the cluster");
-        Ok(Cluster { client, schemas })
+        let (sender, region_clients) = watch::channel(RegionClients::new());
+        if needs_region_clients {
+            tokio::spawn(connect_regions(options, sender));
+        }
+        Ok(Cluster { client, schemas, region_clients })
     }
 
     /// Sessions are short, because one that has used both sides of a partition cannot read until the heal.
     pub fn create_session(&self) -> Client {
         self.client.create_session()
+    }
+
+    /// Returns the regions of the addresses that have replied, unless there is only one.
+    pub fn list_regions(&self) -> Vec<String> {
+        let clients = self.region_clients.borrow();
+        clients.keys().filter(|_| clients.len() > 1).cloned().collect()
+    }
+
+    /// Returns a session that uses only the replicas of `region`, which `list_regions` must have returned.
+    pub fn create_region_session(&self, region: &str) -> Client {
+        self.region_clients.borrow()[region].create_session()
     }
 
     pub fn get_shard_count(&self) -> usize {

@@ -59,7 +59,7 @@ impl Config {
         if let Some(names) = find_pair(&config.sinks, SinkConfig::has_conflicting_bans) {
             bail!(
                 "sinks {names} share the verdicts of a trigger, so one could decide to pay a player whom the other \
-                 knows as banned: give both the same verdict.ban_key"
+                 knows as banned: give both the same verdict.ban_key and verdict.key_layouts"
             );
         }
         Ok(config)
@@ -98,10 +98,20 @@ pub fn parse_setting_template(text: &str) -> anyhow::Result<Template<String>> {
 /// Like `parse_setting_template`, but the first `{{cup}}` is a constant hash tag if a field follows it.
 pub fn parse_key_template(text: &str) -> anyhow::Result<Template<String>> {
     check_key_template(text)?;
-    let (keyspace, name) = text.split_once(':').unwrap_or(("", text));
-    let suffix = name.split_once("{{").and_then(|(_, rest)| rest.split_once("}}")).map_or("", |(_, suffix)| suffix);
+    let keyspace = text.split_once(':').map_or("", |(keyspace, _)| keyspace);
+    let suffix = split_at_hash_tag(text).map_or("", |(_, suffix)| suffix);
     let has_field = parse_template(suffix).is_ok_and(|template| iter_columns(&template).next().is_some());
     parse_checked_template(text, has_field && !keyspace.contains("{{"))
+}
+
+/// Returns the text between the first `{{` of the template of a key and the next `}}`, and the text after that.
+fn split_at_hash_tag(text: &str) -> Option<(&str, &str)> {
+    text.split_once("{{")?.1.split_once("}}")
+}
+
+/// Returns `cup` for the template `race:{{cup}}{winner}`.
+pub fn find_constant_hash_tag(text: &str) -> Option<&str> {
+    split_at_hash_tag(text).map(|(tag, _)| tag).filter(|tag| !tag.contains('{'))
 }
 
 fn parse_checked_template(text: &str, may_have_hash_tag: bool) -> anyhow::Result<Template<String>> {

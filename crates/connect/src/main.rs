@@ -10,6 +10,7 @@ mod kafka;
 mod monitoring;
 mod nats;
 mod publisher;
+mod region_clients;
 mod schema_reader;
 mod sink;
 mod source;
@@ -68,7 +69,7 @@ async fn run_connector(arguments: Arguments, shutdown: CancellationToken) -> any
     if let Some(address) = config.monitoring.listen {
         monitor.start_server(address).await?;
     }
-    let connection = Cluster::connect(client_options, cluster_health);
+    let connection = Cluster::connect(client_options, !sinks.is_empty(), cluster_health);
     let Some(cluster) = shutdown.run_until_cancelled(connection).await.transpose()? else { return Ok(()) };
     let mut tasks = JoinSet::new();
     for source in sources {

@@ -1,10 +1,14 @@
 //! Derives the keys that can ban the owner of a prize from the key of its event.
+//!
+//! Without a `KeyLayout`, several parts of a key can be the player, as in `quests:team/eve` and `wins:{cup}:ada`. Each is a
+//! *candidate*, and a verdict needs the same answer for all of them.
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
 use latchdb_template::{Part, Template, iter_columns};
 
+use super::key_layout::KeyLayout;
 use crate::config::parse_key_template;
 
 /// A part of the event's key, such as `quests:09/ada`.
@@ -29,10 +33,18 @@ fn remove_hash_tag(name: &[u8]) -> Vec<u8> {
     }
 }
 
-/// Returns the player in a `name` whose tag is separated by colons, and any other `name` unchanged. The player is the
-/// tag, as in `{ada}:solo`, unless that is `keyspace_tag`, which all keys share. It is then the rest, as in `{cup}:ada`.
-/// The tag ends at the closing brace at `end`.
-fn select_player(name: &[u8], end: Option<usize>, keyspace_tag: Option<&[u8]>, keeps_braces: bool) -> Vec<u8> {
+/// How to read a name whose hash tag is separated from the rest by colons.
+#[derive(Clone, Copy)]
+struct TagReading<'a> {
+    /// Whether the player is the tag, as in `{ada}:solo`, and not the rest, as in `{cup}:ada`.
+    is_player: bool,
+    /// The setting `hash_tag`. All keys share that tag, so it is no player.
+    keyspace_tag: Option<&'a [u8]>,
+}
+
+/// Returns the player in a `name` whose tag is separated by colons, and any other `name` unchanged. The tag ends at the
+/// closing brace at `end`.
+fn select_player(name: &[u8], end: Option<usize>, reading: TagReading<'_>, keeps_braces: bool) -> Vec<u8> {
     let Some((start, end)) =
         name.iter().position(|byte| *byte == b'{').zip(end).filter(|(start, end)| start + 1 < *end)
     else {
@@ -43,7 +55,7 @@ fn select_player(name: &[u8], end: Option<usize>, keyspace_tag: Option<&[u8]>, k
     let (braced_tag, after) = rest.split_at(tag.len() + 2);
     if before.last().into_iter().chain(after.first()).any(|byte| *byte != b':') {
         name.to_vec()
-    } else if keyspace_tag != Some(tag) {
+    } else if reading.keyspace_tag != Some(tag) && (reading.is_player || braced_tag == name) {
         if keeps_braces { braced_tag } else { tag }.to_vec()
     } else {
         after
@@ -53,21 +65,27 @@ fn select_player(name: &[u8], end: Option<usize>, keyspace_tag: Option<&[u8]>, k
 }
 
 /// Returns `name` unchanged, and then each interpretation of its hash tag, always in the same order.
-fn list_interpretations(name: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<Vec<u8>> {
+fn list_interpretations(name: &[u8], reading: TagReading<'_>) -> Vec<Vec<u8>> {
     let mut names = vec![name.to_vec(), remove_hash_tag(name)];
     // A player's name can contain braces, so the text that a template has enclosed can extend to the last one.
     let start = name.iter().position(|byte| *byte == b'{').unwrap_or(name.len());
     let ends = (start..name.len()).filter(|index| name[*index] == b'}');
     for end in [ends.clone().min(), ends.max()] {
-        names.extend([false, true].map(|keeps_braces| select_player(name, end, keyspace_tag, keeps_braces)));
+        names.extend([false, true].map(|keeps_braces| select_player(name, end, reading, keeps_braces)));
     }
     names
 }
 
-pub struct BanKeyTemplate(Template<KeyPart>);
+/// The keys of one candidate, each of which bans it.
+pub type CandidateKeys = Vec<Vec<u8>>;
+
+pub struct BanKeyTemplate {
+    template: Template<KeyPart>,
+    layouts: Vec<KeyLayout>,
+}
 
 impl BanKeyTemplate {
-    pub fn parse_text(text: &str) -> anyhow::Result<BanKeyTemplate> {
+    pub fn parse_text(text: &str, layout_texts: &[String]) -> anyhow::Result<BanKeyTemplate> {
         let template = parse_key_template(text)?;
         ensure!(
             iter_columns(&template).next().is_some(),
@@ -79,27 +97,45 @@ impl BanKeyTemplate {
             Part::Column(name) if name == "suffix" => Ok(Part::Column(KeyPart::Suffix)),
             Part::Column(name) => bail!("it has the placeholder {name:?}: expected {{name}} or {{suffix}}"),
         };
-        template.into_iter().map(resolve_part).collect::<Result<_, _>>().map(BanKeyTemplate)
+        let parse_layout = |text: &String| KeyLayout::parse_text(text).with_context(|| format!("key layout {text:?}"));
+        Ok(BanKeyTemplate {
+            template: template.into_iter().map(resolve_part).collect::<Result<_, _>>()?,
+            layouts: layout_texts.iter().map(parse_layout).collect::<Result<_, _>>()?,
+        })
     }
 
-    /// Returns the key with and without the hash tag. A slash can be part of a player's name, so `{suffix}` also
-    /// stands for the whole name. Keys that are too long or have no name are omitted, since no ban can have them.
+    /// Returns at least one candidate. Keys that are too long or have no name are omitted, since no ban can have them.
     /// `keyspace_tag` is the setting `hash_tag` of the event's keyspace.
-    pub fn list_keys(&self, event_key: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<Vec<u8>> {
-        let (name, mut keys) = (skip_prefix(event_key, b':'), Vec::new());
-        let suffixes = list_interpretations(skip_prefix(name, b'/'), keyspace_tag);
-        for (name, suffix) in list_interpretations(name, keyspace_tag).iter().zip(&suffixes) {
-            // The slash can precede the tag, as in `09/{ada}`, or be inside it, as in `{09/ada}`.
-            keys.extend([suffix, skip_prefix(name, b'/'), name].map(|suffix| self.render_key(name, suffix)));
+    pub fn list_candidates(&self, event_key: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<CandidateKeys> {
+        let mut candidates = match self.layouts.iter().find_map(|layout| layout.find_player(event_key)) {
+            Some(player) => vec![vec![self.render_key(player, player)]],
+            None => Vec::from_iter([true, false].into_iter().flat_map(|is_player| {
+                self.infer_candidates(skip_prefix(event_key, b':'), TagReading { is_player, keyspace_tag })
+            })),
+        };
+        for keys in &mut candidates {
+            keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
+            keys.sort();
+            keys.dedup();
         }
-        keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
-        keys.sort();
-        keys.dedup();
-        keys
+        candidates.sort();
+        candidates.dedup();
+        candidates
+    }
+
+    /// Returns the candidates for a first slash that is part of the player's name, and for one that ends a prefix. Each has
+    /// its keys with and without the hash tag.
+    fn infer_candidates(&self, name: &[u8], reading: TagReading<'_>) -> [CandidateKeys; 2] {
+        let (names, suffixes) =
+            (list_interpretations(name, reading), list_interpretations(skip_prefix(name, b'/'), reading));
+        // The slash can precede the tag, as in `09/{ada}`, or be inside it, as in `{09/ada}`.
+        let suffix_keys = (names.iter().zip(&suffixes))
+            .flat_map(|(name, suffix)| [suffix, skip_prefix(name, b'/')].map(|suffix| self.render_key(name, suffix)));
+        [names.iter().map(|name| self.render_key(name, name)).collect(), suffix_keys.collect()]
     }
 
     fn render_key(&self, name: &[u8], suffix: &[u8]) -> Vec<u8> {
-        let parts = self.0.iter().map(|part| match part {
+        let parts = self.template.iter().map(|part| match part {
             Part::Text(text) => text.as_bytes(),
             Part::Column(KeyPart::Name) => name,
             Part::Column(KeyPart::Suffix) => suffix,
@@ -119,22 +155,31 @@ mod tests {
             ("b:{name}", "wins:{ada}", "b:ada b:{ada}"),
             ("b:{name}", "race:ada{cup}", "b:ada b:ada{cup}"),
             ("b:{name}", "wins:{}ada", "b:{}ada"),
-            ("b:{name}", "wins:{ada}:solo", "b::solo b:ada b:{ada} b:{ada}:solo"),
-            ("b:{name}", "wins:solo:{ada}", "b:ada b:solo: b:solo:{ada} b:{ada}"),
+            ("b:{name}", "wins:{ada}:solo", "b::solo b:ada b:{ada} b:{ada}:solo | b::solo b:solo b:{ada}:solo"),
+            ("b:{name}", "wins:solo:{ada}", "b:ada b:solo: b:solo:{ada} b:{ada} | b:solo b:solo: b:solo:{ada}"),
             ("b:{name}", "wins:{clan}ada", "b:ada b:{clan}ada"),
             ("b:{name}", "race:{cup}:ada", "b::ada b:ada b:{cup}:ada"),
             ("b:{name}", "race:ada:{cup}", "b:ada b:ada: b:ada:{cup}"),
             ("b:{name}", "wins:{{clan}eve}", "b:eve} b:{clan}eve b:{{clan}eve}"),
             ("b:{name}", "wins:{}eve}", "b:{}eve} b:}eve"),
-            ("b:{name}", "wins:{e}ve}:solo", "b:e}ve b:ve}:solo b:{e}ve} b:{e}ve}:solo"),
-            ("b:{suffix}", "quests:{09/ada}", "b:09/ada b:ada b:ada} b:{09/ada}"),
-            ("b:{suffix}", "quests:09/{e}ve}", "b:09/ve} b:09/{e}ve} b:e}ve b:ve} b:{e}ve}"),
-            ("b:{suffix}", "quests:AC/DC", "b:AC/DC b:DC"),
-            ("b:{suffix}", "quests:09/{ada}", "b:09/ b:09/{ada} b:ada b:{ada}"),
-            ("b:{suffix}", "quests:09/", "b:09/"),
+            (
+                "b:{name}",
+                "wins:{e}ve}:solo",
+                "b:e}ve b:ve}:solo b:{e}ve} b:{e}ve}:solo | b:solo b:ve}:solo b:{e}ve}:solo",
+            ),
+            ("b:{suffix}", "quests:{09/ada}", "b:09/ada b:{09/ada} | b:ada b:ada}"),
+            ("b:{suffix}", "quests:09/{e}ve}", "b:09/ve} b:09/{e}ve} | b:e}ve b:ve} b:{e}ve}"),
+            ("b:{suffix}", "quests:AC/DC", "b:AC/DC | b:DC"),
+            ("b:{suffix}", "quests:09/{ada}", "b:09/ b:09/{ada} | b:ada b:{ada}"),
+            ("b:{suffix}", "quests:09/", " | b:09/"),
+            ("b:{suffix}", "daily:team/eve", "b:team/eve"),
+            ("b:{name}", "monthly:09/{team}/eve", "b:{team}/eve"),
         ] {
-            let keys = BanKeyTemplate::parse_text(template).unwrap().list_keys(event_key.as_bytes(), Some(b"cup"));
-            assert_eq!(String::from_utf8(keys.join(&b' ')).unwrap(), expected);
+            let layouts = ["daily:{player}", "monthly:{day}/{player}"].map(str::to_owned);
+            let template = BanKeyTemplate::parse_text(template, &layouts).unwrap();
+            let candidates = template.list_candidates(event_key.as_bytes(), Some(b"cup"));
+            let texts = Vec::from_iter(candidates.iter().map(|keys| String::from_utf8(keys.join(&b' ')).unwrap()));
+            assert_eq!(texts.join(" | "), expected);
         }
     }
 }

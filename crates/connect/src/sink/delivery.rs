@@ -1,7 +1,9 @@
 //! One attempt to deliver an event: its verdict, its body, and the call to the destination.
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use latchdb_client::{Client, FeedEvent};
 use latchdb_command::quote_bytes;
@@ -11,10 +13,15 @@ use tokio_util::sync::CancellationToken;
 
 use super::call_queue::CallQueue;
 use super::destination::{DeliveryError, Destination};
-use super::event::EventSource;
+use super::event::{EventBody, EventSource};
+use super::event_states::EventStates;
+use super::standby::OVERDUE_TIMEOUT;
 use super::verdict::VerdictDecider;
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
+
+/// An event can wait for one call and then needs its own. With faster calls, both end long before it is overdue.
+const SLOW_CALL_THRESHOLD: Duration = OVERDUE_TIMEOUT.checked_div(4).unwrap();
 
 /// The permit of a retry, if the call is one, and the permit of the call.
 type CallPermits<'a> = (Option<SemaphorePermit<'a>>, OwnedSemaphorePermit);
@@ -28,6 +35,11 @@ pub struct Deliverer {
     retry_permits: Semaphore,
     /// Fails while the destination is unreachable. One that rejects single events is healthy.
     health: Arc<Health>,
+    /// Fails while some event is stuck, whatever the cause.
+    event_health: Arc<Health>,
+    pub event_states: EventStates,
+    /// When a call last exceeded `SLOW_CALL_THRESHOLD`.
+    slow_call_time: Mutex<Option<Instant>>,
     delivered: Counter,
     withheld: Counter,
     failed: Counter,
@@ -46,8 +58,19 @@ impl Deliverer {
         let verdicts = verdicts.map(|decider| (decider, monitor.add_component(format!("sinks.{name}.verdicts"))));
         let call_permits = Arc::new(Semaphore::new(destination.get_concurrency()));
         let retry_permits = Semaphore::new(destination.get_concurrency().div_ceil(2));
-        let deliverer =
-            Deliverer { destination, verdicts, call_permits, retry_permits, health, delivered, withheld, failed };
+        let deliverer = Deliverer {
+            destination,
+            verdicts,
+            call_permits,
+            retry_permits,
+            health,
+            event_health: monitor.add_component(format!("sinks.{name}.events")),
+            event_states: EventStates::default(),
+            slow_call_time: Mutex::default(),
+            delivered,
+            withheld,
+            failed,
+        };
         deliverer.reset_health();
         deliverer
     }
@@ -59,6 +82,37 @@ impl Deliverer {
     pub fn reset_health(&self) {
         self.verdicts.iter().for_each(|(_, health)| health.record_success());
         self.health.record_success();
+        self.event_states.forget_failures();
+        self.event_health.record_success();
+    }
+
+    pub fn update_event_health(&self) {
+        match self.event_states.find_stuck_event(Instant::now()) {
+            Some(event_id) => {
+                self.event_health.record_failure(&format_args!("every attempt for event {event_id} fails"))
+            }
+            None => self.event_health.record_success(),
+        }
+    }
+
+    /// Returns how long the first event of a feed can stay pending at a leader with slow calls.
+    pub fn get_slow_delivery_timeout(&self) -> Duration {
+        OVERDUE_TIMEOUT + 2 * self.destination.get_call_timeout()
+    }
+
+    /// Whether a call is slow, or was so recently that the events behind it may still be pending.
+    pub fn has_slow_calls(&self) -> bool {
+        let slow_call_time = *self.slow_call_time.lock().expect("a panic aborts the process");
+        slow_call_time.is_some_and(|time| time.elapsed() < self.destination.get_call_timeout() + OVERDUE_TIMEOUT)
+    }
+
+    async fn call_destination(&self, body: &EventBody<'_>) -> Result<(), DeliveryError> {
+        let mut call = pin!(self.destination.deliver_event(body));
+        if let Ok(result) = tokio::time::timeout(SLOW_CALL_THRESHOLD, &mut call).await {
+            return result;
+        }
+        *self.slow_call_time.lock().expect("a panic aborts the process") = Some(Instant::now());
+        call.await
     }
 
     /// `sequence_number` is `None` for a retry, which joins the end of `queue`.
@@ -101,7 +155,7 @@ impl Deliverer {
                 self.withheld.inc();
                 return true;
             }
-            Some(Ok(Some((body, _permits)))) => Box::pin(self.destination.deliver_event(&body)).await,
+            Some(Ok(Some((body, _permits)))) => Box::pin(self.call_destination(&body)).await,
             Some(Err(error)) => {
                 self.record_failure(event, &error);
                 return false;
@@ -126,6 +180,7 @@ impl Deliverer {
 
     pub fn record_failure(&self, event: &FeedEvent, error: &dyn Display) {
         self.failed.inc();
+        self.event_states.record_failure(&event.event_id, Instant::now());
         self.health.log_warning(&format_args!(
             "event {} of key {}: {error:#}",
             event.event_id,

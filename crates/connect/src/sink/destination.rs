@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::bail;
 use async_nats::jetstream;
@@ -99,6 +100,14 @@ impl Destination {
             Destination::Webhook(webhook) => webhook.concurrency,
             Destination::Postgres(_) => postgres::CONNECTION_COUNT,
             Destination::Broker(..) => BROKER_CONCURRENCY,
+        }
+    }
+
+    /// Returns about how long a call of `deliver_event` can take.
+    pub fn get_call_timeout(&self) -> Duration {
+        match self {
+            Destination::Webhook(webhook) => webhook.timeout,
+            Destination::Postgres(_) | Destination::Broker(..) => postgres::REQUEST_TIMEOUT,
         }
     }
 

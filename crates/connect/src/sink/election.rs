@@ -86,6 +86,7 @@ struct Heartbeat {
     term: i64,
     /// 0 if the term has no leader.
     leader_id: i64,
+    /// Odd if the leader has slow calls.
     sequence: i64,
 }
 
@@ -114,11 +115,18 @@ struct Candidate {
     latest: Heartbeat,
     change_time: Instant,
     claim_time: Option<Instant>,
+    has_slow_calls: bool,
 }
 
 impl Candidate {
     fn new(now: Instant) -> Candidate {
-        Candidate { id: draw_leader_id(), latest: Heartbeat::default(), change_time: now, claim_time: None }
+        Candidate {
+            id: draw_leader_id(),
+            latest: Heartbeat::default(),
+            change_time: now,
+            claim_time: None,
+            has_slow_calls: false,
+        }
     }
 
     /// `observed` is `None` if the key could not be read. Returns the heartbeat to write.
@@ -136,11 +144,12 @@ impl Candidate {
         } else if !can_deliver {
             // It keeps trying to deliver, until another instance takes over.
             return None;
-        } else if self.latest.sequence + 1 == FIELD_RANGE {
+        } else if self.latest.sequence + 2 >= FIELD_RANGE {
             self.latest = self.latest.begin_next_term(self.id);
         } else {
-            self.latest.sequence += 1;
+            self.latest.sequence = (self.latest.sequence | 1) + 1;
         }
+        self.latest.sequence += i64::from(self.has_slow_calls);
         Some(self.latest)
     }
 
@@ -172,10 +181,11 @@ impl Election {
     }
 
     /// Call it every `HEARTBEAT_INTERVAL`. Returns whether this instance must deliver.
-    pub async fn update_role(&mut self, can_deliver: bool) -> bool {
+    pub async fn update_role(&mut self, can_deliver: bool, has_slow_calls: bool) -> bool {
         if !self.config.is_enabled {
             return true;
         }
+        self.candidate.has_slow_calls = has_slow_calls;
         let read_time = Instant::now();
         let observed = self.read_heartbeat().await.inspect_err(|error| self.log_failure(error)).ok();
         if let Some(heartbeat) = self.candidate.plan_heartbeat(observed, can_deliver, Instant::now())
@@ -184,6 +194,11 @@ impl Election {
             self.log_failure(&error);
         }
         self.candidate.is_active(read_time)
+    }
+
+    /// Whether the last heartbeat reports slow calls.
+    pub fn is_leader_slow(&self) -> bool {
+        self.candidate.latest.sequence % 2 == 1
     }
 
     /// Lets another instance take over without waiting for `LEADER_TIMEOUT`.

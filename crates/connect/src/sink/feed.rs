@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use latchdb_client::{Answer, Client, FeedEvent, Operation, Path, Query, Update};
@@ -15,11 +15,12 @@ use super::Sink;
 use super::call_queue::CallQueue;
 use super::delivery::Deliverer;
 use super::event::EventSource;
+use super::event_states::Exclusion;
 use crate::backoff::Backoff;
 use crate::cluster::Cluster;
 use crate::monitoring::Health;
 
-const PAGE_SIZE: u32 = 1024;
+pub const PAGE_SIZE: u32 = 1024;
 const MAX_PENDING_EVENT_COUNT: usize = 16_384;
 const FEED_WAIT: Duration = Duration::from_secs(2);
 /// After this many attempts, a task ends, and the feed returns its event again within 20 s.
@@ -28,6 +29,9 @@ const MAX_ATTEMPT_COUNT: usize = 6;
 #[derive(Clone)]
 pub struct FeedReader {
     cluster: Cluster,
+    /// The only region in which it reads and acknowledges events. `None` selects the preferred replica.
+    region: Option<String>,
+    exclusion: Exclusion,
     source: EventSource,
     group: String,
     shard_index: usize,
@@ -52,6 +56,8 @@ impl FeedReader {
         let call_queue = Arc::default();
         Arc::new(FeedReader {
             cluster,
+            region: None,
+            exclusion: Exclusion::None,
             source,
             group,
             shard_index,
@@ -66,6 +72,23 @@ impl FeedReader {
     /// Returns a reader of the same feed that stops with this one, and can also be stopped alone.
     pub fn create_child(&self) -> Arc<FeedReader> {
         Arc::new(FeedReader { stop: self.stop.child_token(), ..self.clone() })
+    }
+
+    /// Returns the reader for a watcher of this feed in `region`, which leaves the events that `exclusion` names to other readers.
+    pub fn create_secondary(&self, region: Option<String>, exclusion: Exclusion) -> Arc<FeedReader> {
+        let shard_health = self.shard_health.create_unlisted_copy();
+        Arc::new(FeedReader { region, exclusion, shard_health, ..self.clone() })
+    }
+
+    pub fn create_session(&self) -> Client {
+        match &self.region {
+            Some(region) => self.cluster.create_region_session(region),
+            None => self.cluster.create_session(),
+        }
+    }
+
+    pub fn get_region(&self) -> Option<&str> {
+        self.region.as_deref()
     }
 
     pub fn get_stop_token(&self) -> &CancellationToken {
@@ -104,7 +127,7 @@ impl FeedReader {
             let Ok(events) = result else {
                 failure.get_or_insert_with(|| self.sink_health.begin_task_failure());
                 backoff.wait_for_retry().await;
-                client = self.cluster.create_session();
+                client = self.create_session();
                 continue;
             };
             (backoff, failure) = (Backoff::default(), None);
@@ -139,6 +162,7 @@ impl FeedReader {
         let operation = Operation::FeedAck { trigger: &self.source.trigger, group: &self.group };
         let result = client.submit_update(&Update { key: &event.key, path: Path::ROOT, operation }).await.into_result();
         result
+            .inspect(|()| self.deliverer.event_states.record_acknowledgement(&event.event_id))
             .inspect_err(|error| self.deliverer.record_failure(event, &format_args!("cannot acknowledge it: {error}")))
             .is_ok()
     }
@@ -152,10 +176,17 @@ impl FeedReader {
 
     /// Makes one attempt, and returns whether `event` is acknowledged.
     pub async fn retry_event(&self, client: &Client, event: &FeedEvent) -> bool {
-        self.attempt_delivery(client, event, None).await && self.acknowledge_event(client, event).await
+        let guard = self.deliverer.event_states.begin_task(&event.event_id, self.exclusion, Instant::now());
+        guard.is_some()
+            && self.attempt_delivery(client, event, None).await
+            && self.acknowledge_event(client, event).await
     }
 
     async fn handle_event(&self, client: &Client, event: &FeedEvent, sequence_number: u64) {
+        let Some(_guard) = self.deliverer.event_states.begin_task(&event.event_id, self.exclusion, Instant::now())
+        else {
+            return;
+        };
         let (mut backoff, mut is_handled) = (Backoff::default(), false);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             is_handled = is_handled

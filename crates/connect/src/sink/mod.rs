@@ -7,7 +7,9 @@ mod delivery;
 mod destination;
 mod election;
 mod event;
+mod event_states;
 mod feed;
+mod key_layout;
 mod postgres;
 mod postgres_connection;
 mod standby;
@@ -17,6 +19,7 @@ mod webhook;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use futures::future::join_all;
 use latchdb_schema::{NamePattern, Schema, Trigger, check_name};
@@ -30,13 +33,16 @@ use self::destination::{Destination, KafkaSinkConfig, NatsSinkConfig};
 pub use self::election::FailoverConfig;
 use self::election::{Election, HEARTBEAT_INTERVAL};
 use self::event::EventSource;
+use self::event_states::Exclusion;
 use self::feed::FeedReader;
 use self::postgres::PostgresConfig;
-use self::standby::FeedWatcher;
+use self::standby::{FeedWatcher, OVERDUE_TIMEOUT, WatcherContext};
 use self::verdict::VerdictConfig;
 use self::webhook::WebhookConfig;
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
+
+const EVENT_HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,16 +82,38 @@ pub struct Sink {
     deliverer: Arc<Deliverer>,
     /// Fails while no trigger matches, or some feed cannot be read.
     feed_health: Arc<Health>,
+    /// See `WatcherContext`.
+    region_health: Arc<Health>,
     /// The names of the triggers that this instance delivers, by shard index.
     active_triggers: Mutex<HashMap<usize, Vec<String>>>,
     active_trigger_count: Gauge,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+struct WatcherKey {
+    trigger: String,
+    region: Option<String>,
+    is_of_leader: bool,
+}
+
+/// Returns the regions in which to watch the feed of `trigger`. `None` stands for the preferred replica.
+fn list_watched_regions(cluster: &Cluster, schema: &Schema, trigger: &Trigger, is_leader: bool) -> Vec<Option<String>> {
+    let regions = cluster.list_regions();
+    // A region that lacks updates of a spanning keyspace replies `LAGGING`, so the client fails over by itself.
+    if regions.is_empty() || schema.get_keyspaces()[trigger.keyspace_index as usize].is_spanning() {
+        return if is_leader { Vec::new() } else { vec![None] };
+    }
+    regions.into_iter().map(Some).collect()
 }
 
 impl Sink {
     pub fn new(name: &str, config: SinkConfig, monitor: &mut Monitor) -> anyhow::Result<Sink> {
         check_name("group", &config.group)?;
         let verdicts = config.verdict.as_ref().map(VerdictConfig::build_decider).transpose()?;
+        let region_health = monitor.add_component(format!("sinks.{name}.regions"));
+        region_health.record_success();
         Ok(Sink {
+            region_health,
             name: name.to_owned(),
             deliverer: Arc::new(Deliverer::new(name, Destination::new(name, &config)?, verdicts, monitor)),
             trigger_pattern: config.trigger,
@@ -100,13 +128,20 @@ impl Sink {
     pub async fn consume_feeds(self, cluster: Cluster, failover: FailoverConfig, shutdown: CancellationToken) {
         let addition = failover.clone().add_keyspace_to_shards(cluster.create_session());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(addition));
+        let deliverer = self.deliverer.clone();
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(async move {
+            loop {
+                tokio::time::sleep(EVENT_HEALTH_INTERVAL).await;
+                deliverer.update_event_health();
+            }
+        }));
         // Each shard has its own election, because an instance can lose its replicas of only one.
         let shard_indexes = 0..cluster.get_shard_count();
         join_all(shard_indexes.map(|index| self.consume_shard(&cluster, index, failover.clone(), &shutdown))).await;
     }
 
     /// Runs a reader for each matching trigger while this instance is the leader for the shard at `shard_index`, and
-    /// a watcher otherwise.
+    /// the watchers of `list_watched_regions`.
     async fn consume_shard(
         &self,
         cluster: &Cluster,
@@ -117,11 +152,16 @@ impl Sink {
         let Sink { name, trigger_pattern, group, .. } = self;
         let mut election = Election::new(cluster.clone(), failover, &format!("{group}/{trigger_pattern}"), shard_index);
         let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());
-        let mut watchers = HashMap::<String, FeedWatcher>::new();
+        let mut watchers = HashMap::<WatcherKey, FeedWatcher>::new();
+        let watcher_context = WatcherContext::new(self.region_health.clone());
         let (shard_health, mut was_active) = (self.feed_health.create_unlisted_copy(), None);
         while !shutdown.is_cancelled() {
             let can_deliver = !shard_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
-            let is_active = election.update_role(can_deliver).await;
+            let is_active = election.update_role(can_deliver, self.deliverer.has_slow_calls()).await;
+            watcher_context.set_overdue_timeout(match election.is_leader_slow() && !is_active {
+                true => self.deliverer.get_slow_delivery_timeout(),
+                false => OVERDUE_TIMEOUT,
+            });
             if was_active.replace(is_active) != Some(is_active) {
                 let role = if is_active { "active" } else { "on standby" };
                 tracing::info!("sink {name:?} is {role} for shard {shard_index}");
@@ -140,37 +180,47 @@ impl Sink {
                 }
             }
             readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
-            watchers.retain(|name, _| triggers.contains_key(name.as_str()));
+            let mut old_watchers = std::mem::take(&mut watchers);
             for trigger in triggers.into_values() {
                 let create_reader = || {
                     let (source, health) = (EventSource::new(&schemas[shard_index], trigger), shard_health.clone());
                     FeedReader::new(self, cluster.clone(), source, shard_index, health, shutdown.child_token())
                 };
+                for region in list_watched_regions(cluster, &schemas[shard_index], trigger, is_active) {
+                    let key = WatcherKey { trigger: trigger.name.clone(), region, is_of_leader: is_active };
+                    let watcher = old_watchers.remove(&key).unwrap_or_else(|| {
+                        let exclusion = if is_active { Exclusion::RunningTaskOrRetry } else { Exclusion::RunningTask };
+                        let reader = create_reader().create_secondary(key.region.clone(), exclusion);
+                        FeedWatcher::spawn_task(&tasks, watcher_context.clone(), reader)
+                    });
+                    watchers.insert(key, watcher);
+                }
                 if !is_active {
-                    let spawn_watcher = || FeedWatcher::spawn_task(&tasks, cluster.clone(), create_reader());
-                    watchers.entry(trigger.name.clone()).or_insert_with(spawn_watcher);
                     continue;
                 }
                 readers.entry(trigger.name.clone()).or_insert_with(|| {
                     let (reader, client) = (create_reader(), cluster.create_session());
                     let stop_guard = reader.get_stop_token().clone().drop_guard();
-                    let watcher_task = watchers.remove(&trigger.name).map(FeedWatcher::stop_task);
+                    let standby_watchers = old_watchers.extract_if(|key, _| key.trigger == trigger.name);
+                    let watcher_tasks = Vec::from_iter(standby_watchers.map(|(_, watcher)| watcher.stop_task()));
                     tasks.spawn(async move {
-                        // The reader would otherwise repeat the watcher's calls in progress.
-                        join_all(watcher_task).await;
+                        // The reader would otherwise repeat the watchers' calls in progress.
+                        join_all(watcher_tasks).await;
                         reader.read_events(client).await;
                     });
                     stop_guard
                 });
             }
-            let watched_names = watchers.iter().filter(|(_, watcher)| watcher.is_delivering()).map(|(name, _)| name);
+            drop(old_watchers);
+            let watched_names =
+                watchers.iter().filter(|(_, watcher)| watcher.is_delivering()).map(|(key, _)| &key.trigger);
             self.record_active_triggers(shard_index, readers.keys().chain(watched_names).cloned().collect());
             shutdown.run_until_cancelled(tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
         }
         // Heartbeats continue until the last delivery has ended, so that the next leader repeats none.
         tasks.close();
         while tokio::time::timeout(HEARTBEAT_INTERVAL, tasks.wait()).await.is_err() {
-            election.update_role(true).await;
+            election.update_role(true, self.deliverer.has_slow_calls()).await;
         }
         election.resign_leadership().await;
     }

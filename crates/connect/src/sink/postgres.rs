@@ -25,7 +25,7 @@ use crate::config::read_secret;
 
 /// Each row is a transaction of its own, so a row that is rejected or locked affects no other.
 pub const CONNECTION_COUNT: usize = 8;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which the next address of the URL is tried, unless that has `connect_timeout`.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A backend that waits for a lock does not notice a closed connection, so `lock_timeout` is below `REQUEST_TIMEOUT`.

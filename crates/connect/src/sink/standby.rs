@@ -3,11 +3,13 @@
 //! A leader can send heartbeats although it does not receive the events of this region, or cannot reach their verdicts.
 //! So a standby watches the first page of each feed, and attempts the events that are overdue. An event that the
 //! destination rejects fails here too. A success shows that the leader is at fault, and the standby then delivers the
-//! whole feed for `TAKEOVER_DURATION`.
+//! whole feed for `TAKEOVER_DURATION`. If a full page is overdue and fails, it watches the next page.
+//!
+//! Every instance, also the leader, watches each listed region in this way: see `region_clients`.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -16,15 +18,15 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::DropGuard;
 use tokio_util::task::TaskTracker;
 
-use super::feed::FeedReader;
-use crate::cluster::Cluster;
+use super::feed::{FeedReader, PAGE_SIZE};
+use crate::monitoring::Health;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the interval between the attempts. It exceeds the duration of an election.
-const OVERDUE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const OVERDUE_TIMEOUT: Duration = Duration::from_secs(10);
 const TAKEOVER_DURATION: Duration = Duration::from_secs(30);
 
-/// The first page of a feed. Each event has the time since which it and all of its predecessors have been pending.
+/// One page of a feed. Each event has the time since which it and all of its predecessors have been pending.
 ///
 /// A leader starts the events in the order of the feed, and serves its feeds in round-robin order. So the events of a
 /// backlog that it is reducing are not overdue.
@@ -40,12 +42,34 @@ impl PendingEvents {
         self.0.extend(page.into_iter().map(|event| (event, now)));
     }
 
-    fn list_overdue_events(&self, now: Instant) -> Vec<&FeedEvent> {
-        self.0.iter().filter(|(_, time)| now - *time >= OVERDUE_TIMEOUT).map(|(event, _)| event).collect()
+    fn list_overdue_events(&self, now: Instant, timeout: Duration) -> Vec<&FeedEvent> {
+        self.0.iter().filter(|(_, time)| now - *time >= timeout).map(|(event, _)| event).collect()
     }
 }
 
-/// The task of a standby for one feed. Dropping it stops the task.
+/// What the watchers of one shard share.
+pub struct WatcherContext {
+    /// `OVERDUE_TIMEOUT`, or more while the leader reports slow calls.
+    overdue_timeout: Mutex<Duration>,
+    /// Fails while some feed cannot be read in some listed region.
+    region_health: Arc<Health>,
+}
+
+impl WatcherContext {
+    pub fn new(region_health: Arc<Health>) -> Arc<WatcherContext> {
+        Arc::new(WatcherContext { overdue_timeout: Mutex::new(OVERDUE_TIMEOUT), region_health })
+    }
+
+    pub fn set_overdue_timeout(&self, timeout: Duration) {
+        *self.overdue_timeout.lock().expect("a panic aborts the process") = timeout;
+    }
+
+    fn get_overdue_timeout(&self) -> Duration {
+        *self.overdue_timeout.lock().expect("a panic aborts the process")
+    }
+}
+
+/// The task that watches one feed. Dropping it stops the task.
 pub struct FeedWatcher {
     task: JoinHandle<()>,
     is_delivering: Arc<AtomicBool>,
@@ -53,10 +77,10 @@ pub struct FeedWatcher {
 }
 
 impl FeedWatcher {
-    pub fn spawn_task(tasks: &TaskTracker, cluster: Cluster, reader: Arc<FeedReader>) -> FeedWatcher {
+    pub fn spawn_task(tasks: &TaskTracker, context: Arc<WatcherContext>, reader: Arc<FeedReader>) -> FeedWatcher {
         let (is_delivering, _stop_guard) = (Arc::<AtomicBool>::default(), reader.get_stop_token().clone().drop_guard());
         FeedWatcher {
-            task: tasks.spawn(watch_feed(cluster, reader, is_delivering.clone())),
+            task: tasks.spawn(watch_feed(context, reader, is_delivering.clone())),
             is_delivering,
             _stop_guard,
         }
@@ -74,31 +98,49 @@ impl FeedWatcher {
 }
 
 /// Returns once `reader` is stopped.
-async fn watch_feed(cluster: Cluster, reader: Arc<FeedReader>, is_delivering: Arc<AtomicBool>) {
-    let (mut client, mut pending_events) = (cluster.create_session(), PendingEvents::default());
-    let mut next_attempt_time = Instant::now();
+async fn watch_feed(context: Arc<WatcherContext>, reader: Arc<FeedReader>, is_delivering: Arc<AtomicBool>) {
+    let (mut client, mut pending_events) = (reader.create_session(), PendingEvents::default());
+    let (mut next_attempt_time, mut region_failure) = (Instant::now(), None);
+    // The cursor of the watched page, and the time of its first read.
+    let (mut cursor, mut page_time) = (Vec::new(), None);
     loop {
+        let mut next_cursor = cursor.clone();
         let request = async {
             tokio::time::sleep(POLL_INTERVAL).await;
-            reader.read_page(&client, &mut Vec::new()).await
+            reader.read_page(&client, &mut next_cursor).await
         };
         let Some(result) = reader.get_stop_token().run_until_cancelled(request).await else { return };
-        let Ok(page) = result else {
-            is_delivering.store(false, Ordering::Relaxed);
-            client = cluster.create_session();
-            continue;
+        let page = match result {
+            Ok(page) => page,
+            Err(error) => {
+                if let Some(region) = reader.get_region() {
+                    context.region_health.log_warning(&error.context(format!("region {region}")));
+                    region_failure.get_or_insert_with(|| context.region_health.begin_task_failure());
+                }
+                is_delivering.store(false, Ordering::Relaxed);
+                client = reader.create_session();
+                continue;
+            }
         };
-        let now = Instant::now();
+        region_failure = None;
+        let (now, overdue_timeout) = (Instant::now(), context.get_overdue_timeout());
         pending_events.record_page(page, now);
-        let events = pending_events.list_overdue_events(now);
-        is_delivering.store(!events.is_empty(), Ordering::Relaxed);
-        if events.is_empty() || now < next_attempt_time {
+        let events = pending_events.list_overdue_events(now, overdue_timeout);
+        is_delivering.store(!events.is_empty() || !cursor.is_empty(), Ordering::Relaxed);
+        let is_page_due = now - *page_time.get_or_insert(now) >= overdue_timeout;
+        if !is_page_due || now < next_attempt_time || events.is_empty() && cursor.is_empty() {
             continue;
         }
+        let mut is_page_stuck = events.len() == PAGE_SIZE as usize;
         if join_all(events.into_iter().map(|event| reader.retry_event(&client, event))).await.contains(&true) {
             take_over_feed(&reader, &client).await;
+            is_page_stuck = false;
         } else {
             next_attempt_time = Instant::now() + OVERDUE_TIMEOUT;
+        }
+        if is_page_stuck || !cursor.is_empty() {
+            cursor = if is_page_stuck { next_cursor } else { Vec::new() };
+            (pending_events, page_time) = Default::default();
         }
     }
 }
@@ -128,7 +170,7 @@ mod tests {
             let build_event = |id: char| FeedEvent { key: Vec::new(), event_id: id.to_string(), position: None };
             pending_events.record_page(page.chars().map(build_event).collect(), now);
         }
-        pending_events.list_overdue_events(now).iter().map(|event| event.event_id.as_str()).collect()
+        pending_events.list_overdue_events(now, OVERDUE_TIMEOUT).iter().map(|event| event.event_id.as_str()).collect()
     }
 
     #[test]

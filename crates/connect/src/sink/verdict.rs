@@ -1,10 +1,11 @@
 //! Decides whether a prize is paid. The sink and any moderator compete for a `slots(1)` key that is named by the event's
 //! ID, and only its final value counts, so all of them see one outcome.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use latchdb_client::{Client, ErrorCode, FeedEvent, FinalValue, Finality, Outcome, UpdateOutcome, Verdict};
 use latchdb_command::limits::MAX_KEY_BYTES;
@@ -29,12 +30,17 @@ pub struct VerdictConfig {
     keyspace: String,
     /// A template for the key that bans the prize's owner once it is at least 1.
     ban_key: Option<String>,
+    /// Templates that locate the player in the key of an event. The first that matches counts.
+    #[serde(default)]
+    key_layouts: Vec<String>,
 }
 
 impl VerdictConfig {
     pub fn build_decider(&self) -> anyhow::Result<VerdictDecider> {
         check_name("verdict keyspace", &self.keyspace)?;
-        let ban_key = self.ban_key.as_deref().map(BanKeyTemplate::parse_text).transpose().context("verdict.ban_key")?;
+        ensure!(self.ban_key.is_some() || self.key_layouts.is_empty(), "verdict.key_layouts needs verdict.ban_key");
+        let parse_template = |text| BanKeyTemplate::parse_text(text, &self.key_layouts);
+        let ban_key = self.ban_key.as_deref().map(parse_template).transpose().context("verdict.ban_key")?;
         Ok(VerdictDecider {
             keyspace: self.keyspace.clone(),
             ban_key,
@@ -44,7 +50,7 @@ impl VerdictConfig {
     }
 
     pub fn has_conflicting_bans(&self, other: &VerdictConfig) -> bool {
-        self.keyspace == other.keyspace && self.ban_key != other.ban_key
+        self.keyspace == other.keyspace && (self.ban_key != other.ban_key || self.key_layouts != other.key_layouts)
     }
 }
 
@@ -85,6 +91,12 @@ impl VerdictDecider {
             .is_banned(cluster, moves, keyspace, feed_session, event)
             .await
             .context("cannot read verdict.ban_key")?;
+        let Some(is_banned) = is_banned else {
+            bail!(
+                "several parts of its key can be the player, and only some are banned: add the layout of the key to \
+                 verdict.key_layouts, or send `FILL {key} 0 pay` or `FILL {key} 0 withhold`"
+            );
+        };
         if let UpdateOutcome::Refused(error) | UpdateOutcome::Unknown { error, .. } =
             client.fill_slot(&key, 0, if is_banned { WITHHOLD } else { PAY }).await
             && error.code != ErrorCode::Sealed
@@ -97,6 +109,7 @@ impl VerdictDecider {
         Ok(is_payable)
     }
 
+    /// Returns `None` if only some candidates for the player are banned, since no verdict can be undone.
     /// Returns false only after a read of each of the event's ban keys that follows a barrier in its shard.
     async fn is_banned(
         &self,
@@ -105,15 +118,23 @@ impl VerdictDecider {
         verdict_keyspace: &str,
         feed_session: &Client,
         event: &FeedEvent,
-    ) -> anyhow::Result<bool> {
-        let Some(template) = &self.ban_key else { return Ok(false) };
+    ) -> anyhow::Result<Option<bool>> {
+        let Some(template) = &self.ban_key else { return Ok(Some(false)) };
         let (arrival_time, keyspaces) = (Instant::now(), moves.create_resolver());
         let keyspace = keyspaces.find_keyspace(&event.key).context("the schema lacks the keyspace of the event")?;
-        let keys = template.list_keys(&event.key, keyspace.hash_tag.as_deref().map(str::as_bytes));
-        let mut keys = Vec::from_iter(keys.iter().map(|key| keyspaces.resolve_key(key)));
-        keys.retain(|key| {
-            key.len() <= MAX_KEY_BYTES && keyspaces.find_keyspace(key).is_none_or(|bans| bans.accepts_key(key))
-        });
+        let mut candidates = template.list_candidates(&event.key, keyspace.hash_tag.as_deref().map(str::as_bytes));
+        for keys in &mut candidates {
+            keys.retain_mut(|key| {
+                *key = keyspaces.resolve_key(key);
+                key.len() <= MAX_KEY_BYTES && keyspaces.find_keyspace(key).is_none_or(|bans| bans.accepts_key(key))
+            });
+        }
+        let keys = BTreeSet::from_iter(candidates.iter().flatten());
+        // `answers` has the order of `keys`.
+        let count_banned_candidates = |answers: &[bool]| {
+            let banned_keys = Vec::from_iter(keys.iter().zip(answers).filter(|entry| *entry.1).map(|entry| *entry.0));
+            candidates.iter().filter(|keys| keys.iter().any(|key| banned_keys.contains(&key))).count()
+        };
         let read_ban = async |session: &Client, key: &[u8]| {
             anyhow::Ok(moves.inspect_result(key, session.check_at_least(key, 1, Duration::ZERO).await)? == Verdict::Yes)
         };
@@ -121,15 +142,19 @@ impl VerdictDecider {
         // A barrier covers only the regions that the verdicts wait for. This token covers what preceded the event.
         let session = feed_session.import_session(&feed_session.export_session())?;
         let reads = keys.iter().map(|key| timeout(FEED_SESSION_TIMEOUT, read_ban(&session, key)));
-        if join_all(reads).await.iter().any(|result| matches!(result, Ok(Ok(true)))) {
-            return Ok(true);
+        let answers = Vec::from_iter(join_all(reads).await.iter().map(|result| matches!(result, Ok(Ok(true)))));
+        if count_banned_candidates(&answers) == candidates.len() {
+            return Ok(Some(true));
         }
 
+        // `feed_session` can be limited to one region.
+        let client = cluster.create_session();
         let barriers = self.barriers.get_or_init(|| (0..cluster.get_shard_count()).map(ShardBarrier::new).collect());
         let reads = keys.iter().map(|key| async {
             let barrier = &barriers[cluster.find_shard(key)];
-            read_ban(&barrier.create_session(feed_session, verdict_keyspace, arrival_time).await?, key).await
+            read_ban(&barrier.create_session(&client, verdict_keyspace, arrival_time).await?, key).await
         });
-        Ok(join_all(reads).await.into_iter().collect::<anyhow::Result<Vec<_>>>()?.contains(&true))
+        let banned_count = count_banned_candidates(&join_all(reads).await.into_iter().collect::<Result<Vec<_>, _>>()?);
+        Ok((banned_count == 0 || banned_count == candidates.len()).then_some(banned_count > 0))
     }
 }

@@ -38,6 +38,7 @@ pub struct Webhook {
     signing_key: Option<hmac::Key>,
     bearer_token: Option<String>,
     pub concurrency: usize,
+    pub timeout: Duration,
 }
 
 fn read_signing_key(path: &Path) -> anyhow::Result<hmac::Key> {
@@ -73,6 +74,7 @@ impl Webhook {
                 .map(|path| read_secret("webhook.token_file", path))
                 .transpose()?,
             concurrency: config.concurrency.map_or(DEFAULT_CONCURRENCY, NonZeroU16::get).into(),
+            timeout,
         })
     }
 

@@ -1,7 +1,7 @@
 //! Applies batches of messages to the cluster, and publishes the rejected ones as dead letters.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -12,7 +12,8 @@ use latchdb_command::quote_bytes;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::dead_letters::publish_dead_letter;
+use super::accepted_fills::AcceptedFills;
+use super::dead_letters::{MAX_REASON_BYTES, publish_dead_letter};
 use super::keyspaces::KnownMoves;
 use super::mapping::{MappedUpdate, Mapping};
 use super::stages::{Pipeline, PipelineBuilder, StagedItem};
@@ -91,12 +92,18 @@ pub struct Ingester {
     moves: KnownMoves,
     metrics: SourceMetrics,
     pending_bytes: Arc<Semaphore>,
+    accepted_fills: Mutex<AcceptedFills>,
 }
 
 impl Ingester {
     pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
         let moves = KnownMoves::new(cluster.clone());
-        Ingester { cluster, mapping, moves, metrics, pending_bytes: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
+        let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+        Ingester { cluster, mapping, moves, metrics, pending_bytes, accepted_fills: Mutex::default() }
+    }
+
+    fn lock_accepted_fills(&self) -> MutexGuard<'_, AcceptedFills> {
+        self.accepted_fills.lock().expect("a panic aborts the process")
     }
 
     /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
@@ -127,7 +134,7 @@ impl Ingester {
         dead_letters: Option<&Publisher>,
     ) -> AttemptResult<M> {
         let (pipelines, mut dispositions) = self.build_pipelines(&messages);
-        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline));
+        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline, &messages));
         for (index, disposition) in join_all(submissions).await.into_iter().flatten() {
             if disposition > dispositions[index] {
                 dispositions[index] = disposition;
@@ -136,7 +143,10 @@ impl Ingester {
 
         let mut publications = Vec::new();
         for (message, disposition) in messages.iter().zip(&mut dispositions) {
-            if let Disposition::Rejected { reason, .. } = disposition {
+            if let Disposition::Rejected { is_fill, reason } = disposition {
+                if *is_fill && reason.starts_with("RETIRED") {
+                    self.append_recovery(reason, message);
+                }
                 let reason = format_single_line(reason);
                 publications.push(async move {
                     let publisher = dead_letters.context("the stream of the dead letters is not ready");
@@ -159,16 +169,39 @@ impl Ingester {
         let unfinished = Vec::from_iter(finished.extract_if(.., |_| dispositions.next() == Some(Disposition::Retried)));
         self.metrics.retried.inc_by(unfinished.len() as u64);
         if !finished.is_empty() {
+            let mut accepted_fills = self.lock_accepted_fills();
+            finished.iter().for_each(|message| accepted_fills.remove_message(message));
             self.metrics.health.record_success();
         }
         AttemptResult { finished, unfinished }
+    }
+
+    /// Extends the `reason` of a `message` whose round is retired. Nobody can tell whether that round had accepted it.
+    fn append_recovery(&self, reason: &mut String, message: &impl QueueMessage) {
+        let mut commands = Vec::new();
+        let format_commands =
+            |updates: &[MappedUpdate<'_>]| commands.extend(updates.iter().filter_map(MappedUpdate::format_command));
+        let result = self.mapping.visit_updates(message.get_payload(), &self.moves.create_resolver(), format_commands);
+        *reason += "; if the round had this result, send them yourself, which counts none twice";
+        let list = format!(": {}", commands.join("; "));
+        // A truncated command could be valid, and have another effect.
+        if result.is_ok() && !commands.is_empty() && reason.len() + list.len() <= MAX_REASON_BYTES {
+            *reason += &list;
+        }
     }
 
     fn build_pipelines(&self, messages: &[impl QueueMessage]) -> (PipelineBuilder, Vec<Disposition>) {
         let (keyspaces, mut pipelines) = (self.moves.create_resolver(), PipelineBuilder::default());
         let mut dispositions = Vec::with_capacity(messages.len());
         for (index, message) in messages.iter().enumerate() {
-            let add_message = |updates: &[MappedUpdate<'_>]| pipelines.add_message(&self.cluster, index, updates);
+            let skips_fills = self.lock_accepted_fills().contains_message(message);
+            let add_message = |updates: &[MappedUpdate<'_>]| {
+                pipelines.add_message(
+                    &self.cluster,
+                    index,
+                    updates.iter().filter(|update| !(skips_fills && update.is_fill)),
+                );
+            };
             dispositions.push(match self.mapping.visit_updates(message.get_payload(), &keyspaces, add_message) {
                 Ok(()) => Disposition::Applied,
                 Err(error) => Disposition::Rejected { is_fill: false, reason: format!("INVALID {error:#}") },
@@ -178,14 +211,17 @@ impl Ingester {
     }
 
     /// Returns the message index and the disposition of each update that was sent and not applied.
-    async fn submit_pipeline(&self, pipeline: Pipeline) -> Vec<(usize, Disposition)> {
+    async fn submit_pipeline(&self, pipeline: Pipeline, messages: &[impl QueueMessage]) -> Vec<(usize, Disposition)> {
         let (mut dispositions, mut stopped_indexes) = (Vec::new(), HashSet::new());
+        // The messages with a fill. Those that reach the last stage have had all fills acknowledged.
+        let mut filling_indexes = HashSet::new();
         for stage in pipeline {
             let ((packed_updates, items), mut requests) = (stage.finish_packing(), Vec::<Request>::new());
             for (update, item) in packed_updates.iter().flat_map(|updates| updates.iter()).zip(items) {
                 if stopped_indexes.contains(&item.message_index) {
                     continue;
                 }
+                filling_indexes.extend(item.is_fill.then_some(item.message_index));
                 if requests.last().is_none_or(|request| request.batch.is_full()) {
                     requests.push(Request::default());
                 }
@@ -198,6 +234,9 @@ impl Ingester {
                 // A late update of another type, such as that of an expired quest, does not contradict its message.
                 if item.is_fill || disposition == Disposition::Retried {
                     stopped_indexes.insert(item.message_index);
+                }
+                if !item.is_fill && !item.is_probe && filling_indexes.remove(&item.message_index) {
+                    self.lock_accepted_fills().insert_message(&messages[item.message_index]);
                 }
                 dispositions.push((item.message_index, disposition));
             }

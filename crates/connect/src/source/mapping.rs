@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use super::fields::extract_fields;
 use super::keyspaces::KeyspaceResolver;
-use crate::config::{parse_key_template, parse_setting_template};
+use crate::config::{find_constant_hash_tag, parse_key_template, parse_setting_template};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,6 +81,8 @@ struct UpdateTemplate {
     fields: UpdateFields<Template<usize>>,
     /// The update is skipped if one of these is absent.
     optional_columns: Vec<usize>,
+    /// The `{{tag}}` of the key's template. It may be a mistyped field, so the keyspace must have it as its `hash_tag`.
+    constant_tag: Option<String>,
 }
 
 pub struct MappedUpdate<'a> {
@@ -89,6 +91,24 @@ pub struct MappedUpdate<'a> {
     pub is_probe: bool,
     /// Whether the template fills a slot, also if `update` is its probe.
     pub is_fill: bool,
+}
+
+impl MappedUpdate<'_> {
+    /// Returns the update in the syntax of `redis-cli`, or `None` for a probe or a fill.
+    pub fn format_command(&self) -> Option<String> {
+        let quote = |bytes: &[u8]| format!("\"{}\"", bytes.escape_ascii());
+        let key = quote(self.update.key);
+        let command = match self.update.operation {
+            _ if self.is_probe => return None,
+            Operation::Tally { event_id, amount } => format!("TALLY {key} {} {amount}", quote(event_id)),
+            Operation::Max(value) => format!("MAX {key} {value}"),
+            Operation::Min(value) => format!("MIN {key} {value}"),
+            Operation::Add { member } => format!("SADD {key} {}", quote(member)),
+            Operation::Score { member, score } => format!("SCORE {key} {} {score}", quote(member)),
+            _ => return None,
+        };
+        Some(self.update.path.iter().fold(command, |command, segment| format!("{command} AT {}", quote(segment))))
+    }
 }
 
 pub struct Mapping {
@@ -143,7 +163,8 @@ impl Mapping {
             "event_id has no {{field}}, so only one message of each tally would count"
         );
         let optional_columns = if config.is_optional { columns } else { Vec::new() };
-        self.templates.push(UpdateTemplate { fields, optional_columns });
+        let constant_tag = find_constant_hash_tag(&config.key).map(str::to_owned);
+        self.templates.push(UpdateTemplate { fields, optional_columns, constant_tag });
         Ok(())
     }
 
@@ -163,10 +184,19 @@ impl Mapping {
             }
         }
         let mut rendered_updates = Vec::with_capacity(self.templates.len());
-        for UpdateTemplate { fields, optional_columns } in &self.templates {
+        for UpdateTemplate { fields, optional_columns, constant_tag } in &self.templates {
             if optional_columns.iter().all(|&index| values[index].is_some()) {
                 let mut fields = fields.map_fields(|template| self.render_template(template, &values))?;
                 keyspaces.follow_moves(&mut fields.key);
+                if let Some(tag) = constant_tag
+                    && let Some(keyspace) = keyspaces.find_keyspace(fields.key.as_bytes())
+                {
+                    ensure!(
+                        keyspace.hash_tag.as_ref() == Some(tag),
+                        "a key's template has {{{{{tag}}}}}, which is not the hash_tag of keyspace {:?}: write a field as {{{tag}}}",
+                        keyspace.name
+                    );
+                }
                 rendered_updates.push((fields, Vec::new()));
             }
         }

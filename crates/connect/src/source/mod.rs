@@ -1,5 +1,6 @@
 //! Sources: each message of a queue becomes idempotent updates, and is acknowledged after them.
 
+mod accepted_fills;
 mod dead_letters;
 mod fields;
 mod ingester;

@@ -71,8 +71,13 @@ pub struct PipelineBuilder {
 }
 
 impl PipelineBuilder {
-    pub fn add_message(&mut self, cluster: &Cluster, message_index: usize, updates: &[MappedUpdate<'_>]) {
-        let dependencies = (updates.iter().filter(|update| select_stage(update) < Stage::Others))
+    pub fn add_message<'a>(
+        &mut self,
+        cluster: &Cluster,
+        message_index: usize,
+        updates: impl Iterator<Item = &'a MappedUpdate<'a>> + Clone,
+    ) {
+        let dependencies = (updates.clone().filter(|update| select_stage(update) < Stage::Others))
             .map(|MappedUpdate { update, .. }| (cluster.find_shard(update.key), get_keyspace(update.key).to_vec()));
         let pipeline = self.pipelines.entry(dependencies.collect()).or_default();
         for update in updates {
