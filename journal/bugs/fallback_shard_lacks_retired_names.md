@@ -1,0 +1,12 @@
+# A shard from a fallback backup cannot follow the others past a retired keyspace
+
+**Found by** an independent tester (a model), at `a5dcd6eb`.
+
+**Symptom.** After `restore --fallback-backup`, the repeated `schema apply` is rejected, also with `--shard`, if another shard has since retired a
+keyspace of the file. A period that the others have created and retired stays unknown in that shard after `schema rotate`, so its late matches get
+`ERR` instead of `RETIRED`.
+
+**Cause.** `change_schema` in `crates/latchdb/src/schema_change.rs` lets any rejection block every shard, and `copy_missing_keyspace` skips a name
+that any shard has retired.
+
+**Test.** `shards/fallback_shard_lacks_retired_names`.
