@@ -101,10 +101,25 @@ impl CheckpointWriter {
         Ok(())
     }
 
-    pub fn finish_file(mut self) -> io::Result<()> {
+    fn write_end_marker(&mut self) -> io::Result<()> {
         self.check_not_failed()?;
         self.encode_chunk([&[], &[]], END_MARKER_LENGTH);
-        self.file.write_all_at(&self.buffer, self.length)?;
+        self.file.write_all_at(&self.buffer, self.length)
+    }
+
+    /// Like `finish_file` for a new name, but only the next sync of the directory makes that name durable.
+    pub(crate) fn finish_contents(mut self) -> io::Result<()> {
+        self.write_end_marker()?;
+        self.file.sync_data()?;
+        self.file_system.rename_file(&self.partial_name, &self.name)
+    }
+
+    pub fn finish_file(mut self) -> io::Result<()> {
+        self.write_end_marker()?;
+        if self.name == NAME {
+            // The names of its cold files become durable first.
+            self.file_system.sync_directory()?;
+        }
         let previous = self.file_system.open_file(&self.name)?;
         install_file(&*self.file_system, &*self.file, &self.partial_name, &self.name)?;
         // After an error, closing the file releases the remaining blocks at once.

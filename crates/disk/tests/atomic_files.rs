@@ -44,14 +44,14 @@ fn reads_back_empty_compressible_and_large_chunks() {
 #[test]
 fn leaves_the_old_or_the_new_contents_at_every_crash_point() {
     let (old, new) = (vec![vec![1; 100]], vec![vec![2; 50], create_incompressible_chunk(300)]);
-    for (seed, operation_count) in (0..600).map(|seed| (seed, seed % 12)) {
+    for (seed, operation_count) in (0..650).map(|seed| (seed, seed % 13)) {
         let disk = Arc::new(MemoryFileSystem::new(seed));
         write_checkpoint(&disk, &old).unwrap();
         write_small_file(&*disk, "identity", b"old").unwrap();
         disk.crash_after_operations(Some(operation_count));
         let is_checkpoint_written = write_checkpoint(&disk, &new).is_ok();
         let is_identity_written = write_small_file(&*disk, "identity", b"new").is_ok();
-        assert_eq!(is_identity_written, operation_count == 11);
+        assert_eq!(is_identity_written, operation_count == 12);
         disk.lose_power();
 
         let chunks = read_checkpoint(&disk).unwrap().unwrap();

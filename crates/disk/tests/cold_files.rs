@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_disk::{
-    ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, DiskFileSystem, FileSystem, MemoryFileSystem,
-    remove_other_cold_files,
+    CheckpointWriter, ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, DiskFileSystem, FileSystem,
+    MemoryFileSystem, remove_other_cold_files,
 };
 
 /// Pairs of keys collide.
@@ -85,12 +85,17 @@ fn rejects_another_file_with_the_same_number() {
 }
 
 #[test]
-fn finished_file_survives_a_power_loss() {
-    for seed in 0..20 {
+fn finished_file_survives_a_power_loss_with_the_next_checkpoint() {
+    for (seed, operation_count) in (0..200).map(|seed| (seed, seed % 10)) {
         let disk = Arc::new(MemoryFileSystem::new(seed));
         let id = write_file(&disk, 1, 0..40).unwrap().get_id();
+        disk.crash_after_operations(Some(operation_count));
+        let is_written = CheckpointWriter::create(disk.clone()).and_then(CheckpointWriter::finish_file).is_ok();
+        assert!(is_written || operation_count < 9);
         disk.lose_power();
-        assert_eq!(find_stamp(&[Arc::new(ColdFile::open(&*disk, id).unwrap())], 7).unwrap(), Some(1));
+        if is_written || disk.open_file("checkpoint").unwrap().is_some() {
+            assert_eq!(find_stamp(&[Arc::new(ColdFile::open(&*disk, id).unwrap())], 7).unwrap(), Some(1));
+        }
     }
 }
 

@@ -54,13 +54,13 @@ impl ColdWriter {
         Ok(())
     }
 
-    /// On success, the file and its name survive a power loss.
+    /// On success, the contents are on the disk. The name becomes durable before that of the next checkpoint.
     pub fn finish_file(mut self) -> Result<ColdFile, ColdError> {
         self.write_block()?;
         let (salt, index_offset) = (self.chunks.get_salt(), self.chunks.get_next_offset());
         self.index.blocks.shrink_to_fit();
         self.index.write_chunks(&mut self.chunks)?;
-        self.chunks.finish_file()?;
+        self.chunks.finish_contents()?;
         let id = ColdFileId { number: self.number, salt, index_offset };
         Ok(ColdFile {
             id,
