@@ -367,8 +367,13 @@ impl QueryPipeline {
         let queries = request.pass.remaining.as_ref().unwrap_or(&request.queries);
         let mut feed_wait = std::mem::take(&mut request.feed_wait);
         feed_wait.is_timed_out = state.get_time() >= request.received_at + LAG_TIMEOUT;
-        let mut budget =
-            QueryBudget { remaining_cost: QUERIES_PER_TURN, reply_bytes: request.pass.reply_bytes, feed_wait };
+        let mut budget = QueryBudget {
+            remaining_cost: QUERIES_PER_TURN,
+            reply_bytes: request.pass.reply_bytes,
+            feed_wait,
+            partial_page: request.pass.partial_page.take(),
+            may_lack_updates: request.unjoined_tokens.iter().any(|token| !state.has_joined_token(token)),
+        };
         let watches = is_waiting.then_some(&mut request.watches);
         let mut results = state.evaluate_queries(queries, request.received_at, watches, &mut budget);
         *cost += QUERIES_PER_TURN - budget.remaining_cost;
@@ -441,6 +446,7 @@ impl QueryPipeline {
                 outbox.push_response(id, Response { body: ResponseBody::Queries(results), token });
                 return ControlFlow::Break(());
             }
+            request.pass.partial_page = budget.partial_page;
             return ControlFlow::Continue(());
         };
         let remaining = queries.skip_queries(index as u32);

@@ -4,6 +4,7 @@
 //! pass starts at its first query. So no answer comes from an earlier state than that of a preceding query.
 
 use latchdb_command::{Answer, CommandError, PackedQueries};
+use latchdb_store::PartialPage;
 
 type QueryResults = Vec<Result<Answer, CommandError>>;
 
@@ -14,6 +15,8 @@ pub(super) struct Pass {
     results: QueryResults,
     /// The size of the lists in `results`.
     pub reply_bytes: usize,
+    /// The page of the first remaining query.
+    pub partial_page: Option<PartialPage>,
 }
 
 impl Pass {

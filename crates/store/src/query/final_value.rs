@@ -8,6 +8,7 @@ use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_b
 use latchdb_lattice::{LatticeType, RankSelection, Ranking, RankingBuilder, Slots, Value};
 use latchdb_schema::SealState;
 
+use super::partial_page::{PAGE_STEP_LENGTH, PageState};
 use super::rounds::OnConflict;
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, MAX_REPLY_BYTES, get_watch};
 use crate::finality::outcome::{RoundOutcome, build_incomplete_round_error, get_slots};
@@ -27,7 +28,8 @@ pub(super) enum MapOrder {
 }
 
 /// What is left of the size limits of a page.
-struct PageBudget {
+#[derive(Clone, Debug)]
+pub(super) struct PageBudget {
     bytes: usize,
     nested_members: usize,
     /// The cap at which several tallies of a converted map are.
@@ -264,15 +266,20 @@ impl<'a> Evaluation<'a> {
                 self.reject_tie_at_cap(key, target, path, (value, lattice_type))?;
             }
             let count = count.unwrap_or(DEFAULT_PAGE_COUNT) as usize;
+            let built_count =
+                if let Some(PageState::Final { entries, .. }) = &self.resumed_page { entries.len() } else { 0 };
+            let step_count = if self.can_pause { count.min(built_count + PAGE_STEP_LENGTH) } else { count };
             // The entry after the page decides the next cursor.
-            let selection = RankSelection::Indexes(start..start.saturating_add(count + 1));
+            let selection = RankSelection::Indexes(start + built_count..start.saturating_add(step_count + 1));
             let ranking = self.require_ranking(key, target, path, (value, lattice_type), selection)?;
-            self.build_page(key, lattice_type, order, iter_items(value, lattice_type, &ranking, start), start, count)?
+            let items = iter_items(value, lattice_type, &ranking, start + built_count);
+            self.build_page(key, lattice_type, order, items, start, (step_count, count))?
         };
         Ok(convert_page(page, cursor))
     }
 
-    /// Returns up to `count` of `items`, which begin at index `start`, and the next cursor.
+    /// Returns a page of up to `count` entries from index `start` on, and the next cursor. `items` follow the entries of
+    /// `resumed_page`. A page that has more than `step_count` entries is paused there.
     pub(super) fn build_page<'i>(
         &mut self,
         key: &[u8],
@@ -280,12 +287,14 @@ impl<'a> Evaluation<'a> {
         order: MapOrder,
         items: impl Iterator<Item = Item<'i>>,
         start: usize,
-        count: usize,
+        (step_count, count): (usize, usize),
     ) -> Result<(FinalValue, u64), CommandError> {
-        let mut budget = PageBudget::new(MAX_NESTED_MEMBERS);
-        let mut items = items.peekable();
-        let mut entries = Vec::new();
-        while entries.len() < count
+        let (mut entries, mut budget) = match self.resumed_page.take() {
+            Some(PageState::Final { entries, budget }) => (entries, budget),
+            _ => (Vec::new(), PageBudget::new(MAX_NESTED_MEMBERS)),
+        };
+        let (mut items, initial_bytes) = (items.peekable(), budget.bytes);
+        while entries.len() < step_count
             && let Some(entry) = items.peek().and_then(|&item| budget.convert_item(item))
         {
             entries.push(entry);
@@ -300,7 +309,11 @@ impl<'a> Evaluation<'a> {
             items.next_if(|_| !entries.is_empty());
             self.lookup_count += MAX_PAGE_COUNT as usize - budget.nested_members;
         }
-        self.reply_bytes += MAX_PAGE_BYTES - budget.bytes;
+        self.reply_bytes += initial_bytes - budget.bytes;
+        if (step_count..count).contains(&entries.len()) && items.peek().is_some() {
+            self.paused_page = Some(PageState::Final { entries, budget });
+            return Ok((FinalValue::Empty, 0));
+        }
         if let Some(cap) = budget.tied_cap.filter(|_| order == MapOrder::Ranked) {
             return Err(build_tie_error(key, cap));
         }

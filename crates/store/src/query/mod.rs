@@ -5,6 +5,7 @@ mod condition;
 mod feed;
 mod feed_wait;
 mod final_value;
+mod partial_page;
 mod rankings;
 mod report;
 mod rounds;
@@ -14,11 +15,13 @@ pub(crate) mod watch;
 use arrayvec::ArrayVec;
 pub use feed_wait::FeedWait;
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, ReasonCode, Threshold};
+pub use partial_page::PartialPage;
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
 pub use standings::UnindexedKeys;
 
 use self::final_value::MapOrder;
+use self::partial_page::PageState;
 use crate::keyspace::{Access, Target};
 use crate::query::watch::WatchId;
 use crate::table::table_id::TableId;
@@ -39,6 +42,10 @@ pub struct QueryBudget {
     /// The size of the lists in the request's results so far.
     pub reply_bytes: usize,
     pub feed_wait: FeedWait,
+    /// The page of the first query without a result.
+    pub partial_page: Option<PartialPage>,
+    /// Whether the store may still lack updates that the answers must include. An open key is then read in one step.
+    pub may_lack_updates: bool,
 }
 
 /// The state of one `evaluate_queries` call.
@@ -52,6 +59,13 @@ struct Evaluation<'a> {
     feed_wait: FeedWait,
     /// The queries and operands that have been evaluated.
     lookup_count: usize,
+    /// Whether a query may stop after one step of its page.
+    can_pause: bool,
+    may_lack_updates: bool,
+    /// The page that the current query continues.
+    resumed_page: Option<PageState>,
+    /// The page at which the current query has stopped. Its answer is then discarded.
+    paused_page: Option<PageState>,
 }
 
 #[inline(always)]
@@ -87,7 +101,8 @@ impl Store {
         self.evaluate_query_prefix(queries, is_privileged, results, watches, &mut budget);
     }
 
-    /// Like `evaluate_queries`, but stops once it has used up the cost in `budget`. It evaluates at least one query.
+    /// Like `evaluate_queries`, but stops once it has used up the cost in `budget`. It evaluates at least one query, or
+    /// adds a step to `budget.partial_page`.
     pub fn evaluate_query_prefix(
         &mut self,
         queries: &PackedQueries,
@@ -107,6 +122,10 @@ impl Store {
             reply_bytes: budget.reply_bytes,
             feed_wait: std::mem::take(&mut budget.feed_wait),
             lookup_count: 0,
+            can_pause: budget.remaining_cost < usize::MAX,
+            may_lack_updates: budget.may_lack_updates,
+            resumed_page: budget.partial_page.take().map(|page| page.0),
+            paused_page: None,
         };
         let cost_limit = evaluation.get_cost().saturating_add(budget.remaining_cost);
         let mut remaining_queries = queries.iter();
@@ -133,6 +152,12 @@ impl Store {
                     }
                     None => {
                         results.push(evaluation.evaluate_query(query, target.copied()));
+                        evaluation.resumed_page = None;
+                        if evaluation.paused_page.is_some() {
+                            results.pop();
+                            evaluation.lookup_count += budget.remaining_cost;
+                            break 'groups;
+                        }
                         if evaluation.get_cost() >= cost_limit {
                             break 'groups;
                         }
@@ -149,6 +174,8 @@ impl Store {
             remaining_cost: cost_limit.saturating_sub(evaluation.get_cost()),
             reply_bytes: evaluation.reply_bytes,
             feed_wait: evaluation.feed_wait,
+            partial_page: evaluation.paused_page.map(PartialPage),
+            may_lack_updates: evaluation.may_lack_updates,
         };
         self.unindexed_keys.extend(evaluation.unindexed_keys);
         self.rankings = rankings;
@@ -219,7 +246,7 @@ impl Evaluation<'_> {
 
     /// Call it before building a list, and add the list's size to `reply_bytes` afterwards.
     fn check_reply_size(&self) -> Result<(), CommandError> {
-        if self.reply_bytes < MAX_REPLY_BYTES {
+        if self.reply_bytes < MAX_REPLY_BYTES || self.resumed_page.is_some() {
             return Ok(());
         }
         let message = format!("the reply exceeds {MAX_REPLY_BYTES} bytes: send this query in another request");

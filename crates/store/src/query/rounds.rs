@@ -68,7 +68,7 @@ impl Evaluation<'_> {
         let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
         let items = slots.iter().skip(start).map(|&(_, value)| (value, None, None));
         let count = count.map_or(usize::MAX, |count| count as usize);
-        self.build_page(key, keyspace.get_type(), MapOrder::Unranked, items, start, count)
+        self.build_page(key, keyspace.get_type(), MapOrder::Unranked, items, start, (count, count))
             .map(|page| convert_page(page, cursor))
     }
 }

@@ -7,6 +7,7 @@ use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, StandingsQuery, quote_bytes};
 use latchdb_lattice::{Standings, StandingsLimits};
 
+use super::partial_page::{PAGE_STEP_LENGTH, PageState};
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, get_watch};
 use crate::Store;
 use crate::keyspace::{Target, get_cell_index};
@@ -96,19 +97,32 @@ impl Evaluation<'_> {
         count: usize,
     ) -> Result<Answer, CommandError> {
         self.check_reply_size()?;
-        let start = parse_cursor(cursor.unwrap_or(END_CURSOR))?;
-        let (mut members, mut page_bytes) = (Vec::new(), 0);
+        let (mut members, initial_bytes, start) = match self.resumed_page.take() {
+            Some(PageState::Reached { members, page_bytes, next_member }) => (members, page_bytes, next_member),
+            _ => (Vec::new(), 0, parse_cursor(cursor.unwrap_or(END_CURSOR))?),
+        };
+        let step_count = (self.can_pause && !self.may_lack_updates).then_some(members.len() + PAGE_STEP_LENGTH);
+        let (mut page_bytes, mut next_member) = (initial_bytes, None);
         let mut next_cursor = cursor.map(|_| Box::from(END_CURSOR));
         standings.visit_members(minimum_score, &start, |member, score| {
             if members.len() == count || page_bytes >= MAX_PAGE_BYTES {
                 next_cursor = Some(format_cursor(member).into());
                 return ControlFlow::Break(());
             }
+            if Some(members.len()) == step_count {
+                next_member = Some(member.to_vec());
+                return ControlFlow::Break(());
+            }
             page_bytes += member.len() + ELEMENT_BYTES;
             members.push((member.to_vec(), score));
             ControlFlow::Continue(())
         });
-        self.reply_bytes += page_bytes + next_cursor.as_deref().map_or(0, str::len);
+        self.reply_bytes += page_bytes - initial_bytes;
+        if let Some(next_member) = next_member {
+            self.paused_page = Some(PageState::Reached { members, page_bytes, next_member });
+            return Ok(Answer::Pending);
+        }
+        self.reply_bytes += next_cursor.as_deref().map_or(0, str::len);
         Ok(Answer::Reached { members, next_cursor })
     }
 }
