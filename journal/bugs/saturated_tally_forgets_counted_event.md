@@ -9,7 +9,7 @@
 **Fix.** Such a tally keeps its IDs and records further ones, and only its total saturates. The encoding is unchanged, and release 0.4.0
 decodes it to its own state. The digest omits those IDs, so the releases agree during an upgrade.
 
-**What remains.** An event that a saturated tally lacks still gets `ERR`, and not nil or `NEVER`. An origin of release 0.4.0 acknowledges
+**What remains.** In [an older cluster](saturated_tally_rejects_absent_event.md), an event that a saturated tally lacks still gets `ERR`, and not nil or `NEVER`. An origin of release 0.4.0 acknowledges
 such an event without logging it, so either could be wrong. A tally that saturated under an earlier release has lost its IDs.
 
 **Cost.** A saturated tally keeps its memory, and the digest does not cover its IDs.

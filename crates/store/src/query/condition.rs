@@ -28,12 +28,15 @@ impl Verdict {
     }
 }
 
-/// Whether `value`, which is a tally or bottom, has counted the event.
-fn has_event(value: &Value, event_hash: u64) -> Result<bool, CommandError> {
+/// Whether `value`, which is a tally or bottom, has counted the event. `has_old_origins` tells whether release 0.4.0 or an
+/// earlier one may have accepted updates to it.
+fn has_event(value: &Value, event_hash: u64, has_old_origins: bool) -> Result<bool, CommandError> {
     let Value::Tally(tally) = value else { return Ok(false) };
     let message = "the tally may lack event IDs, because release 0.1.0 sealed it or its total has saturated";
     // An origin of release 0.4.0 acknowledges an event of a saturated tally without logging it, so its absence proves nothing.
-    let amount = tally.get_amount(event_hash).filter(|&amount| amount > 0 || tally.get_total() < lattice::MAX_TOTAL);
+    let amount = tally
+        .get_amount(event_hash)
+        .filter(|&amount| amount > 0 || !has_old_origins || tally.get_total() < lattice::MAX_TOTAL);
     amount.map(|amount| amount > 0).ok_or_else(|| CommandError::new_malformed(message))
 }
 
@@ -81,7 +84,9 @@ impl Evaluation<'_> {
         if let (lattice::Threshold::Contains(event_id), LatticeType::Tally { cap: None }) = (threshold, path_type) {
             cell = keyspace.read_key(&target);
             let tally = cell.value.get_path(keyspace.get_type(), path.iter());
-            is_met = has_event(tally, self.store.select_event_hash(keyspace, tally, event_id))?;
+            // Release 0.4.0 cannot start in a cluster with those IDs.
+            let has_old_origins = !self.store.has_trigger_event_ids;
+            is_met = has_event(tally, self.store.select_event_hash(keyspace, tally, event_id), has_old_origins)?;
         } else {
             path_type.check_threshold(&threshold).map_err(convert_type_error)?;
             cell = keyspace.read_summary(&target);
@@ -160,7 +165,8 @@ mod tests {
             saturated.apply_update(&lattice_type, [], &Update::Tally { event_hash, amount }).unwrap();
             capped.apply_update(&capped_type, [], &Update::Tally { event_hash, amount }).unwrap();
         }
-        assert!((1..=3).all(|event_hash| has_event(&saturated, event_hash) == Ok(true)));
+        assert!((1..=3).all(|event_hash| has_event(&saturated, event_hash, true) == Ok(true)));
+        assert_eq!(has_event(&saturated, 4, false), Ok(false));
         assert_eq!(saturated.get_number(&lattice_type), Some(i64::MAX));
         for as_frozen in [false, true] {
             assert_eq!(saturated.compute_digest(as_frozen), capped.compute_digest(as_frozen));
@@ -185,7 +191,7 @@ mod tests {
         frozen.join_encoded(&lattice_type, &mut Reader::new(&encoding), Counter::ALL_COLUMNS).unwrap();
         assert!(matches!(&frozen, Value::Tally(tally) if tally.is_frozen()));
         for value in [saturated, legacy, frozen] {
-            assert_eq!(has_event(&value, 2).map_err(|error| error.code), Err(ErrorCode::Malformed));
+            assert_eq!(has_event(&value, 2, true).map_err(|error| error.code), Err(ErrorCode::Malformed));
         }
     }
 }

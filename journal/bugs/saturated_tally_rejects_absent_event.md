@@ -1,0 +1,15 @@
+# `CONTAINS` got `ERR` for an event that a saturated tally had not counted
+
+**Found by** the project itself, as what [an earlier fix](saturated_tally_forgets_counted_event.md) left.
+
+**Cause.** An origin of release 0.4.0 acknowledges an event of a saturated tally without logging it. The absence of an event was therefore never
+taken as a proof, even in a cluster where that release cannot start.
+
+**Fix.** A cluster that was initialized by release 0.5.0 or later replies nil or `NEVER`.
+
+**What remains.** An older cluster still replies `ERR`. No replica has a record of an event that such an origin has dropped, and a tally does not
+show when it saturated. Only the keyspaces that were created after the activation of wire version 7 could be exempted, and they are not.
+
+**Cost.** None.
+
+**Tests.** `queries/saturated_tally_rejects_absent_event`.
