@@ -1,11 +1,15 @@
-# A restarted source ships a whole nested value
+# A restarted source shipped a whole nested value
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
+**Found by** an independent tester (a model), in release 0.4.0.
 
-- **Symptom:** After one new member in each of ten nested sets, a replica downloads 19.2 MiB instead of 0.2, for a `record` and for a `map(set)`.
-- **Promise:** B6.
-- **Trigger:** The sources checkpoint and restart during a cut. The script lowers the threshold of state deltas.
-- **Runs:** 3 of 3 fail, each for both types. One more run failed in its setup, which now retries. With `CONTROL=1`, 0 of 2.
-- **Cause:** A checkpoint divides only the top level of a value by stamp (store/src/snapshot/scan/snapshot.rs), according to the journal.
-- **Other places:** `repair/evicted_key_is_shipped_whole`.
-- **Fix (a guess):** Descend into fields and map values in each pass.
+**Symptom.** After one new member in each of ten nested sets, a replica downloaded 19.2 MiB instead of 0.2, for a `record` and for a `map(set)`.
+
+**Cause.** A checkpoint divided only the outermost collection by stamp. A nested set got the stamp of its newest member.
+
+**Fix.** The value is first divided into parts: each field of a record, each map value of over 16 KiB, and the rest of that map. Each pass
+visits every part, so the stamps of the pieces still ascend. The replica now downloads 0.2 MiB. The format is unchanged.
+
+**Cost.** A checkpoint reads the size of each value of a large map of collections once more. That time was not measured.
+
+**Tests.** `repair/restarted_source_ships_whole_nested_value`, `restart_preserves_which_parts_of_nested_values_changed` and
+`copy_of_a_nested_value_selects_every_change`.

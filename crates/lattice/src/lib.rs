@@ -48,6 +48,7 @@ mod member;
 mod pieces;
 mod score_counts;
 mod score_index;
+mod stamped_pieces;
 mod trie;
 mod types;
 
@@ -65,7 +66,8 @@ pub use dynamic::value::Value;
 pub use latchdb_encoding::Reader;
 pub use lattice::{Lattice, MAX_TOTAL};
 pub use member::Member;
-pub use pieces::{Splitter, StampedSplitter};
+pub use pieces::Splitter;
+pub use stamped_pieces::StampedSplitter;
 pub use types::counter::Counter;
 pub use types::dot_set::DotSet;
 pub use types::extremum::{Max, Min};

@@ -3,7 +3,7 @@
 use latchdb_encoding::varint::iter_varint_bytes;
 
 use crate::lattice::Stamp;
-use crate::trie::{LeafFilter, SkippedLeaves};
+use crate::trie::LeafFilter;
 
 /// Locates an item of a list: by its index, or by its hash and its index among the items with that hash.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,7 +60,7 @@ pub fn append_piece(
     omissions: Omissions,
 ) -> bool {
     let end_offset = output.len().saturating_add(size_limit);
-    value.write_piece(&mut PieceWriter { output, omissions, leaf_filter: None, cursor, end_offset })
+    value.write_piece(&mut PieceWriter::new(output, omissions, None, cursor, end_offset))
 }
 
 #[inline]
@@ -68,7 +68,18 @@ pub fn append_encoding(value: &impl Split, output: &mut Vec<u8>) {
     append_piece(value, output, &mut Cursor::new(), usize::MAX, Omissions::default());
 }
 
-impl PieceWriter<'_> {
+impl<'a> PieceWriter<'a> {
+    #[inline(always)]
+    pub(crate) fn new(
+        output: &'a mut Vec<u8>,
+        omissions: Omissions,
+        leaf_filter: Option<&'a LeafFilter>,
+        cursor: &'a mut Cursor,
+        end_offset: usize,
+    ) -> PieceWriter<'a> {
+        PieceWriter { output, omissions, leaf_filter, cursor, end_offset }
+    }
+
     /// Returns whether the cursor is at the start of a value, and `size` more bytes fit in the piece.
     #[inline(always)]
     pub fn can_write_whole(&self, size: usize) -> bool {
@@ -159,88 +170,5 @@ impl<T: Split> Splitter<T> {
     /// Returns whether the last piece has been written.
     pub fn is_finished(&self) -> bool {
         self.is_finished
-    }
-}
-
-/// Splits a value into pieces that each have a stamp. If every piece is joined under its stamp, in order, no element gets
-/// an earlier stamp than it had, and few get a much later one.
-///
-/// It makes one pass over a set, a map or a tally for each range of stamps, oldest first.
-pub struct StampedSplitter {
-    value: crate::Value,
-    cursor: Cursor,
-    /// The first stamp of each remaining pass, in descending order.
-    first_stamps: Vec<Stamp>,
-    newest_stamp: Stamp,
-    /// Those of the current pass.
-    skipped_leaves: SkippedLeaves,
-}
-
-impl StampedSplitter {
-    /// Passes start only at the strictly descending `boundaries`, and the last pass at the first of them.
-    pub fn new(value: crate::Value, boundaries: impl Iterator<Item = Stamp>) -> StampedSplitter {
-        use crate::Value::{Map, Set, Tally};
-        let boundaries = boundaries.filter(|&stamp| stamp > 0 && matches!(value, Set(_) | Map(_) | Tally(_)));
-        StampedSplitter {
-            first_stamps: boundaries.chain([0]).collect(),
-            value,
-            cursor: Cursor::new(),
-            newest_stamp: 0,
-            skipped_leaves: SkippedLeaves::NONE,
-        }
-    }
-
-    /// Whether the remaining pieces, of which there is at least one, have the stamp `Stamp::MAX`.
-    pub fn is_in_last_pass(&self) -> bool {
-        self.first_stamps.len() == 1
-    }
-
-    /// Does what [`Splitter::write_next_piece`] does, and returns the stamp of the piece.
-    ///
-    /// # Panics
-    /// If [`is_finished`](Self::is_finished).
-    pub fn write_next_piece(&mut self, output: &mut Vec<u8>, size_limit: usize) -> Stamp {
-        let (&first_stamp, later) = self.first_stamps.split_last().expect("the last piece has not been written");
-        let filter =
-            LeafFilter::new(first_stamp..=later.last().map_or(Stamp::MAX, |stamp| stamp - 1), self.skipped_leaves);
-        let (cursor, end_offset) = (&mut self.cursor, output.len().saturating_add(size_limit));
-        let omissions = Omissions::default();
-        let is_complete = self.value.write_piece(&mut PieceWriter {
-            output,
-            omissions,
-            leaf_filter: Some(&filter),
-            cursor,
-            end_offset,
-        });
-        self.newest_stamp =
-            if later.is_empty() { Stamp::MAX } else { self.newest_stamp.max(filter.get_newest_stamp()) };
-        self.skipped_leaves = filter.get_skipped_leaves();
-        match filter.get_resumption_hash() {
-            _ if !is_complete => {}
-            Some(hash) => self.cursor.push(Position { hash, index: 0 }),
-            None => self.finish_pass(),
-        }
-        self.newest_stamp
-    }
-
-    /// The next pass includes the ranges that have no leaf. Each pass traverses all newer leaves, so if those are many, it
-    /// also includes up to a third of the other ranges.
-    fn finish_pass(&mut self) {
-        const LEAF_BYTES: usize = 256;
-        let skipped = std::mem::replace(&mut self.skipped_leaves, SkippedLeaves::NONE);
-        self.first_stamps.pop();
-        let [_, optional @ .., _] = &self.first_stamps[..] else { return };
-        let (used_count, heap_bytes) =
-            (optional.partition_point(|&stamp| stamp > skipped.oldest_stamp), self.value.get_heap_size().max(1));
-        let merged_count = used_count.div_ceil(3) * heap_bytes.min(skipped.count * LEAF_BYTES) / heap_bytes;
-        self.first_stamps.drain(1 + used_count - merged_count..=optional.len());
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.first_stamps.is_empty()
-    }
-
-    pub fn into_value(self) -> crate::Value {
-        self.value
     }
 }

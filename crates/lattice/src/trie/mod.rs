@@ -540,7 +540,7 @@ mod tests {
             let [older, newer] = [0..=since, since + 1..=Stamp::MAX].map(|stamps| {
                 let (mut entries, mut next_hash) = (BTreeSet::new(), Some(0));
                 while let Some(hash) = next_hash {
-                    let filter = LeafFilter::new(stamps.clone(), SkippedLeaves::NONE);
+                    let filter = LeafFilter::new(stamps.clone(), Stamp::MAX, false, SkippedLeaves::NONE);
                     entries.extend(filter.iter_entries(&trie, hash, true).copied());
                     next_hash = filter.get_resumption_hash();
                 }

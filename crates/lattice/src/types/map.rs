@@ -77,6 +77,18 @@ impl<V: Lattice> Map<V> {
         self.contents.entries.iter_from(start).map(|(position, entry)| (position, &entry.member, &entry.value))
     }
 
+    /// See [`Trie::visit_large_entries`].
+    pub(crate) fn visit_large_values(
+        &self,
+        hash: u64,
+        entry_count: usize,
+        mut visit_value: impl FnMut(&[u8], &V, Stamp),
+    ) -> Option<u64> {
+        self.contents
+            .entries
+            .visit_large_entries(hash, entry_count, |entry, stamp| visit_value(&entry.member, &entry.value, stamp))
+    }
+
     pub(crate) fn preload_members(&self, start: Position, member_count: usize) {
         self.contents.entries.preload_entries(start, member_count);
     }

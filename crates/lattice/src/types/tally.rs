@@ -220,6 +220,11 @@ impl Tally {
             .is_some_and(|events| events.unit.release_leaf().is_some() || events.weighted.release_leaf().is_some())
     }
 
+    /// Whether the events are in tries, whose leaves have stamps.
+    pub(crate) fn is_large(&self) -> bool {
+        matches!(self.0, State::Large(_))
+    }
+
     fn has_events(&self) -> bool {
         matches!(self.0, State::Small(_) | State::Large(_)) && !self.is_bottom()
     }

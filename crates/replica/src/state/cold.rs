@@ -17,7 +17,8 @@ use crate::settings::Settings;
 const SEALED_EVICTION_WIRE_VERSION: u16 = 5;
 /// From this one on, that includes the numbers of a `counter`, `max` or `min` keyspace that is not sealable.
 const NUMBER_EVICTION_WIRE_VERSION: u16 = 6;
-/// From this one on, the record of an open tally can have acknowledgements in any keyspace.
+/// From this one on, the record of an open tally can have acknowledgements in any keyspace, a large record has stamped
+/// pieces, and a key with counters can have a record before it is final.
 const TALLY_EVICTION_WIRE_VERSION: u16 = 7;
 /// A smaller store is checkpointed and loaded within a fraction of a second, so it gains nothing from cold files.
 const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
@@ -115,6 +116,8 @@ impl ReplicatedState {
         }
         if self.get_wire_version() >= TALLY_EVICTION_WIRE_VERSION {
             self.store.enable_acknowledged_tally_eviction();
+            self.store.enable_stamped_records();
+            self.store.enable_presumed_loser_eviction();
         }
     }
 

@@ -203,7 +203,7 @@ impl Store {
                     .is_some_and(|feed| feed.keyspace_index == target.keyspace_index as usize)
                     .then(|| keyspace.acknowledge_event(group_index, target.key, observers)),
                 Change::Join { payload } => keyspace.join_encoded_cell(target, payload, observers),
-                Change::Proposal(proposal) => keyspace.join_proposal(target.key.name, proposal, observers),
+                Change::Proposal(proposal) => keyspace.join_proposal(target.key, proposal, observers),
                 Change::Mark { .. } | Change::Registration(_) => continue,
             };
             if outcome.is_none() {

@@ -28,7 +28,7 @@ use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
 /// A batch frees this fraction of the threshold, or has `MAX_BATCH_KEY_COUNT` keys.
 const BATCH_DIVISOR: u64 = 32;
 const MAX_BATCH_KEY_COUNT: usize = 64 << 10;
-/// Each batch waits for three syncs. In a store that is at least `MIN_LARGE_EXCESS_BYTES` above its threshold, a batch
+/// Each batch waits for a sync. In a store that is at least `MIN_LARGE_EXCESS_BYTES` above its threshold, a batch
 /// therefore frees this fraction of the excess if that is more, up to the size of the threshold.
 const EXCESS_DIVISOR: u64 = 8;
 const MIN_LARGE_EXCESS_BYTES: u64 = 1 << 20;
@@ -189,6 +189,7 @@ impl Store {
             let (epoch, eviction) = (self.advance_epoch(), &mut self.cold.eviction);
             eviction.period_epochs = [eviction.period_epochs[1], epoch];
             eviction.period_end = self.wall_clock.saturating_add(IDLE_PERIOD);
+            self.cold.late_increments.remove_expired_pins(self.wall_clock);
         }
         self.advance_routine_period();
         let is_ready = match &self.cold.eviction.phase {
@@ -233,9 +234,9 @@ impl Store {
     }
 
     fn begin_next_keyspace(&mut self) -> Phase {
-        let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| self.can_evict_from(keyspace));
-        let indexes = keyspaces.map(|keyspace| keyspace.index as usize);
-        let next_index = indexes.filter(|&index| index > self.cold.eviction.keyspace_index).min();
+        let indexes = self.keyspaces.get_resident_indexes();
+        let later_indexes = &indexes[indexes.partition_point(|&index| index <= self.cold.eviction.keyspace_index)..];
+        let next_index = later_indexes.iter().copied().find(|&index| self.can_evict_from(&self.keyspaces[index]));
         let eviction = &mut self.cold.eviction;
         if let Some(next_index) = next_index {
             (eviction.keyspace_index, eviction.cursor) = (next_index, Some(0));
@@ -296,6 +297,7 @@ impl Store {
             let is_lost = |trigger: &&Trigger| {
                 self.observers.decisions.has_lost_race(trigger, entry.name)
                     || self.has_lost_source_race(keyspace, trigger, entry.name)
+                    || self.is_presumed_loser(keyspace, trigger, entry.name)
             };
             lost_trigger_indexes.extend(keyspace.triggers.iter().filter(is_lost).map(|trigger| trigger.index));
             let is_fired = |trigger: &Trigger| match residency {
@@ -324,6 +326,7 @@ impl Store {
             name,
             stamp,
             cell: cell.clone(),
+            is_complete: residency.is_complete(),
             group_indexes,
             can_leave,
             lost_trigger_indexes,
@@ -331,7 +334,8 @@ impl Store {
         Some((victim, freed_bytes))
     }
 
-    /// An increment is not a join, so none may follow in a column that the record of the closed `cell` has.
+    /// An increment is not a join. Unless `late_increments` loads the key for it, none may follow in a column that the record
+    /// of the closed `cell` has.
     ///
     /// A move copies into a column that gets no increment. A key that closed before its end has no other column, unless
     /// the suspension of a restore has let it accept a replay.
@@ -340,6 +344,7 @@ impl Store {
         let is_copied =
             |timestamp| keyspace.lacks_keys && !self.gate.is_suspended_by_restore() && cell.is_final(timestamp);
         keyspace.is_final(cell)
+            || self.cold.late_increments.is_enabled() && self.cold.is_over_threshold()
             || keyspace.definition.is_receiving_keys()
             || copy_timestamp.is_some_and(is_copied)
             || self.is_final_in_snapshot(keyspace, cell)
@@ -361,6 +366,15 @@ impl Store {
     fn has_lost_source_race(&self, keyspace: &Keyspace, trigger: &Trigger, name: &[u8]) -> bool {
         let original = self.find_source_trigger(keyspace, trigger);
         original.is_some_and(|original| self.observers.decisions.has_lost_race(original, name))
+    }
+
+    /// No race is decided before the end of a repair or a restore. `Keyspace::load_claimed_key` corrects a wrong guess.
+    fn is_presumed_loser(&self, keyspace: &Keyspace, trigger: &Trigger, name: &[u8]) -> bool {
+        self.cold.can_evict_presumed_losers
+            && self.cold.is_over_threshold()
+            && self.cold.pacing.is_recovering()
+            && keyspace.layout == Layout::Cell
+            && self.observers.decisions.is_race_full_without(trigger, name)
     }
 
     /// A checkpoint has the marks of only those keys that have an entry.
@@ -406,10 +420,11 @@ impl Store {
         let flush = Flush {
             disk: self.cold.disk.clone().expect("only a store with a disk is over its threshold"),
             file_number: self.cold.files.allocate_number(),
-            series: Series::new(keyspace),
+            series: Series::new(keyspace).with_stamps(&self.cold.stamps),
             triggers: keyspace.triggers.clone(),
             deferred_groups: self.cold.eviction.deferred_groups.clone(),
             hasher: KeyHasher::new(&self.schema, keyspace),
+            stamps: self.cold.can_stamp_pieces.then(|| self.cold.stamps.clone()),
         };
         // The threads of the background lane have a low priority, which would delay this on a saturated machine.
         let lane = if self.cold.is_urgent() { ColdLane::Repair } else { ColdLane::Background };
@@ -444,6 +459,8 @@ impl Store {
                     keyspace.cold.totals.swept_group_count = self.cold.eviction.group_count;
                 }
                 keyspace.cold.files.push(file);
+                keyspace.cold.has_new_files = true;
+                self.cold.late_increments.track_keyspace(keyspace);
                 keyspace.cold.overlap_count += new_key_count;
                 keyspace.cold.totals.add_flush(new_key_count, digest_increase);
                 self.plan_merge(self.cold.eviction.keyspace_index);

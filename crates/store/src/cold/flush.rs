@@ -6,7 +6,10 @@ use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Trigger;
 
+use super::manifest::StampMap;
+use super::stamped_payload::{needs_stamped_pieces, put_stamped_pieces};
 use super::{ColdDisk, Record, Series};
+use crate::Epoch;
 use crate::finality::outcome::{is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Layout, Summary};
@@ -20,6 +23,8 @@ pub struct Victim {
     pub name: Vec<u8>,
     pub stamp: u64,
     pub cell: Cell,
+    /// Whether `cell` contains the previous record.
+    pub is_complete: bool,
     pub group_indexes: Vec<u32>,
     /// Whether the key may lose its entry, which needs it or its keyspace to be closed.
     pub can_leave: bool,
@@ -61,6 +66,8 @@ pub struct Flush {
     pub triggers: Vec<Trigger>,
     pub deferred_groups: Vec<u32>,
     pub hasher: KeyHasher,
+    /// Without it, no record has stamped pieces.
+    pub stamps: Option<StampMap>,
 }
 
 impl Flush {
@@ -69,7 +76,17 @@ impl Flush {
         victims.sort_unstable_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
         let (lattice_type, victim_count) = (&series.definition.lattice_type, victims.len() as u64);
         let (mut lookup, mut writer, mut result) = (ColdLookup::new(&series.files), None, FlushResult::default());
-        for Victim { entry_id, hash, name, stamp, mut cell, group_indexes, can_leave, lost_trigger_indexes } in victims
+        for Victim {
+            entry_id,
+            hash,
+            name,
+            stamp,
+            mut cell,
+            is_complete,
+            group_indexes,
+            can_leave,
+            lost_trigger_indexes,
+        } in victims
         {
             let (mut record, mut previous) = (Record { name, stamp, group_indexes, payload: Vec::new() }, None);
             let Ok(found) =
@@ -79,20 +96,33 @@ impl Flush {
             };
             if let Some((old_record, old_cell)) = found {
                 let old_digest = hasher.hash_record(&old_record, &old_cell);
-                cell.join_cell(old_cell, lattice_type);
                 record.stamp = record.stamp.max(old_record.stamp);
                 record.group_indexes.extend(&old_record.group_indexes);
-                previous = Some((old_record.encode_body(), old_digest));
+                // A join would stamp every element of the record.
+                if !(is_complete && needs_stamped_pieces(&cell.value)) {
+                    let epoch = self.stamps.as_ref().map_or(Epoch::MAX, |stamps| stamps.convert_stamp(record.stamp));
+                    cell.join_stamped_cell(old_cell.clone(), epoch, lattice_type);
+                }
+                previous = Some((old_record, old_cell, old_digest));
             }
             record.group_indexes.sort_unstable();
             record.group_indexes.dedup();
-            Cell::put_header(cell.get_close_timestamp(), &mut record.payload);
-            cell.value.encode(&mut record.payload);
+            match (self.stamps.as_ref().filter(|_| needs_stamped_pieces(&cell.value)), &previous) {
+                // The division into pieces is not canonical.
+                (Some(_), Some((old_record, old_cell, _))) if *old_cell == cell => {
+                    record.payload.clone_from(&old_record.payload)
+                }
+                (Some(stamps), _) => put_stamped_pieces(&cell, record.stamp, stamps, &mut record.payload),
+                (None, _) => {
+                    Cell::put_header(cell.get_close_timestamp(), &mut record.payload);
+                    cell.value.encode(&mut record.payload);
+                }
+            }
             let body = record.encode_body();
             if body.len() > MAX_CHUNK_BYTES / 2 {
                 continue;
             }
-            if previous.as_ref().is_none_or(|(old_body, _)| *old_body != body) {
+            if previous.as_ref().is_none_or(|(old_record, ..)| old_record.encode_body() != body) {
                 let writer = match &mut writer {
                     Some(writer) => writer,
                     None => {
@@ -103,7 +133,7 @@ impl Flush {
                 writer.write_record(ColdRecord { hash, name: &record.name, stamp: record.stamp, body: &body })?;
                 result.new_key_count += u64::from(previous.is_none());
                 let increase =
-                    hasher.hash_record(&record, &cell).wrapping_sub(previous.map_or(0, |(_, digest)| digest));
+                    hasher.hash_record(&record, &cell).wrapping_sub(previous.map_or(0, |(.., digest)| digest));
                 result.digest_increase = result.digest_increase.wrapping_add(increase);
             }
             result.keys.push(self.summarize_key(entry_id, record, &cell, can_leave, &lost_trigger_indexes));

@@ -169,7 +169,8 @@ impl Store {
 
     fn spawn_load(&mut self, keyspace_index: usize, priority: LoadPriority, names: Vec<Vec<u8>>) {
         let keyspace = &self.keyspaces[keyspace_index];
-        let (series, flush_count) = (Series::new(keyspace), keyspace.cold.totals.flush_count);
+        let (series, flush_count) =
+            (Series::new(keyspace).with_stamps(&self.cold.stamps), keyspace.cold.totals.flush_count);
         let keys = Vec::from_iter(names.iter().map(|name| (self.keyspaces.hash_name(name).hash, name.clone())));
         let file_numbers = series.files.iter().map(|file| file.get_id().number).collect();
         let max_bytes = MIN_JOB_BYTES.max(self.get_batch_bytes() as usize / 8);

@@ -27,13 +27,28 @@ pub struct SeriesTotals {
 
 impl SeriesTotals {
     pub fn add_evicted_key(&mut self, close_timestamp: Timestamp, watermark: Timestamp) {
+        self.add_closed_keys(close_timestamp, watermark, 1);
+    }
+
+    /// Makes `has_closed_keys` cover a key that keeps a stub.
+    pub fn add_stub(&mut self, close_timestamp: Timestamp, watermark: Timestamp) {
+        self.add_closed_keys(close_timestamp, watermark, 0);
+    }
+
+    fn add_closed_keys(&mut self, close_timestamp: Timestamp, watermark: Timestamp, added_count: u64) {
         if let Some(oldest) = self.closed_keys.first_entry().filter(|oldest| oldest.get().0 <= watermark) {
             oldest.remove();
         }
         if close_timestamp > watermark {
             let (newest_timestamp, key_count) = self.closed_keys.entry(self.flush_count).or_default();
-            (*newest_timestamp, *key_count) = (close_timestamp.max(*newest_timestamp), key_count.saturating_add(1));
+            (*newest_timestamp, *key_count) =
+                (close_timestamp.max(*newest_timestamp), key_count.saturating_add(added_count));
         }
+    }
+
+    /// Returns `false` only if every key is final that was passed to `add_evicted_key` or `add_stub`.
+    pub fn has_closed_keys(&self, watermark: Timestamp) -> bool {
+        self.closed_keys.values().rev().any(|group| group.0 > watermark)
     }
 
     /// Returns at least the number of keys without an entry that are not final, and 0 if there is none.
@@ -63,6 +78,14 @@ impl StampMap {
             _ if epoch >= FIRST_EPOCH => self.base.saturating_add(epoch.into()),
             Some(index) => self.restored_stamps.get(index as usize).copied().unwrap_or(self.base),
             None => 0,
+        }
+    }
+
+    /// Returns the greatest epoch whose stamp is at most `stamp`.
+    pub fn convert_stamp(&self, stamp: u64) -> Epoch {
+        match stamp.checked_sub(self.base).map(|epoch| Epoch::try_from(epoch).unwrap_or(Epoch::MAX)) {
+            Some(epoch @ FIRST_EPOCH..) => epoch,
+            _ => (0..FIRST_EPOCH).rfind(|&epoch| self.convert_epoch(epoch) <= stamp).unwrap_or(0),
         }
     }
 }
@@ -126,7 +149,8 @@ impl Store {
                 Some(keyspace)
                     if keyspace.layout == Layout::Cell || keyspace.definition.seal_state != SealState::Open =>
                 {
-                    (keyspace.cold.files, keyspace.cold.totals) = (files, totals.clone())
+                    (keyspace.cold.files, keyspace.cold.totals) = (files, totals.clone());
+                    self.cold.late_increments.track_keyspace(keyspace);
                 }
                 _ => return Err(reject_manifest().into()),
             }

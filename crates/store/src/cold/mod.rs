@@ -1,7 +1,7 @@
 //! Keeps closed keys, their acknowledged events and the event IDs of tallies on disk, once they are idle or memory is short.
 //!
 //! **The value of a key is the join of its cell in memory and its newest cold record.** So batches and snapshots are
-//! joined into memory without a read. Whatever judges a value (a query, validation or a trigger) first asks
+//! joined into memory without a read, except for increments. Whatever judges a value (a query, validation or a trigger) first asks
 //! `Keyspace::request_if_cold`, and waits for the load. Each replica decides alone what it evicts.
 //!
 //! The store does no I/O itself. It queues [`ColdJob`]s, and `run_maintenance` collects their results.
@@ -12,6 +12,7 @@
 //! | `routine` | When and what to evict while memory is not short |
 //! | `flush` | Writes the selected keys to a new file |
 //! | `load` | Brings requested keys back |
+//! | `late_increments` | Loads the closed keys that a batch increments |
 //! | `read_cache` | Bounds the keys that requests have loaded |
 //! | `files` | Merges, verifies and deletes files |
 //! | `manifest` | What a checkpoint records |
@@ -19,6 +20,7 @@
 //! | `install_preview` | Which keys of a snapshot are final before its end |
 //! | `scan` | The resumable scan of the files |
 //! | `spool` | The temporary file of a state delta |
+//! | `stamped_payload` | The pieces of a large record |
 //! | `sweep` | Evaluates cold keys for a new consumer group |
 //!
 //! See `journal/cold-data.md` for the alternatives.
@@ -28,6 +30,7 @@ mod files;
 mod flush;
 mod install_preview;
 mod job;
+mod late_increments;
 mod load;
 mod manifest;
 mod pacing;
@@ -36,6 +39,7 @@ mod record;
 mod routine;
 mod scan;
 mod spool;
+mod stamped_payload;
 mod sweep;
 
 use std::sync::Arc;
@@ -46,6 +50,7 @@ pub use install_preview::InstallPreview;
 use install_preview::Installation;
 pub use job::{ColdDamage, ColdJob, ColdLane, Jobs, Task};
 use latchdb_disk::{ColdFile, FileSystem};
+use late_increments::LateIncrements;
 use load::Loads;
 pub use load::{LoadPriority, LoadRequests};
 use manifest::StampMap;
@@ -100,6 +105,11 @@ pub struct ColdTier {
     can_evict_sealed_numbers: bool,
     /// See `enable_acknowledged_tally_eviction`.
     can_evict_acknowledged_tallies: bool,
+    /// See `enable_presumed_loser_eviction`.
+    can_evict_presumed_losers: bool,
+    /// See `enable_stamped_records`.
+    can_stamp_pieces: bool,
+    late_increments: LateIncrements,
     pub jobs: Jobs,
     pub installation: Installation,
     stamps: StampMap,
@@ -163,6 +173,17 @@ impl Store {
     /// Lets an open tally leave memory with its acknowledged events. Release 0.4.0 would compute a wrong digest from its record.
     pub fn enable_acknowledged_tally_eviction(&mut self) {
         self.cold.can_evict_acknowledged_tallies = true;
+    }
+
+    /// Lets a key leave memory during a repair or a restore if others fill its undecided race. Release 0.4.0 would not load
+    /// it for a later claim.
+    pub fn enable_presumed_loser_eviction(&mut self) {
+        self.cold.can_evict_presumed_losers = true;
+    }
+
+    /// Makes the record of a large value show when each piece has changed. Release 0.4.0 would reject such a record.
+    pub fn enable_stamped_records(&mut self) {
+        self.cold.can_stamp_pieces = true;
     }
 
     /// Returns the memory of everything but caches. Eviction follows the last result, so call it regularly.

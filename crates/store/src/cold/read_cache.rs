@@ -111,6 +111,7 @@ impl Store {
         let is_recent = |&(_, loaded_at): &_| self.wall_clock.abs_diff(loaded_at) < MIN_CACHE_DURATION;
         keyspace.cold.cached_keys.loads.get(&key.hash).is_some_and(is_recent) && !self.is_read_cache_full()
             || self.cold.pins.0.iter().any(is_merge_dependency)
+            || self.cold.late_increments.is_key_pinned(keyspace, key)
             || self.rankings.is_building_key(keyspace.index, key.name)
             || !self.unindexed_keys.is_empty() && self.unindexed_keys.contains(&(keyspace.index, key.name.to_vec()))
     }

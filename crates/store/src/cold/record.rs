@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord};
 use latchdb_encoding::{Reader, put_varint};
-use latchdb_lattice::{Counter, LatticeType, Value};
+use latchdb_lattice::{Counter, Lattice, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 
+use super::manifest::StampMap;
+use super::stamped_payload::{StampedPiece, find_piece_list, read_pieces};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Summary};
 
@@ -16,7 +18,7 @@ pub struct Record {
     pub stamp: u64,
     /// The groups that have acknowledged a key that may lose its entry, in ascending order. Those of others stay in memory.
     pub group_indexes: Vec<u32>,
-    /// The cell, encoded as in a snapshot.
+    /// The cell, encoded as in a snapshot, or as in `stamped_payload`.
     pub payload: Vec<u8>,
 }
 
@@ -35,12 +37,18 @@ pub struct Series {
     pub keyspace_index: u32,
     pub definition: Definition,
     pub files: Vec<Arc<ColdFile>>,
+    /// With it, the elements of a decoded cell get the epochs of their stamped pieces.
+    stamps: Option<StampMap>,
 }
 
 impl Series {
     pub fn new(keyspace: &Keyspace) -> Series {
         let (definition, files) = (keyspace.definition.clone(), keyspace.cold.files.clone());
-        Series { keyspace_index: keyspace.index, definition, files }
+        Series { keyspace_index: keyspace.index, definition, files, stamps: None }
+    }
+
+    pub(super) fn with_stamps(self, stamps: &StampMap) -> Series {
+        Series { stamps: Some(stamps.clone()), ..self }
     }
 
     /// The loss of any file makes the next start discard them all, so the error need not name the right one.
@@ -54,10 +62,23 @@ impl Series {
         Ok(Record { name: name.to_vec(), stamp, group_indexes, payload: reader.get_remainder().to_vec() })
     }
 
+    /// Returns `None` if `record` has its cell in one piece.
+    pub fn list_stamped_pieces<'a>(&self, record: &'a Record) -> Result<Option<Vec<StampedPiece<'a>>>, ColdError> {
+        find_piece_list(&record.payload).map(|list| read_pieces(list).ok_or_else(|| self.reject_record())).transpose()
+    }
+
     pub fn decode_cell(&self, record: &Record) -> Result<Cell, ColdError> {
         let mut cell = Cell::default();
-        cell.join_payload(&record.payload, &self.definition, Counter::ALL_COLUMNS)
-            .ok_or_else(|| self.reject_record())?;
+        let join_payload = |cell: &mut Cell, payload| {
+            cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS).ok_or_else(|| self.reject_record())
+        };
+        let Some(pieces) = self.list_stamped_pieces(record)? else {
+            return join_payload(&mut cell, &record.payload).map(|_| cell);
+        };
+        for StampedPiece { stamp, payload } in pieces {
+            self.stamps.iter().for_each(|stamps| cell.value.set_stamp(stamps.convert_stamp(stamp)));
+            join_payload(&mut cell, payload)?;
+        }
         Ok(cell)
     }
 

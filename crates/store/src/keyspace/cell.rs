@@ -5,6 +5,8 @@ use latchdb_encoding::{Reader, put_varint};
 use latchdb_lattice::{Lattice, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 
+use crate::Epoch;
+
 /// The cost of one `Releaser::poll`, in units of `STEP_BUDGET`.
 pub const RELEASE_COST: usize = 1000;
 
@@ -12,7 +14,7 @@ pub const RELEASE_COST: usize = 1000;
 const OPEN: Timestamp = Timestamp::MAX;
 
 /// Aligned so that it lies in one cache line.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 #[repr(align(32))]
 pub struct Cell {
     pub value: Value,
@@ -77,6 +79,13 @@ impl Cell {
         self.close_at(other.close_timestamp);
         self.value.join_with(&other.value, lattice_type);
         self.close_if_full(lattice_type);
+    }
+
+    /// Like `join_cell`, for a value that is stored afterwards. The elements of the smaller part get the stamp `epoch`.
+    pub fn join_stamped_cell(&mut self, mut other: Cell, epoch: Epoch, lattice_type: &LatticeType) {
+        self.value.set_stamp(epoch);
+        other.value.set_stamp(epoch);
+        self.join_cell(other, lattice_type);
     }
 
     /// Starts the encoding of a cell, which continues with its value or with one piece of it.

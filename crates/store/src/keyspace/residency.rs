@@ -67,6 +67,8 @@ pub enum Requirement {
 pub struct ColdKeys {
     /// Oldest first. The newest record of a key contains the older ones.
     pub files: Vec<Arc<ColdFile>>,
+    /// Whether this process has written any of `files`.
+    pub has_new_files: bool,
     pub totals: SeriesTotals,
     /// The number of table entries that have a record, or that a filter has matched and no load has checked yet.
     pub overlap_count: u64,

@@ -59,6 +59,18 @@ impl Keyspace {
         observers.version += u64::from(observers.feeds.acknowledge_event(group_index, key, observers.epoch));
     }
 
+    /// Call it when `key` gets a claim in an undecided race. It may have left memory as a loser, or be about to.
+    pub fn load_claimed_key(&mut self, key: HashedName<'_>, observers: &Observers) {
+        match self.table.find_entry(key) {
+            _ if self.layout != Layout::Cell => {}
+            Some((_, entry)) => _ = self.cold.selected.remove(&get_cell_index(entry)),
+            // In this replica's checkpoint, each key with a claim has its entry or its acknowledgements on disk.
+            None if observers.epoch < FIRST_EPOCH && !self.cold.has_new_files => {}
+            None if self.cold.may_contain(key) => _ = self.insert_unknown_entry(key, observers),
+            None => {}
+        }
+    }
+
     /// Call it after each change to a cell. `repeat_change` repeats that change.
     #[inline(always)]
     pub(super) fn track_cold_change(
@@ -125,7 +137,7 @@ impl Keyspace {
         let residency = if record.is_some() { Residency::Stored } else { Residency::Unstored };
         self.cold.overlap_count -= u64::from(record.is_none());
         let (mut cell, group_indexes) = record.unwrap_or_default();
-        cell.join_cell(self.replace_cell(id, Cell::default(), residency), self.get_type());
+        cell.join_stamped_cell(self.replace_cell(id, Cell::default(), residency), observers.epoch, self.get_type());
         if cell.is_bottom() {
             self.remove_entry(key, id);
             return self.remember_absent_name(key.name);
@@ -195,7 +207,10 @@ impl Keyspace {
         let cell_index = get_cell_index(self.table.get_entry(id));
         self.cold.set_residency(cell_index, Residency::Stub(summary));
         self.heap_bytes += remainder.get_heap_size();
-        self.get_verified_cell(cell_index);
+        let close_timestamp = self.get_verified_cell(cell_index).get_close_timestamp();
+        if let Some(close_timestamp) = close_timestamp.filter(|_| self.get_type().has_counter()) {
+            self.cold.totals.add_stub(close_timestamp, self.watermark);
+        }
         let value = std::mem::replace(&mut self.cells[cell_index].value, remainder);
         self.update_checksum(cell_index);
         self.heap_bytes -= value.get_heap_size();

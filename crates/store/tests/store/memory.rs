@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionId, RegionSet, StandingsQuery};
+use latchdb_command::{
+    Answer, ErrorCode, FeedEvent, Operation, Query, QueryPacker, RegionId, RegionSet, StandingsQuery,
+};
 use latchdb_disk::{FileSystem, MemoryFileSystem};
 use latchdb_schema::SchemaChange;
 use latchdb_store::{FinalityWatermarks, InstallPreview, MemoryPressure, MoveCursor, PayloadBuilder};
@@ -19,7 +21,7 @@ use crate::rulings::create_ruling;
 
 const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "round_sealed", group: "brackets" };
 
-fn create_replica(threshold_bytes: u64) -> (Replica, Arc<MemoryFileSystem>) {
+pub fn create_replica(threshold_bytes: u64) -> (Replica, Arc<MemoryFileSystem>) {
     let (mut replica, disk) = (Replica::new(0), Arc::new(MemoryFileSystem::new(0)));
     replica.enable_eviction(disk.clone(), threshold_bytes, 0);
     replica.enable_sealed_keyspace_eviction();
@@ -109,6 +111,31 @@ fn only_the_winners_of_a_decided_race_stay_in_memory() {
         assert_eq!(replica.get_key_count(), expected_key_count);
     }
     assert_eq!(replica.read_feed("race", "payer"), ["laps:0", "laps:1"]);
+}
+
+/// The claims come last, as in a state delta. They name other keys than the first finishers that the repair has installed.
+#[test]
+fn losers_of_a_race_leave_memory_during_a_repair_and_the_winners_return() {
+    let trigger = "triggers.race = { at_least = 5, first = 2, groups = ['payer'] }";
+    let schema = format!("keyspaces.laps = {{ type = 'max', sealable = true, {trigger} }}");
+    let ((mut replica, _), mut source) = (create_replica(0), Replica::new(1));
+    [&mut replica, &mut source].into_iter().for_each(|replica| replica.extend_schema(&schema, None));
+    update_keys(&mut source, "laps", 0..100, &[Operation::Max(1)]);
+    (0..100).rev().for_each(|key| update_keys(&mut source, "laps", key..key + 1, &[Operation::Max(5)]));
+    update_keys(&mut source, "laps", 0..100, &[Operation::Seal]);
+    let mut builder = PayloadBuilder::default();
+    source.prepare_claims(|_| true, &mut builder);
+    source.apply_batches([&Batch { region: RegionId(1), timestamp: 2, payload: builder.take_payload() }]);
+    replica.enable_presumed_loser_eviction();
+    replica.track_recovery(true);
+    for chunk in crate::scans::take_state_delta(&mut source, 0) {
+        replica.install_chunk(&chunk, RegionSet::ALL).unwrap();
+        replica.finish_eviction();
+        assert!(replica.get_key_count() <= 2, "{} keys are in memory", replica.get_key_count());
+    }
+    replica.finish_install(RegionSet::ALL);
+    replica.finalize_keys(2);
+    assert_eq!(replica.read_feed("race", "payer"), ["laps:98", "laps:99"]);
 }
 
 const KEYSPACES: [&str; 8] = ["wins", "friends", "board", "podium", "prizes", "spend", "rounds", "season_statistics"];
@@ -502,6 +529,42 @@ fn rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes() {
     assert!(restarted.read_feed("round_sealed", "brackets").is_empty());
     restarted.finalize_keys(1);
     assert_eq!(drain_round_events(&mut restarted), KEY_COUNT);
+}
+
+#[test]
+fn backfill_delivers_the_events_of_one_part_although_the_other_has_no_consumer() {
+    const KEY_COUNT: u64 = 40_000;
+    let ((mut replica, _), mut reference) = (create_replica(0), Replica::new(0));
+    for replica in [&mut replica, &mut reference] {
+        fill_rounds(replica, 0..KEY_COUNT, "ada");
+        replica.finalize_keys(1);
+        update_keys(replica, "rounds", 0..KEY_COUNT, &[ACKNOWLEDGEMENT]);
+        replica.finish_eviction();
+        replica.extend_schema(LATE_SCHEMA, Some(true));
+    }
+    let (trigger, group) = ("any_result", "late");
+    let query = Query::Feed { trigger, group, shard_index: 0, shard_count: 2, cursor: b"", count: 4096 };
+    let acknowledge_page = |replica: &mut Replica| {
+        replica.finish_maintenance();
+        let Ok(Answer::Feed { events, .. }) = replica.run_query(&query) else { return 0 };
+        let create_acknowledgement =
+            |event: &FeedEvent| create_update(&event.key, Operation::FeedAck { trigger, group });
+        replica.commit_updates(&Vec::from_iter(events.iter().map(create_acknowledgement)), 2);
+        events.len()
+    };
+    let expected_count: usize = (0..10).map(|_| acknowledge_page(&mut reference)).sum();
+    let (mut event_count, mut max_key_count) = (0, 0);
+    for step in 0..2000 {
+        replica.set_wall_clock(step * 1000);
+        run_turn(&mut replica);
+        event_count += acknowledge_page(&mut replica);
+        max_key_count = replica.get_key_count().max(max_key_count);
+        if event_count == expected_count {
+            break;
+        }
+    }
+    assert!(expected_count > 15_000 && event_count == expected_count, "{event_count} of {expected_count} events");
+    assert!(max_key_count < KEY_COUNT / 3, "the store had {max_key_count} keys");
 }
 
 const PRIZE_SCHEMA: &str = "[keyspaces.laps]\ntype = 'tally'\n\

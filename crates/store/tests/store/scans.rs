@@ -147,7 +147,7 @@ fn stamped_snapshot_preserves_what_changed_since_each_epoch() {
     assert_eq!(Vec::from_iter(restored_epochs.map(|epoch| compute_delta_digest(&mut copy, epoch))), expected);
 }
 
-fn take_state_delta(replica: &mut Replica, since: Epoch) -> Vec<Vec<u8>> {
+pub fn take_state_delta(replica: &mut Replica, since: Epoch) -> Vec<Vec<u8>> {
     let mut chunks = Vec::new();
     for (_, scan) in replica.begin_snapshot_sections(since, SnapshotShard::Everything) {
         replica.finish_snapshot(scan, &mut chunks);

@@ -29,6 +29,7 @@ pub use self::transfer::ProposalScan;
 use crate::Store;
 use crate::keyspace::{Keyspace, Keyspaces, Observers};
 use crate::query::watch::WatchId;
+use crate::table::HashedName;
 
 /// The cost of deciding or freeing one proposal, in units of `STEP_BUDGET`.
 const PROPOSAL_COST: usize = 200;
@@ -164,8 +165,13 @@ impl Decisions {
 impl Keyspace {
     /// Returns `None` if `proposal` is not valid for this keyspace.
     #[cold]
-    pub fn join_proposal(&self, name: &[u8], proposal: Proposal<'_>, observers: &mut Observers) -> Option<()> {
-        let Proposal { trigger_index, timestamp, content } = proposal;
+    pub fn join_proposal(
+        &mut self,
+        key: HashedName<'_>,
+        proposal: Proposal<'_>,
+        observers: &mut Observers,
+    ) -> Option<()> {
+        let (name, Proposal { trigger_index, timestamp, content }) = (key.name, proposal);
         let winner_count = match trigger_index {
             Some(index) => self.triggers.iter().find(|trigger| trigger.index == index)?.winner_count?,
             None => Ruling::parse(content).and(self.definition.get_slot_count()).and(Some(0))?,
@@ -174,8 +180,12 @@ impl Keyspace {
         let ruling = trigger_index.is_none().then(|| Ruling::parse(content)).flatten();
         let slot_count = ruling.map_or(0, |ruling| ruling.iter().count() as u32);
         let stored = StoredProposal { timestamp, content: content.into(), name: name.into(), slot_count };
-        observers.version += u64::from(selection.proposals.join_proposal(stored, observers.epoch));
+        let is_changed = selection.proposals.join_proposal(stored, observers.epoch);
+        observers.version += u64::from(is_changed);
         selection.remove_candidate(name, winner_count);
+        if is_changed && selection.proposals.get_decided_count() < winner_count {
+            self.load_claimed_key(key, observers);
+        }
         Some(())
     }
 }

@@ -191,6 +191,16 @@ impl Decisions {
         position.filter(|&position| position <= winner_count)
     }
 
+    /// Whether the race of `trigger` has enough other claims and candidates, so that only a claim from another replica can
+    /// make the key `name` a winner.
+    pub fn is_race_full_without(&self, trigger: &Trigger, name: &[u8]) -> bool {
+        self.selections.get(&get_subject(trigger)).zip(trigger.winner_count).is_some_and(|(selection, winner_count)| {
+            selection.count_qualifying_keys() >= winner_count as usize
+                && selection.proposals.find_proposal(name).is_none()
+                && !selection.candidates.sequences.contains_key(name)
+        })
+    }
+
     /// Whether other keys than `name` have won every position in the race of `trigger`.
     pub fn has_lost_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
         let race = self.selections.get(&get_subject(trigger)).zip(trigger.winner_count);

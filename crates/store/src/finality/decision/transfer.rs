@@ -43,11 +43,11 @@ impl ProposalScan {
 impl Keyspaces {
     /// Joins the proposal of a snapshot record. Returns `None` if it is corrupt, or not valid for the schema.
     #[cold]
-    pub fn install_proposal(&self, name: &[u8], payload: &[u8], observers: &mut Observers) -> Option<()> {
-        let mut reader = Reader::new(payload);
-        let keyspace = self.get(reader.read_u32()? as usize)?;
+    pub fn install_proposal(&mut self, name: &[u8], payload: &[u8], observers: &mut Observers) -> Option<()> {
+        let (mut reader, key) = (Reader::new(payload), self.hash_name(name));
+        let keyspace = self.get_mut(reader.read_u32()? as usize)?;
         let proposal = Proposal::decode(&mut reader, 0).filter(|_| reader.is_empty())?;
-        if keyspace.is_retired() { Some(()) } else { keyspace.join_proposal(name, proposal, observers) }
+        if keyspace.is_retired() { Some(()) } else { keyspace.join_proposal(key, proposal, observers) }
     }
 }
 

@@ -8,7 +8,6 @@ use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, StampedSplitter};
 
 use super::stamp_table::StampTable;
 use super::{Selection, Sink, SnapshotSection};
-use crate::Epoch;
 use crate::codec::chunk::{ChunkWriter, Stamp};
 use crate::cold::{ColdLane, ColdScan, Jobs, Record, Series, encode_stub};
 use crate::deduplication::writers::{DotRecordName, Writers};
@@ -18,11 +17,14 @@ use crate::keyspace::cell::{Cell, RELEASE_COST};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency};
 use crate::table::Entry;
 use crate::table::table_id::TableId;
+use crate::{Epoch, STEP_BUDGET};
 
 /// A value with a larger heap size is encoded in pieces of about this size.
 const PIECE_BYTES: usize = 16 << 10;
 const RECORD_COST: usize = 5;
 const CELL_COST: usize = 8;
+/// The cost of a step of a `StampedSplitter` that yields no piece.
+const SEARCH_COST: usize = STEP_BUDGET / 8;
 
 /// The result of one bounded step of a snapshot.
 #[derive(Debug)]
@@ -80,7 +82,13 @@ fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId,
 }
 
 /// Returns the chunks of `records`. The acknowledgements of a key are in the same chunk as each piece of its value.
-fn encode_records(series: &Series, records: &[Record], groups: &[InactiveGroup]) -> Result<Vec<Vec<u8>>, ColdError> {
+/// Stamped pieces from before `since` are omitted.
+fn encode_records(
+    series: &Series,
+    records: &[Record],
+    since: u64,
+    groups: &[InactiveGroup],
+) -> Result<Vec<Vec<u8>>, ColdError> {
     let (mut writer, table) = (ChunkWriter::default(), TableId::Keyspace(series.keyspace_index));
     let layout = Layout::from_definition(&series.definition);
     for record in records {
@@ -94,6 +102,12 @@ fn encode_records(series: &Series, records: &[Record], groups: &[InactiveGroup])
         };
         if layout != Layout::Cell {
             put_piece(&layout.encode_number_payload(&series.decode_cell(record)?));
+            continue;
+        }
+        if let Some(pieces) = series.list_stamped_pieces(record)? {
+            // The last piece also carries the acknowledgements, which may be newer.
+            let start = pieces.partition_point(|piece| piece.stamp < since).min(pieces.len().saturating_sub(1));
+            pieces[start..].iter().for_each(|piece| put_piece(piece.payload));
             continue;
         }
         if record.payload.len() <= PIECE_BYTES {
@@ -154,7 +168,7 @@ impl SnapshotSink {
         let series = keyspaces.iter_with_cold_files().filter(is_included).map(Series::new);
         let (selection, groups) = (self.selection.clone(), self.inactive_groups.clone());
         self.cold_chunks =
-            ColdScan::new(series, since, move |series, records| encode_records(series, &records, &groups))
+            ColdScan::new(series, since, move |series, records| encode_records(series, &records, since, &groups))
                 .filter_names(move |name| selection.as_ref().is_none_or(|selection| selection.includes_name(name)));
     }
 
@@ -291,7 +305,9 @@ impl Sink for SnapshotSink {
             LargeValue::StampedCell { table, name, close_timestamp, stamp, pieces } => {
                 // Closing the key may be its last change, which must get its stamp.
                 Cell::put_header(close_timestamp.filter(|_| pieces.is_in_last_pass()), &mut self.payload);
-                let epoch = pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
+                let Some(epoch) = pieces.write_next_piece(&mut self.payload, PIECE_BYTES) else {
+                    return Some(SEARCH_COST);
+                };
                 self.writer.stamp = self.stamp_table.as_ref().map(|table| table.get_stamp(epoch).min(*stamp));
                 put_marks(&mut self.writer, &self.inactive_groups, *table, name);
                 self.writer.put_record(*table, name, &self.payload);
