@@ -246,7 +246,10 @@ impl RedundancyMonitor {
         // A query may be lost, and a member that was unreachable at the start has had none.
         let mut missing = self.list_reporters(view);
         missing.retain(|&member| !audit.poll.has_reply(member));
-        if missing.is_empty() || view.now >= self.next_audit_at {
+        let is_over = view.now >= self.next_audit_at
+            && (view.now >= self.next_audit_at + estimate_report_delay(view, &missing)
+                || audit.proves_copies(view, self.list_unsaved_regions(view)));
+        if missing.is_empty() || is_over {
             return Some(audit);
         }
         if view.now >= audit.queried_at + scale_retry_interval(RETRY_INTERVAL, missing.len()) {
@@ -301,7 +304,7 @@ impl RedundancyMonitor {
             && self.audit.is_none()
             && (!has_failed || view.now >= self.last_audit.1 + RETRY_INTERVAL)
             && view.now >= self.last_audit.1 + view.get_round_interval() / REQUESTED_AUDIT_DIVISOR;
-        let is_due = view.now >= self.next_audit_at;
+        let is_due = view.now >= self.next_audit_at && self.audit.is_none();
         if (is_due || is_early_start) && is_caught_up && (is_requested || !regions.is_empty()) {
             let (id, number, frontier) = (random.random(), self.last_audit.0 + 1, view.table.get_frontier());
             self.last_audit = (number, view.now);
@@ -404,6 +407,13 @@ impl RedundancyMonitor {
         };
         self.rebuilt_regions = view.membership.list_regions().filter(is_rebuilt).collect();
     }
+}
+
+/// Returns how long the disks of `members` may delay a report, which waits for the running sync and for the next one.
+fn estimate_report_delay(view: &ClusterView, members: &[ReplicaId]) -> Micros {
+    let statuses = members.iter().filter_map(|&member| view.get_live_status(member));
+    let sync_delay = statuses.map(|status| Micros::from(status.role.sync_delay_us)).max().unwrap_or(0);
+    (2 * sync_delay).min(LATE_REPORT_TIMEOUT)
 }
 
 fn is_second_copy(copy: &MissingCopy) -> bool {
