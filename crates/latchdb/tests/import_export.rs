@@ -160,6 +160,43 @@ async fn keeps_a_conflict_whose_rows_are_in_different_batches() {
 }
 
 #[tokio::test]
+async fn rejects_tsv_cells_on_which_databases_and_spreadsheets_disagree() {
+    let cluster = start_cluster().await;
+    let arguments = "friends.tsv --template key=friends:all";
+    for (content, expected) in [
+        ("member\tvalue\nada\\\\eu\t\n", "has a backslash"),
+        ("member\nada\\tbob\n", "has a backslash"),
+        ("member\tvalue\n\"Ace\"\t\n", "is enclosed in quotes"),
+        ("member\tvalue\n\\N\t\n", "marks a missing value"),
+    ] {
+        assert_contains(&import_file(&cluster, arguments, content).unwrap_err(), expected);
+    }
+    for content in ["member\tvalue\n\"\"\"Ace\"\"\"\t\n", "\"member\"\t\"value\"\n\"ada\\eu\"\t\n"] {
+        import_file(&cluster, arguments, content).unwrap();
+    }
+    let expected = r#"{"key":"friends:all","member":"\"Ace\"","state":"open"}
+{"key":"friends:all","member":"ada\\eu","state":"open"}
+"#;
+    assert_eq!(export_sorted_rows(&cluster), expected);
+}
+
+#[tokio::test]
+async fn takes_double_braces_for_a_hash_tag_unless_they_name_a_column() {
+    let cluster = start_cluster().await;
+    let import_friends = |key: &str| {
+        let arguments = format!("friends.csv --keyspace friends --template key={key} --ignore-others");
+        import_file(&cluster, &arguments, "cup,player,member\noslo,ada,bob\n")
+    };
+    assert_contains(&import_friends("{{cup}}:{player}").unwrap_err(), "write the column as {cup}, or as {{{cup}}}");
+    import_friends("{{all}}:{player}").unwrap();
+    import_friends("{{{cup}}}:{player}").unwrap();
+    let expected = r#"{"key":"friends:{all}:ada","member":"bob","state":"open"}
+{"key":"friends:{oslo}:ada","member":"bob","state":"open"}
+"#;
+    assert_eq!(export_sorted_rows(&cluster), expected);
+}
+
+#[tokio::test]
 async fn reads_csv_as_spreadsheets_save_it() {
     let cluster = start_cluster().await;
     let utf16: Vec<u8> = "\u{feff}key\tvalue\r\nzoë\t3\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();

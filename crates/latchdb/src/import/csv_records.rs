@@ -13,6 +13,8 @@ pub struct Record {
     /// The line on which the record starts. As in an editor, LF, CRLF and CR each end a line, inside quotes too.
     pub line_number: u64,
     pub cells: Vec<String>,
+    /// The indexes of the cells that are enclosed in quotes.
+    pub quoted_indexes: Vec<usize>,
     /// Only the last record of a text can lack one.
     pub has_line_end: bool,
 }
@@ -40,7 +42,8 @@ impl<R: BufRead> RecordReader<R> {
 
     /// Returns `None` at the end of the text. An empty line is a record with one empty cell.
     pub fn read_record(&mut self) -> anyhow::Result<Option<Record>> {
-        let mut record = Record { line_number: self.line_number, cells: Vec::new(), has_line_end: true };
+        let mut record =
+            Record { line_number: self.line_number, cells: Vec::new(), quoted_indexes: Vec::new(), has_line_end: true };
         let (mut cell, mut cell_line_number, mut state) = (Vec::new(), self.line_number, CellState::Unquoted);
         for _ in 0..self.max_record_bytes {
             let byte = self.bytes.next().transpose()?;
@@ -73,6 +76,7 @@ impl<R: BufRead> RecordReader<R> {
                 ),
                 (CellState::Unquoted, Some(b'"')) if cell.trim_ascii().is_empty() => {
                     ensure!(cell.is_empty(), "{} has white space before its opening quote", format_location());
+                    record.quoted_indexes.push(record.cells.len());
                     state = CellState::Quoted;
                 }
                 (CellState::Unquoted, _) => cell.extend(byte),

@@ -31,24 +31,28 @@ const TOTAL_LABELS: [&str; 14] = [
 /// Returns the number of skipped lines that repeat the header.
 pub fn visit_csv_rows(
     mut text: impl BufRead,
+    has_tsv_extension: bool,
     mapping: &Mapping,
     mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
 ) -> anyhow::Result<u64> {
     let mut prefix = Vec::new();
     text.by_ref().take(MAX_LINE_BYTES).read_to_end(&mut prefix)?;
-    let mut reader = RecordReader::new(prefix.as_slice().chain(text), find_delimiter(&prefix), MAX_LINE_BYTES);
+    let delimiter = find_delimiter(&prefix);
+    let mut reader = RecordReader::new(prefix.as_slice().chain(text), delimiter, MAX_LINE_BYTES);
     let mut read_nonblank_record = || loop {
         match reader.read_record() {
             Ok(Some(record)) if record.cells.iter().all(|cell| cell.trim().is_empty()) => {}
             result => return result,
         }
     };
-    let Some(Record { line_number, cells, .. }) = read_nonblank_record()? else { return Ok(0) };
+    let Some(Record { line_number, cells, quoted_indexes, .. }) = read_nonblank_record()? else { return Ok(0) };
+    let is_tsv = delimiter == b'\t' || has_tsv_extension && cells.len() == 1;
+    let may_be_database_text = is_tsv && quoted_indexes.is_empty();
     let layout = mapping.resolve_layout(list_column_names(&cells).collect()).map_err(|error| {
         anyhow!("the header in line {line_number} {error}. If it is a title, remove every line above the header")
     })?;
     let mut repeated_header_count = 0;
-    while let Some(Record { line_number, cells, has_line_end }) = read_nonblank_record()? {
+    while let Some(Record { line_number, cells, quoted_indexes, has_line_end }) = read_nonblank_record()? {
         // Concatenated files repeat their header.
         if list_column_names(&cells).eq(layout.columns.iter().map(String::as_str)) {
             ensure!(
@@ -67,7 +71,12 @@ pub fn visit_csv_rows(
         let is_export = layout.is_export();
         let unterminated_cell = (!has_line_end).then(|| layout.classify_last_cell(&cells));
         let row = check_cell_count(&cells, &layout, mapping)
-            .and_then(|()| layout.build_row(&CsvCells { cells, is_export }, layout.has_tally_total()))
+            .and_then(|()| {
+                layout.build_row(
+                    &CsvCells { cells, quoted_indexes, may_be_database_text, is_export },
+                    layout.has_tally_total(),
+                )
+            })
             .with_context(|| format!("line {line_number}"))?;
         visit(line_number, Row { may_have_padding: !is_export, unterminated_cell, ..row })?;
     }
@@ -120,8 +129,33 @@ fn is_total_label(cell: &str) -> bool {
     !label.contains(':') && TOTAL_LABELS.contains(&last_word.to_lowercase().as_str())
 }
 
+/// Whether `cell` has the form of `7.65612E+16`, with the decimal separator of any locale.
+fn has_exponent_notation(cell: &str) -> bool {
+    let is_integer = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let Some((mantissa, exponent)) = cell.split_once("E+").or_else(|| cell.split_once("e+")) else { return false };
+    mantissa.trim_start_matches('-').splitn(2, ['.', ',']).all(is_integer) && is_integer(exponent)
+}
+
+/// PostgreSQL and MySQL write TSV with backslash escapes and without quoting, and spreadsheets do the opposite. Fails if the
+/// two dialects give `cell` different values. Only a spreadsheet doubles the quotes inside a quoted cell.
+fn check_tsv_dialect(cell: &str, is_quoted: bool) -> anyhow::Result<()> {
+    const REMEDY: &str = "save the file with commas as delimiters, for example with COPY .. (FORMAT csv, HEADER)";
+    ensure!(
+        !cell.contains('\\') || cell == "\\N",
+        "{cell:?} has a backslash, which is an escape in the TSV of a database, and data in that of a spreadsheet: {REMEDY}"
+    );
+    ensure!(
+        !is_quoted || cell.contains('"'),
+        "{cell:?} is enclosed in quotes, which are data in the TSV of a database, but not in that of a spreadsheet: {REMEDY}"
+    );
+    Ok(())
+}
+
 struct CsvCells {
     cells: Vec<String>,
+    quoted_indexes: Vec<usize>,
+    /// Whether the file is TSV, and has no quotes in its header that would reveal its dialect.
+    may_be_database_text: bool,
     is_export: bool,
 }
 
@@ -136,6 +170,14 @@ impl Cells for CsvCells {
                 u32::from(character)
             );
         }
+        if self.may_be_database_text {
+            check_tsv_dialect(cell, self.quoted_indexes.contains(&index))?;
+        }
+        ensure!(
+            self.is_export || !has_exponent_notation(cell),
+            "{cell:?} is in exponent notation, so a spreadsheet may have rounded it: save the column as text from the \
+             original data, or use JSON Lines to keep it"
+        );
         ensure!(
             usage != CellUsage::Subject || !is_total_label(cell),
             "{cell:?} looks like a row of totals: remove the row, or use JSON Lines if it is a name"

@@ -1,85 +1,88 @@
 //! Keeps the conflict of a slot that has several rows.
 //!
-//! A round closes with the first value of its last slot, and then rejects a rival value. So the rows of a disputed slot
-//! are sent after all other rows, as concurrent fills in one request. Those of a slot that has too many for that are
-//! sent before the other rows of their key, which keeps the round open meanwhile.
+//! A round closes once no slot is empty, and then rejects a rival value. The cluster may already have any of its slots, so
+//! every row can be the closing one. All rows of a round with a disputed slot are therefore concurrent fills in one request.
+//! If they exceed a request, the slots with the most distinct values go first, so the round never closes without a conflict.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
-use latchdb_command::{CommandError, Operation, Update};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use latchdb_command::{CommandError, Operation, Path, Update};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::upload::RowBatch;
 
-/// The rows of a slot beyond either limit may need several requests.
-const OVERSIZED_ROW_COUNT: usize = 32_768;
-const OVERSIZED_ROW_BYTES: usize = 1 << 20;
-
-#[derive(Default)]
-struct SlotRows {
-    /// The count and the size of the rows after the first.
-    rival_count: usize,
-    rival_bytes: usize,
-    batches: Vec<RowBatch>,
-    /// The keys and values in `batches` of an oversized slot. Without repetitions, its first request has the conflict.
-    distinct_rows: HashSet<(Vec<u8>, Vec<u8>)>,
+struct PostponedFill {
+    line_number: u64,
+    path: Vec<Vec<u8>>,
+    index: u32,
+    value: Vec<u8>,
 }
 
-impl SlotRows {
-    fn is_oversized(&self) -> bool {
-        self.rival_count > OVERSIZED_ROW_COUNT || self.rival_bytes > OVERSIZED_ROW_BYTES
-    }
-}
-
-/// Identifies a slot by a hash. A collision only postpones two slots needlessly.
+/// Identifies slots and keys by hashes. A collision only postpones a round needlessly.
 #[derive(Default)]
 pub struct DisputedSlots {
     seen_slots: HashSet<u64>,
-    postponed_rows: BTreeMap<u64, SlotRows>,
-    /// The keys with an oversized slot.
-    postponed_keys: HashSet<Vec<u8>>,
-}
-
-fn hash_slot(key: &[u8], index: u32) -> u64 {
-    xxh3_64_with_seed(key, index.into())
+    disputed_keys: HashSet<u64>,
+    postponed_fills: BTreeMap<Vec<u8>, Vec<PostponedFill>>,
 }
 
 impl DisputedSlots {
     /// Call it for every update of the file, before `postpone_update`.
     pub fn record_update(&mut self, update: &Update<'_>) {
-        let Operation::Fill { index, value } = update.operation else { return };
-        let slot = hash_slot(update.key, index);
-        if !self.seen_slots.insert(slot) {
-            let rows = self.postponed_rows.entry(slot).or_default();
-            rows.rival_count += 1;
-            rows.rival_bytes += update.key.len() + value.len();
-            if rows.is_oversized() {
-                self.postponed_keys.insert(update.key.to_vec());
-            }
+        if let Operation::Fill { index, .. } = update.operation
+            && !self.seen_slots.insert(xxh3_64_with_seed(update.key, index.into()))
+        {
+            self.disputed_keys.insert(xxh3_64(update.key));
         }
     }
 
-    /// Keeps `update` if its slot is disputed or its key has an oversized slot, and returns whether it did.
-    pub fn postpone_update(&mut self, line_number: u64, update: &Update<'_>) -> Result<bool, CommandError> {
-        let Operation::Fill { index, value } = update.operation else { return Ok(false) };
-        let concurrent_fill = Update { operation: Operation::ConcurrentFill { index, value }, ..*update };
-        let slot = hash_slot(update.key, index);
-        if !self.postponed_rows.contains_key(&slot) && !self.postponed_keys.contains(update.key) {
-            return Ok(false);
+    /// Keeps `update` if it fills a slot of a key that has a disputed slot, and returns whether it did.
+    pub fn postpone_update(&mut self, line_number: u64, update: &Update<'_>) -> bool {
+        let Operation::Fill { index, value } = update.operation else { return false };
+        let is_disputed = self.disputed_keys.contains(&xxh3_64(update.key));
+        if is_disputed {
+            let path = update.path.iter().map(<[u8]>::to_vec).collect();
+            let fill = PostponedFill { line_number, path, index, value: value.to_vec() };
+            self.postponed_fills.entry(update.key.to_vec()).or_default().push(fill);
         }
-        let rows = self.postponed_rows.entry(slot).or_default();
-        if rows.is_oversized() && !rows.distinct_rows.insert((update.key.to_vec(), value.to_vec())) {
-            return Ok(true);
-        }
-        if rows.batches.last().is_none_or(|batch| rows.is_oversized() && batch.is_request_full()) {
-            rows.batches.push(RowBatch::default());
-        }
-        rows.batches.last_mut().expect("the slot has a batch").push_row(line_number, &concurrent_fill).map(|()| true)
+        is_disputed
     }
 
-    /// Returns the groups of rows that each need one request, in the order in which to send them.
-    pub fn into_batches(self) -> impl Iterator<Item = RowBatch> {
-        let (oversized, others): (Vec<_>, Vec<_>) = self.postponed_rows.into_values().partition(SlotRows::is_oversized);
-        oversized.into_iter().chain(others).flat_map(|rows| rows.batches)
+    /// Calls `visit` with each group of rows that needs one request, in the order in which to send them.
+    pub fn visit_batches(self, mut visit: impl FnMut(RowBatch) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let mut batches = self.postponed_fills.into_iter().map(|(key, fills)| split_round(&key, fills));
+        batches.try_for_each(|batches| batches?.into_iter().try_for_each(&mut visit))
     }
+}
+
+fn split_round(key: &[u8], mut fills: Vec<PostponedFill>) -> Result<Vec<RowBatch>, CommandError> {
+    let batches = pack_fills(key, &fills)?;
+    if batches.len() == 1 {
+        return Ok(batches);
+    }
+    // Without repetitions, the first request of a slot has its conflict.
+    fills.sort_by(|left, right| (&left.path, left.index, &left.value).cmp(&(&right.path, right.index, &right.value)));
+    let has_same_slot =
+        |left: &PostponedFill, right: &PostponedFill| left.path == right.path && left.index == right.index;
+    fills.dedup_by(|left, right| has_same_slot(left, right) && left.value == right.value);
+    let slots = fills.chunk_by(has_same_slot).map(|rows| Ok((pack_fills(key, rows)?, rows.len())));
+    let mut slots = slots.collect::<Result<Vec<_>, CommandError>>()?;
+    // A slot that needs several requests needs an open round between them.
+    slots.sort_by_key(|(batches, row_count)| Reverse((batches.len(), *row_count)));
+    Ok(slots.into_iter().flat_map(|(batches, _)| batches).collect())
+}
+
+/// Returns as few batches as possible.
+fn pack_fills(key: &[u8], fills: &[PostponedFill]) -> Result<Vec<RowBatch>, CommandError> {
+    let mut batches = Vec::new();
+    for PostponedFill { line_number, path, index, value } in fills {
+        if batches.last().is_none_or(RowBatch::is_request_full) {
+            batches.push(RowBatch::default());
+        }
+        let (operation, mut path_buffer) = (Operation::ConcurrentFill { index: *index, value }, Vec::new());
+        let update = Update { key, path: Path::pack(path, &mut path_buffer), operation };
+        batches.last_mut().expect("a batch has been added").push_row(*line_number, &update)?;
+    }
+    Ok(batches)
 }

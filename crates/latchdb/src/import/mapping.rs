@@ -1,7 +1,10 @@
 //! Says which columns of a file give each field of a row.
 
 use anyhow::{Context, anyhow, bail, ensure};
-use latchdb_template::{Part, Template, is_missing_value, iter_columns, normalize_column_name, parse_template};
+use latchdb_template::{
+    Part, Template, find_constant_hash_tag, is_missing_value, iter_columns, normalize_column_name,
+    parse_tagged_template, parse_template, parse_value_template,
+};
 
 use super::truncation::UnterminatedCell;
 use crate::row::{EXPORT_STATES, OPEN_STATE, TALLY_TOTAL_COLUMN};
@@ -14,6 +17,12 @@ const MAPPABLE_FIELD_NAMES: &[&str] = FIELD_NAMES.split_at(6).0;
 const EXPORT_COLUMNS_WITHOUT_TOTAL: [&str; 7] = ["key", "path", "member", "index", "value", "state", "encoding"];
 
 type Assignment<C> = (&'static str, Template<C>);
+
+#[derive(Clone)]
+struct TemplateOption {
+    text: String,
+    assignment: Assignment<String>,
+}
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Row {
@@ -47,7 +56,7 @@ pub struct Mapping {
     columns: Vec<Assignment<String>>,
     /// Build a field from text and columns, as in 'key=rounds:{season}/{round}' or value=1.
     #[arg(long = "template", value_name = "FIELD=TEMPLATE", value_parser = parse_template_assignment)]
-    templates: Vec<Assignment<String>>,
+    templates: Vec<TemplateOption>,
     /// Skip this column.
     #[arg(long = "ignore", value_name = "COLUMN")]
     ignored_columns: Vec<String>,
@@ -69,14 +78,14 @@ fn parse_column_assignment(text: &str) -> anyhow::Result<Assignment<String>> {
     split_assignment(text).map(|(field, column)| (field, vec![Part::Column(normalize_column_name(column))]))
 }
 
-fn parse_template_assignment(text: &str) -> anyhow::Result<Assignment<String>> {
-    let (field, template) = split_assignment(text)?;
-    let template = parse_template(template)?;
+fn parse_template_assignment(text: &str) -> anyhow::Result<TemplateOption> {
+    let (field, text) = split_assignment(text)?;
+    let template = parse_template(text)?;
     ensure!(
         field != "event_id" || iter_columns(&template).next().is_some(),
         "the template has no {{column}}, so only one row of each tally would count: use --event-id for totals"
     );
-    Ok((field, template))
+    Ok(TemplateOption { text: text.to_owned(), assignment: (field, template) })
 }
 
 fn reject_null_marker(cell: &str, literals: &[String]) -> anyhow::Result<()> {
@@ -125,6 +134,14 @@ impl Mapping {
             [] => Err(anyhow!("has no column {name:?}, only {columns:?}")),
             _ => Err(anyhow!("has the column {name:?} twice")),
         };
+        if let Some(tag) = self.find_key_template().and_then(find_constant_hash_tag) {
+            let name = normalize_column_name(tag);
+            ensure!(
+                !columns.contains(&name),
+                "has the column {name:?}, but {{{{{tag}}}}} in the template of key is a constant hash tag: write the column \
+                 as {{{tag}}}, or as {{{{{{{tag}}}}}}} to make it the hash tag"
+            );
+        }
         let resolve_sub_request = |part: &Part<String>| match part {
             Part::Text(text) => Ok(Part::Text(text.clone())),
             Part::Column(name) => find_column(name).map(Part::Column),
@@ -167,20 +184,32 @@ impl Mapping {
         })
     }
 
-    pub fn validate_options(&self) -> anyhow::Result<()> {
+    /// `keyspace` is the value of `--keyspace`.
+    pub fn validate_options(&self, keyspace: Option<&str>) -> anyhow::Result<()> {
+        for TemplateOption { text, assignment } in &self.templates {
+            match (assignment.0, keyspace) {
+                ("key", Some(keyspace)) => parse_tagged_template(&format!("{keyspace}:{text}")),
+                ("key", None) => parse_tagged_template(text),
+                _ => parse_value_template(text),
+            }?;
+        }
         for field in MAPPABLE_FIELD_NAMES.iter().filter(|field| **field != "path") {
             ensure!(self.count_assignments(field) <= 1, "--map and --template give the field {field} twice");
         }
-        let has_path = |assignments: &[Assignment<String>]| assignments.iter().any(|assignment| assignment.0 == "path");
+        let mapped_count = self.columns.iter().filter(|assignment| assignment.0 == "path").count();
         ensure!(
-            !has_path(&self.columns) || !has_path(&self.templates),
+            mapped_count == 0 || mapped_count == self.count_assignments("path"),
             "--map and --template both give path segments: use one of them for all segments, in order"
         );
         Ok(())
     }
 
+    fn find_key_template(&self) -> Option<&str> {
+        self.templates.iter().find(|option| option.assignment.0 == "key").map(|option| option.text.as_str())
+    }
+
     fn iter_assignments(&self) -> impl Iterator<Item = &Assignment<String>> {
-        self.columns.iter().chain(&self.templates)
+        self.columns.iter().chain(self.templates.iter().map(|option| &option.assignment))
     }
 
     fn count_assignments(&self, field: &str) -> usize {

@@ -12,6 +12,7 @@ mod routing;
 mod rulings;
 mod truncation;
 mod upload;
+mod verified_reader;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -74,7 +75,7 @@ struct Interpretation {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { input_file, interpretation, mapping, .. } = &arguments;
-    mapping.validate_options()?;
+    mapping.validate_options(interpretation.keyspace.as_deref())?;
     let mut input = Input::open(input_file, arguments.format)?;
     ensure!(arguments.connection.shard.is_none(), "--shard does not apply to an import: each key selects its shard");
     let shards = Shards::discover(&arguments.connection)?;
@@ -154,13 +155,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let rejected_count = input
         .visit_rows(mapping, |line_number, row| {
             let is_ruling = row.state.as_deref() == Some(RULING_STATE);
-            let send_update = |update: &Update<'_>| match is_ruling || disputes.postpone_update(line_number, update)? {
+            let send_update = |update: &Update<'_>| match is_ruling || disputes.postpone_update(line_number, update) {
                 true => Ok(()),
                 false => upload.push_row(line_number, update),
             };
             converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
         })
-        .and_then(|_| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
+        .and_then(|_| disputes.visit_batches(|rows| upload.push_inseparable_rows(rows)))
         .and_then(|()| rulings.visit_updates(&schema, |line_number, update| upload.push_row(line_number, update)))
         .and_then(|()| upload.finish_upload())
         .context("the import is incomplete, and is safe to repeat")?;

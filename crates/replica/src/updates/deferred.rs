@@ -27,8 +27,7 @@ struct PolledSubRequest {
 
 #[derive(Default)]
 pub(super) struct DeferredSubRequests {
-    /// The sub-requests that wait for admission, for their sender's frontier, for the decision or the backfill of
-    /// a race, or for a cold key.
+    /// The sub-requests that wait for admission, for their sender's frontier, or for the decision or the backfill of a race.
     polled: Vec<PolledSubRequest>,
     /// By scope, the updates to closed keys with their latest close timestamp, in the order of their deadlines.
     late: [VecDeque<(SubRequest, Timestamp)>; 2],
@@ -49,10 +48,6 @@ impl DeferredSubRequests {
         let blocking_admission =
             Some(get_admission(state)).filter(|admission| is_incomplete(admission) && !may_await_other_change);
         self.polled.push(PolledSubRequest { sub_request, blocking_admission });
-    }
-
-    pub fn insert_loading_sub_request(&mut self, sub_request: SubRequest) {
-        self.polled.push(PolledSubRequest { sub_request, blocking_admission: None });
     }
 
     pub fn insert_late_sub_request(&mut self, sub_request: SubRequest, scope: Scope, close_timestamp: Timestamp) {

@@ -10,6 +10,7 @@ mod deferred;
 mod finisher_ranks;
 mod forward;
 mod late_forwards;
+mod loading;
 pub(crate) mod open_requests;
 mod overdue;
 mod race_reports;
@@ -37,6 +38,7 @@ use rand_chacha::ChaCha8Rng;
 use self::awaited_claims::AwaitedClaims;
 use self::deadlines::Timeouts;
 use self::deferred::DeferredSubRequests;
+use self::loading::LoadingSubRequests;
 use self::overdue::allow_short_wait;
 use self::race_reports::RaceReports;
 use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
@@ -106,6 +108,7 @@ pub(crate) struct UpdatePipeline {
     shedder: LoadShedder,
     pending: Vec<PendingBatch>,
     deferred: DeferredSubRequests,
+    loading: LoadingSubRequests,
     rulings: AwaitedRulings,
     repetitions: RepeatedIncrements,
     unknown_names: UnknownNames,
@@ -157,6 +160,7 @@ impl UpdatePipeline {
             shedder: LoadShedder::new(settings),
             pending: Vec::new(),
             deferred: DeferredSubRequests::default(),
+            loading: LoadingSubRequests::default(),
             rulings: AwaitedRulings::default(),
             repetitions: RepeatedIncrements::default(),
             unknown_names: UnknownNames::default(),
@@ -312,6 +316,10 @@ impl UpdatePipeline {
         while let Some(sub_request) = self.repetitions.pop_confirmed_sub_request(state) {
             self.enqueue_sub_request(sub_request);
         }
+        self.loading
+            .take_retryable_sub_requests(state, self.queue.front())
+            .into_iter()
+            .for_each(|sub_request| self.enqueue_sub_request(sub_request));
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
             self.retried_version = compute_retry_version(state);
@@ -415,7 +423,8 @@ impl UpdatePipeline {
         {
             return Some(0);
         }
-        self.get_append_time(state).into_iter().chain(self.get_retry_time(state)).min()
+        let loading_retry_time = self.loading.get_retry_time(state, self.queue.front());
+        [self.get_append_time(state), self.get_retry_time(state), loading_retry_time].into_iter().flatten().min()
     }
 
     fn resolve_batches(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
@@ -593,7 +602,7 @@ impl UpdatePipeline {
             self.open.block_sub_request(blocked);
         }
         if !loading_offsets.is_empty() {
-            self.deferred.insert_loading_sub_request(self.open.select_updates(sub_request, &loading_offsets));
+            self.loading.insert_sub_request(state, self.open.select_updates(sub_request, &loading_offsets));
         }
         for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
             if !offsets.is_empty() {
@@ -667,7 +676,8 @@ impl UpdatePipeline {
                 ),
             )
         };
-        for sub_request in self.deferred.take_expired_polled_sub_requests(now, timeout) {
+        let expired = self.deferred.take_expired_polled_sub_requests(now, timeout);
+        for sub_request in expired.chain(self.loading.take_expired_sub_requests(now, timeout)) {
             self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
         while let Some(sub_request) = self.deferred.pop_expired_late_sub_request(now) {
