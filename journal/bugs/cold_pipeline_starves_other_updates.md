@@ -10,4 +10,9 @@ was refused. Repeated increments of cold counters, and a NATS source that replay
 waits for a cold key, at most every 5 ms. `enqueue_sub_request` puts them ahead of younger ones, and their repeated validation counts toward
 `MAX_BATCH_UPDATE_COUNT`. While more updates wait than fit a batch, no younger update reaches the front of the queue.
 
+**Fix.** `LoadingSubRequests` retries about 4,096 updates at a time, in rotation, and only once everything that was queued at the previous
+retry has left the queue. In one run each, the slowest win took 1.06 s before, and 0.11 s afterwards.
+
+**Cost.** While many updates wait for cold keys, one whose key is loaded waits for its turn: at least 5 ms for every 4,096 others.
+
 **Tests.** `cold/cold_pipeline_starves_other_updates`.

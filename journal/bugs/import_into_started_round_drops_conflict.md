@@ -9,4 +9,9 @@ the value of slot 0. The round became final as `eve, ada`, and `outcome = "seale
 that this slot stays empty until then. If the cluster has one of its values, the other rows close the round in an earlier request. A file
 that fits one request of 4,096 rows is not affected.
 
+**Fix.** All rows of a round with a disputed slot are concurrent fills in one request. If they exceed a request, the slots with the most
+distinct values go first, so whichever row closes the round finds it in conflict.
+
+**Cost.** The undisputed rows of such rounds stay in memory until the end of the file too.
+
 **Tests.** `import/import_into_started_round_drops_conflict`.

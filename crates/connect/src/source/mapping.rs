@@ -6,12 +6,14 @@ use anyhow::{Context, anyhow, bail, ensure};
 use latchdb_command::limits::validate_update;
 use latchdb_command::{Operation, Path, Update, get_keyspace, quote_bytes};
 use latchdb_schema::{Keyspace, check_name};
-use latchdb_template::{OperationFields, Part, Template, is_missing_value, iter_columns};
+use latchdb_template::{
+    OperationFields, Part, Template, find_constant_hash_tag, is_missing_value, iter_columns, parse_value_template,
+};
 use serde::Deserialize;
 
 use super::fields::extract_fields;
 use super::keyspaces::KeyspaceResolver;
-use crate::config::{find_constant_hash_tag, parse_key_template, parse_setting_template};
+use crate::config::parse_key_template;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -156,7 +158,7 @@ impl Mapping {
         };
         let key = parse_key_template(&texts.key)?.into_iter().map(&mut resolve_part).collect();
         let fields = texts.map_other_fields(key, |text| {
-            Ok(parse_setting_template(text)?.into_iter().map(&mut resolve_part).collect())
+            Ok(parse_value_template(text)?.into_iter().map(&mut resolve_part).collect())
         })?;
         ensure!(
             fields.event_id.as_ref().is_none_or(|template| iter_columns(template).next().is_some()),
