@@ -36,4 +36,4 @@ therefore becomes the loser only after 10 s.
 ## Cost
 
 Each such failure in a region with possible ties takes two catalog changes, unless a failed voter is the loser already. Before, only that of
-the first voter's group did. A restart before the change has finished, or while no catalog change can become final, can still lose the tie.
+the first voter's group did. A restart before the change has finished, or while no catalog change can become final, relies on a [pledge](bugs/restart_with_group_down_in_region_cut_fills_log.md).

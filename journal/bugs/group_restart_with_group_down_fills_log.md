@@ -1,4 +1,4 @@
-# With the first voter's failure group down, the restart of another group stopped log truncation (partly open)
+# With the first voter's failure group down, the restart of another group stopped log truncation
 
 - **Found by** an independent tester (a model), as a gap in [an earlier fix](group_restart_with_group_down_refuses_fills.md).
 - **Symptom:** in a region of six, eu-1 and eu-4 were down, and eu-3 and eu-6 were restarted together. Updates were refused once the log was full.
@@ -9,7 +9,6 @@
   The catalog used to sort the voters of a change by creation, and now keeps the first one first. The mutation `catalog_reorders_first_voter` removes that.
 - **Cost:** two catalog changes and up to one checkpoint, only where a tie is possible, as with failure groups of two. A failure between the two changes leaves
   a majority needing both tie-breakers until four of six voters run.
-- **Open:** a group that restarts before the move has finished, or while another region is unreachable, still has no votes until the first one returns.
+- **Later:** a [pledge](restart_with_group_down_in_region_cut_fills_log.md) covers a restart before the move has finished, or while another region is unreachable.
 - **Tests:** `availability/group_restart_with_group_down_fills_log`, `logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the_first_voter_is_down`,
   `first_voter_changes_only_if_a_restart_would_cause_a_tie` and the model check `moved_tie_breaker_makes_no_second_majority`.
-  `logs_are_truncated_after_a_group_restart_that_directly_follows_the_failure_of_the_first_voter` is expected to fail.

@@ -1,14 +1,17 @@
-# An interrupted removal stays unconfirmed, and one lost disk then raises `logs_lost`
+# An interrupted removal stayed unconfirmed, and one lost disk then raised `logs_lost`
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
-
-- **Symptom:** `replica remove` has succeeded, and one disk was lost and repaired. `logs_lost` follows, and `schema seal` gets `ERR` until
-  `accept-loss`. Rounds still became final.
-- **Promise:** G9, G17, O3. It is case (a) of the false alarms around a removal.
-- **Trigger:** The replica that runs the removal crashes between its two checks, and is down while one disk is replaced. The simulator's seed 81003715
-  is this bug: n2 loses power 50 ms after its first check, and n1 then loses its log.
-- **Runs:** 4 of 4 raise the alarm. With `CONTROL=1`, 0 of 2.
-- **Cause:** Only the process of the first check has `can_confirm` (replica/src/membership/removal.rs). A repetition starts in `Phase::SecondCheck`,
-  succeeds, and confirms nothing, for good. `close_loss_records` then takes the removed log for a lost one.
-- **Other places:** Any member that was unreachable during the removal can raise the alarm in the same way, by reading.
-- **Fix (a guess):** Fence the leaving replica durably at each witness, check once, and log the confirmation with the removal.
+- **Found by** an independent tester (a model), in release 0.4.0, and by the simulator as seed 81003715.
+- **Symptom:** `replica remove` had succeeded at its second attempt, and one disk was then replaced. `logs_lost` followed, and `schema seal` got `ERR`.
+- **Cause:** the first check fenced nobody, so only a second check after the removal could show that nothing was lost. Only the process of the first check
+  could confirm that. If it ended, the removal looked like a `declare-destroyed` for good.
+- **Fix (wire version 7):** the witnesses first store a *fence*, exchange no replication message with the leaver, and report afterwards
+  (`crates/replica/src/membership/fences.rs`). That one check confirms the removal. The confirmation goes to every member, and the removal takes effect once one has stored it.
+  - An abandoned removal lifts its fences. If its coordinator has restarted, that needs every other member, since any may have the confirmation.
+  - A witness that loses its disk loses its fence. Its new log commits updates only after a fenced member has registered it. Each fence counts those losses, and a second
+    one at the same witness raises the alarm.
+- **Rejected:** storing the reports of the second check, so that another process can finish it. A disk that is lost between the checks would still raise the alarm.
+- **Cost:** three messages, the file `fences`, and about 0.2 s for each removal. A replica that is started again after a refused removal is cut off for up to about 2 s.
+  If the coordinator crashed during the check, that lasts until every other member is reachable, or the command is repeated.
+- **Limits:** the two checks remain as they were before wire version 7. They also remain if members of the leaver's failure group are unreachable, and are a majority of the members
+  with the leaver and one witness, as in a region of four. A new log could then register without any fence noticing it.
+- **Tests:** the script of this name, `removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked`, `scripted/fences.rs`, and the model `removal_fence`.

@@ -12,8 +12,7 @@ evidence of rollbacks in checkpoints was a regression, was wrong for both.
 - **Fix:** the second check outlives its request. It ends 4 s after the last witness has answered.
 - **Test:** `removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked`.
 - **Limit:** if that process ends first, the removal stays unconfirmed. A concurrent loss of a disk then raises the alarm, since no member can exclude a loss.
-  `removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked` is expected to fail. A fix must store each witness's
-  report, and a mistake in it would hide a true loss, whereas this alarm costs one `replica accept-loss`.
+  From wire version 7 on, [fences](interrupted_removal_raises_logs_lost.md) prevent that.
 
 ## A loss between the two checks raised no alarm
 
@@ -24,7 +23,7 @@ The question of when the longer check must fail led to this bug, which no schedu
 - **Fix:** a witness that loses its log before its second report gets a loss record. Its report counts only once it has answered for its earlier processes.
 - **Test:** `repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check`.
 - **Cost:** the alarm also follows if the removed replica had really stopped, which no member can know. Four `Removal` rounds among about 30,000 seeds lost a disk in that interval.
-  The simulator now accepts this one kind of loss record, if it names the removed replica and a disk that the round has lost.
+  The fences prevent that too, so the simulator accepts no such record.
 
 ## Seed 60012369: a mirror took an old report for proof of its own rollback
 

@@ -1,12 +1,9 @@
-# A restarted minority counts the writes from before the cut
+# A restarted minority counted the writes from before the cut
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
-
-- **Symptom:** A replica refuses updates with `minority_backlog`, although its side has written nothing during the cut.
-- **Promise:** G15, B1.
-- **Trigger:** The origins are cut off from a majority of learners, and one restarts with over 40 MiB of log. The settings are the defaults.
-- **Runs:** 3 of 3 fail. With `CONTROL=1`, 0 of 2.
-- **Cause:** `count_minority_bytes` (replication/src/replicator/timers.rs) takes the time of the cut from the streams of unreachable members. Learners
-  have none, so it is 0.
-- **Other places:** `repair/large_minority_exceeds_limit_after_restart` is the opposite error of that estimate.
-- **Fix (a guess):** Store the baseline, and exchange it with the peers.
+- **Found by** an independent tester (a model), in release 0.4.0.
+- **Symptom:** a restarted origin refused updates with `minority_backlog`, although its side had written nothing during the cut.
+- **Cause:** a process that started in a minority estimated the time of the cut from the streams of the unreachable members. Learners have none, so it counted its whole log.
+- **Fix (wire version 7):** each replica of a minority stores its baseline, the region's applied bytes at the cut (`crates/replica/src/membership/minority_baseline.rs`). A process that starts in a
+  minority takes the greatest one of its file and its reachable peers. If none has one, nothing was written, and the count starts at 0.
+- **Cost:** two messages, and one small file write at each end of a cut. Wire version 6 keeps the estimate.
+- **Tests:** the script of this name, and `limit_excludes_the_writes_from_before_the_cut_after_a_restart`.

@@ -16,16 +16,18 @@ use crate::manifest::{self, read_manifest, write_manifest};
 use crate::segment_pool::{SPARE_PREFIX, parse_segment_name};
 use crate::{File, FileSystem, IDENTITY_FILE, LOG_ID_FILE, checkpoint, invalidate_log_id, migration, quarantine_files};
 
-/// The tracked files that are neither log segments nor cold files. `latchdb-replica` writes the last three.
+/// The tracked files that are neither log segments nor cold files. `latchdb-replica` writes the last five.
 const FIXED_NAMES: &[&str] = &[
     checkpoint::NAME,
     manifest::NAME,
     migration::MARKER_NAME,
     IDENTITY_FILE,
     LOG_ID_FILE,
+    "fences",
     "genesis_unconfirmed",
     "peer_logs",
     "removed",
+    "tie_pledge",
 ];
 
 /// Covers the tag, the checksum and the length of a log record.

@@ -21,8 +21,11 @@ use crate::catalog::join_catalog::JoinCatalog;
 use crate::catalog::operations::{Operations, describe_join};
 use crate::catalog::shard_requests::unwrap_shard_request;
 use crate::interface::{Input, Output, RequestId};
+use crate::membership::fences::Fences;
+use crate::membership::minority_baseline::MinorityBaseline;
 use crate::membership::region_start::{check_region_start, start_region};
 use crate::membership::removal::Removals;
+use crate::membership::tie_pledges::TiePledges;
 use crate::monitoring::alarms::Alarms;
 use crate::monitoring::memory::check_memory;
 use crate::monitoring::overload_alarm::OverloadAlarm;
@@ -80,6 +83,8 @@ pub struct Replica {
     unknown_explanations: UnknownExplanations,
     sync_checks: SyncChecks,
     removals: Removals,
+    tie_pledges: TiePledges,
+    minority_baseline: MinorityBaseline,
     loss_reporter: LossReporter,
     backups: BackupSource,
     checkpointer: Checkpointer,
@@ -129,8 +134,11 @@ impl Replica {
             operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
             removals: Removals::new(
                 DiskLossTracker::load(directory.clone(), &mut state)?,
+                Fences::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
             ),
+            tie_pledges: TiePledges::load(directory.clone(), &mut state)?,
+            minority_baseline: MinorityBaseline::load(directory.clone(), &state)?,
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
             checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             cold_monitor: ColdMonitor::new(directory.clone()),
@@ -654,9 +662,7 @@ impl Replica {
             PeerMessage::ReportCopy { log, is_copied } => {
                 self.removals.loss_tracker.processes.handle_copy_report(source, log, is_copied)
             }
-            PeerMessage::RegisterLog(log_id) => {
-                self.removals.loss_tracker.confirm_registration(state, outbox, source, log_id)
-            }
+            PeerMessage::RegisterLog(log_id) => self.removals.confirm_registration(state, outbox, source, log_id),
             PeerMessage::ConfirmLogRegistration(log_id) => {
                 self.removals.loss_tracker.registration.handle_confirmation(state, source, log_id)
             }
@@ -664,6 +670,21 @@ impl Replica {
                 self.removals.send_leaver_report(state, outbox, source, id, &leavers)
             }
             PeerMessage::ReportLeavers { id, report } => self.removals.handle_leaver_report(source, id, report),
+            PeerMessage::RequestFence { id, removed, fence } => {
+                self.removals.handle_fence_request(state, outbox, source, id, &removed, fence)
+            }
+            PeerMessage::RequestLiftPermit { id, fence } => {
+                self.removals.send_lift_permit(state, outbox, source, id, fence)
+            }
+            PeerMessage::PermitLift { id, incarnation } => {
+                self.removals.fences.handle_lift_permit(source, id, incarnation)
+            }
+            PeerMessage::RequestTiePledge { id, request } => {
+                self.tie_pledges.handle_request(state, outbox, source, id, request)
+            }
+            PeerMessage::ReportTiePledge { id, held } => self.tie_pledges.handle_report(source, id, held),
+            PeerMessage::QueryMinorityBaseline => self.minority_baseline.send_report(state, outbox, source),
+            PeerMessage::ReportMinorityBaseline(bytes) => self.minority_baseline.handle_report(source, bytes),
             PeerMessage::QueryRemoval(removed) => {
                 self.removals.loss_tracker.confirmed_removals.send_reply(state, outbox, source, removed)
             }
@@ -798,6 +819,8 @@ impl Replica {
         self.unknown_explanations.run_timers(state, outbox);
         self.sync_checks.run_timers(state, outbox);
         self.removals.run_timers(state, outbox);
+        self.tie_pledges.run_timers(state, outbox);
+        self.minority_baseline.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);
         let memory_limit = (self.updates.memory_pressure != MemoryPressure::Normal).then_some(Impairment::MemoryLimit);
@@ -832,6 +855,7 @@ impl Replica {
         if self.is_shutting_down
             && self.updates.is_idle()
             && !state.get_replicator().is_handover_pending()
+            && !self.tie_pledges.is_handover_pending(state)
             && self.checkpointer.poll_shutdown(state)
         {
             self.is_shutting_down = false;
@@ -860,6 +884,9 @@ impl Replica {
             self.remote_log.take_job(),
             self.digest_checker.divergence.take_job(),
             self.removals.loss_tracker.take_job(),
+            self.removals.fences.take_job(),
+            self.tie_pledges.take_job(),
+            self.minority_baseline.take_job(),
         ];
         self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten())
     }

@@ -4,7 +4,7 @@
 //! | Vote | Vouches that | Needs |
 //! |---|---|---|
 //! | On a batch or a `Close` | The log has every record of this incarnation | A working log. A failed write ends the incarnation. |
-//! | On truncation | The checkpoint has what any earlier process has reported | A catch-up with every majority, or with the predecessor |
+//! | On truncation | The checkpoint has what any earlier process has reported | A catch-up with every majority, with the predecessor, or after a pledge with every strict majority |
 
 use latchdb_command::Frontier;
 use latchdb_stream::{LogId, ProcessTag};
@@ -39,6 +39,10 @@ pub(crate) struct VotingState {
     truncation_vote: TruncationVote,
     /// The frontier of the `ShutdownRecord` whose vote has come back to this process.
     predecessor_frontier: Option<Frontier>,
+    /// Whether the reported checkpoints count only in strict majorities.
+    pub is_pledged: bool,
+    /// The frontier of the pledge that has come back to this process.
+    pub pledge_frontier: Option<Frontier>,
     source: IncarnationSource,
     /// The incarnation that this process had before it took a reserved one. Further witnesses still answer that.
     initial_incarnation: Option<u64>,

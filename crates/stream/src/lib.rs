@@ -69,7 +69,9 @@ pub use table::{
     StreamIdSet, StreamState, StreamTable, are_valid_streams, get_close_alias, get_urgent_alias,
 };
 pub use truncated_batches::TruncatedBatches;
-pub use truncation::{CheckpointRound, Truncation, VoterHandover, may_report_checkpoint};
+pub use truncation::{
+    CheckpointRound, Truncation, VoterHandover, may_report_checkpoint, may_report_checkpoint_after_pledge,
+};
 pub use validation::are_in_range;
 pub use voters::Voters;
 pub use watermark::{Scope, StreamBounds};

@@ -236,12 +236,17 @@ impl Membership {
     /// They must outvote the rest of each set of `Voters` that still has a member, or be all members, which remains
     /// possible after any number of removals.
     pub fn is_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
-        self.has_majority(region, is_included, true)
+        self.has_majority(region, is_included, |tie_break| tie_break)
     }
 
     /// Like `is_majority`, but no voter breaks a tie.
     pub fn is_strict_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
-        self.has_majority(region, is_included, false)
+        self.has_majority(region, is_included, |_| None)
+    }
+
+    /// Whether the members of `region` that satisfy `is_included` intersect every strict majority.
+    pub fn has_half_of_votes(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        self.has_majority(region, is_included, |_| Some(TieBreak::BothSides))
     }
 
     /// Like `is_strict_majority`, if every member were a voter. Such a set need not intersect a majority.
@@ -249,10 +254,15 @@ impl Membership {
         self.has_most_votes(self.get_region_members(region), is_included, None)
     }
 
-    fn has_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool, has_tie_break: bool) -> bool {
+    fn has_majority(
+        &self,
+        region: RegionId,
+        is_included: impl Fn(ReplicaId) -> bool,
+        choose_tie_break: fn(Option<TieBreak>) -> Option<TieBreak>,
+    ) -> bool {
         let members = self.get_region_members(region);
         let has_most_votes = |(voters, tie_break): (&[ReplicaId], Option<TieBreak>)| {
-            self.has_most_votes(voters, &is_included, tie_break.filter(|_| has_tie_break))
+            self.has_most_votes(voters, &is_included, choose_tie_break(tie_break))
         };
         let Some(voters) = self.get_voters(region) else {
             return has_most_votes((members, members.first().copied().map(TieBreak::Winner)));

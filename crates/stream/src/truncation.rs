@@ -37,6 +37,16 @@ pub fn may_report_checkpoint(
         || membership.is_majority(region, is_matched)
 }
 
+/// Like `may_report_checkpoint`, for a `replica` that has reached the frontier beyond which its checkpoints have counted
+/// only in strict majorities.
+pub fn may_report_checkpoint_after_pledge(
+    membership: &Membership,
+    replica: ReplicaId,
+    is_matched: impl Fn(ReplicaId) -> bool,
+) -> bool {
+    membership.has_half_of_votes(membership.get_region(replica), is_matched)
+}
+
 /// The answers to one query of the holder `replica`, which it sent after its previous round had ended.
 pub struct CheckpointRound<'a> {
     pub replica: ReplicaId,
@@ -44,6 +54,8 @@ pub struct CheckpointRound<'a> {
     pub table: &'a StreamTable,
     /// The frontiers of synced checkpoints.
     pub reports: &'a BTreeMap<ReplicaId, Frontier>,
+    /// The reporters whose checkpoints count only in strict majorities.
+    pub pledged_reporters: &'a [ReplicaId],
     /// Whether to truncate what a quorum has checkpointed, even if another reporter has not.
     pub is_urgent: bool,
     /// Retired streams whose `Close` is to pass truncation even if the log has no record of them.
@@ -57,9 +69,12 @@ impl CheckpointRound<'_> {
 
     /// A quorum is a majority that includes this replica and spans two failure groups, if the region still has two.
     fn is_quorum(&self, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        let region = self.membership.get_region(self.replica);
+        let is_pledged = self.pledged_reporters.iter().any(|&reporter| is_included(reporter));
         is_included(self.replica)
             && self.membership.spans_failure_groups(self.replica, &is_included)
-            && self.membership.is_majority(self.membership.get_region(self.replica), is_included)
+            && self.membership.is_majority(region, &is_included)
+            && (!is_pledged || self.membership.is_strict_majority(region, is_included))
     }
 
     /// Survivors in different regions may have different batches of a destroyed region, which only replay can merge. So

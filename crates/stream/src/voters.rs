@@ -24,6 +24,8 @@ pub(crate) enum TieBreak {
     Winner(ReplicaId),
     /// While the loser is unreachable, the reachable voters win every tie, whichever of them is missing.
     Loser(ReplicaId),
+    /// Either side then intersects every strict majority, but not the other side.
+    BothSides,
 }
 
 impl TieBreak {
@@ -31,6 +33,7 @@ impl TieBreak {
         match self {
             TieBreak::Winner(voter) => is_included(voter),
             TieBreak::Loser(voter) => !is_included(voter),
+            TieBreak::BothSides => true,
         }
     }
 }

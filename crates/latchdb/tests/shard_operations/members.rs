@@ -81,7 +81,12 @@ async fn replica_finds_another_shard_after_all_its_seeds_are_replaced() {
         // The voters of the additions may still be changing. A request then ends with `UNKNOWN`, and must be repeated.
         let request_removal =
             async || match client.send_admin_request(AdminRequest::RemoveReplica { name: name.to_owned() }).await {
-                Err(error) if error.code == latchdb_command::ErrorCode::Unknown => Err(error),
+                Err(error)
+                    if error.code == latchdb_command::ErrorCode::Unknown
+                        && error.message.contains("taken over its vote") =>
+                {
+                    Err(error)
+                }
                 result => Ok(result),
             };
         wait_until("the removal has finished", request_removal).await.unwrap();

@@ -69,6 +69,8 @@ fn stored_types_keep_their_encoding() {
         format_values::<crate::persistence::identity::LogIdFile>("log_id_with_processes"),
         format_values::<PeerLogs>("peer_logs"),
         format_values::<PeerLogsVersion>("peer_logs_version"),
+        format_values::<crate::membership::fences::StoredFences>("fences"),
+        format_values::<Option<crate::membership::tie_pledges::TiePledge>>("tie_pledge"),
         format_values::<crate::persistence::remote_log::RemoteRecord>("remote"),
     ];
     assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());

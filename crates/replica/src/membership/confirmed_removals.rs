@@ -1,7 +1,7 @@
 //! Tells a `replica remove`, which has left two copies of every update, from a `declare-destroyed`.
 //!
-//! Only the members that are reachable at the end of a removal get its confirmation. Any other one asks them before it takes
-//! the removed log for lost.
+//! Only the members that are reachable during a removal get its confirmation. Any other one asks them before it takes the
+//! removed log for lost. A confirmation that precedes its removal decides it.
 
 use std::collections::BTreeSet;
 
@@ -61,16 +61,12 @@ impl ConfirmedRemovals {
         false
     }
 
-    /// Call it once the removal of `removed` has passed both of its checks in this process.
-    pub fn announce_removal(
-        &mut self,
-        state: &ReplicatedState,
-        outbox: &mut Outbox,
-        peers: &[ReplicaId],
-        removed: ReplicaId,
-    ) {
+    /// Call it once every witness has passed a check of this process, and could no longer commit with `removed` by then.
+    pub fn announce_removal(&mut self, state: &ReplicatedState, outbox: &mut Outbox, removed: ReplicaId) {
         self.replicas.insert(removed);
-        outbox.multicast_message(state, peers.to_vec(), &PeerMessage::ReportRemoval { removed, is_confirmed: true });
+        let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
+        peers.retain(|&peer| peer != state.get_id() && peer != removed);
+        outbox.multicast_message(state, peers, &PeerMessage::ReportRemoval { removed, is_confirmed: true });
     }
 
     pub fn send_reply(&self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, removed: ReplicaId) {

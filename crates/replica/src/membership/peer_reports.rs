@@ -5,6 +5,7 @@ use latchdb_replication::{MILLISECOND, MemberPoll, Micros};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::membership::fences::Fence;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::wire::{PeerMessage, PeerReport};
@@ -44,6 +45,16 @@ impl ReportCollector {
     pub fn list_missing_peers(&self, state: &ReplicatedState) -> Vec<ReplicaId> {
         let members = state.get_membership().list_members();
         members.filter(|&member| member != state.get_id() && !self.has_report(member)).collect()
+    }
+
+    /// Asks only the members of this region, which report once they have stored `fence`.
+    pub fn send_fence_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox, fence: Fence) {
+        if self.poll.poll_request(state.get_time(), REQUEST_INTERVAL) {
+            let mut peers = self.list_missing_peers(state);
+            peers.retain(|&peer| state.is_local(peer) && peer != fence.leaver);
+            let (id, removed) = (self.poll.get_round_id(), state.get_membership().list_removed());
+            outbox.multicast_message(state, peers, &PeerMessage::RequestFence { id, removed, fence });
+        }
     }
 
     pub fn send_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {

@@ -3,23 +3,25 @@
 //! An unreachable replica may still run, and commit batches that this replica has never heard of. Each such batch is
 //! also in the log of a *witness*: a member of another failure group of its region. A removal without loss therefore
 //! checks twice that every witness answers, and that what they have logged has two copies on the remaining disks. The
-//! first check decides the removal. The second covers the batches that were committed before the witnesses knew of it.
+//! first check decides the removal. The second shows that every witness has logged it, and has committed nothing more.
 //!
 //! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
 //! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves,
 //! unless the running process of the lost replica has copied the survivor's log.
 //!
-//! Only the process of the first check can confirm that nothing was lost, so its second check outlives the request.
+//! The witnesses set a `Fence` for the first check, which therefore confirms that nothing is lost. Without fences, as before
+//! wire version 7, only the process of the first check can confirm that, so its second check outlives the request.
 
 use std::collections::BTreeSet;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
-use latchdb_stream::Descriptor;
+use latchdb_stream::{Descriptor, LogId};
 use rand_chacha::ChaCha8Rng;
 
 use crate::interface::RequestId;
+use crate::membership::fences::{FENCE_WIRE_VERSION, Fence, Fences, is_witness};
 use crate::membership::leaver_poll::{LEAVER_QUERY_WIRE_VERSION, LeaverPoll, LeaverReport};
 use crate::membership::peer_reports::ReportCollector;
 use crate::membership::region_departure::{
@@ -40,6 +42,10 @@ const LEAVER_REPORT_TIMEOUT: Micros = SECOND;
 enum Phase {
     /// Nothing has changed yet.
     FirstCheck,
+    /// The first check starts again, with fences, once every witness seems reachable. Nothing else has changed yet.
+    FencedCheck,
+    /// The removal takes effect once a member has its confirmation on disk.
+    Confirmed,
     SecondCheck,
     /// Both checks have passed. The next stop must not leave the region without a majority.
     VoterChange,
@@ -60,8 +66,8 @@ struct PendingRemoval {
     replicas: Vec<ReplicaId>,
     phase: Phase,
     deadline: Micros,
-    /// Whether it has passed the first check in this process. Otherwise `replicas` may have been declared destroyed
-    /// with the last copy of an update, which no second check reveals, so they do not enter `ConfirmedRemovals`.
+    /// Whether it has passed the first check in this process, and the second is to confirm it. `replicas` may otherwise
+    /// have been declared destroyed with the last copy of an update, which no second check reveals.
     can_confirm: bool,
     /// When the report of a witness was last missing. The check ends `REQUEST_TIMEOUT` later.
     witness_awaited_at: Micros,
@@ -80,12 +86,13 @@ struct PendingRemoval {
 pub(crate) struct Removals {
     pending: Vec<PendingRemoval>,
     pub loss_tracker: DiskLossTracker,
+    pub fences: Fences,
     random: ChaCha8Rng,
 }
 
 impl Removals {
-    pub fn new(loss_tracker: DiskLossTracker, random: ChaCha8Rng) -> Removals {
-        Removals { pending: Vec::new(), loss_tracker, random }
+    pub fn new(loss_tracker: DiskLossTracker, fences: Fences, random: ChaCha8Rng) -> Removals {
+        Removals { pending: Vec::new(), loss_tracker, fences, random }
     }
 
     pub fn submit_request(
@@ -169,6 +176,51 @@ impl Removals {
         outbox.send_message(state, source, PeerMessage::Report { id, report });
     }
 
+    /// Sets `fence`, and reports once it is on disk. A replica that runs is not fenced, and the losses that concern a removed
+    /// one are forgotten, so neither gets a report.
+    pub fn handle_fence_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        source: ReplicaId,
+        id: u64,
+        removed: &[ReplicaId],
+        fence: Fence,
+    ) {
+        state.remove_members(removed);
+        if fence.is_valid(state)
+            && state.get_membership().is_member(fence.leaver)
+            && state.get_replicator().is_reachable(fence.leaver) != Some(true)
+            && self.fences.set_fence(state, &mut self.random, fence)
+        {
+            self.send_report(state, outbox, source, id, removed);
+        }
+    }
+
+    /// Answers a `PeerMessage::RequestLiftPermit` with the permit, with the confirmation of the removal, or not at all.
+    pub fn send_lift_permit(
+        &self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        source: ReplicaId,
+        id: u64,
+        fence: Fence,
+    ) {
+        if self.loss_tracker.confirmed_removals.replicas.contains(&fence.leaver) {
+            self.loss_tracker.confirmed_removals.send_reply(state, outbox, source, fence.leaver);
+        } else if fence.is_valid(state) && may_lift_fence(state, &self.pending, &self.loss_tracker, fence) {
+            let incarnation = state.get_replicator().get_incarnation();
+            outbox.send_message(state, source, PeerMessage::PermitLift { id, incarnation });
+        }
+    }
+
+    /// The fences must count the loss of the previous log of `peer` before its new log commits updates.
+    pub fn confirm_registration(&self, state: &ReplicatedState, outbox: &mut Outbox, peer: ReplicaId, log_id: LogId) {
+        if self.fences.is_synced() {
+            self.loss_tracker.confirm_registration(state, outbox, peer, log_id);
+        }
+    }
+
     pub fn send_leaver_report(
         &self,
         state: &ReplicatedState,
@@ -200,7 +252,7 @@ impl Removals {
                 continue;
             }
             if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
-                if (removal.can_confirm || removal.phase == Phase::FirstCheck)
+                if (removal.can_confirm || removal.is_in_first_check())
                     && !self.loss_tracker.has_reported_losses(state, source)
                 {
                     continue;
@@ -222,8 +274,11 @@ impl Removals {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.fences.end_fences(state, &mut self.loss_tracker);
         self.loss_tracker.run_timers(state, outbox);
+        self.loss_tracker.apply_stored_confirmations(state);
         let lost_peers = self.loss_tracker.take_lost_peers();
+        self.fences.record_lost_logs(state.get_membership(), &lost_peers);
         self.pending.retain_mut(|removal| {
             // A witness that has lost its log before its second report may have committed batches with the removed replica.
             let is_unchecked =
@@ -234,9 +289,10 @@ impl Removals {
                 self.loss_tracker.record_lost_pair(removal.replicas[0], witness);
             }
             removal.losses.extend(self.loss_tracker.list_losses());
-            let (previous_phase, result) = (removal.phase, removal.advance_removal(state, &mut self.random));
-            if (previous_phase, removal.phase) == (Phase::FirstCheck, Phase::SecondCheck) {
-                removal.can_confirm = true;
+            let previous_phase = removal.phase;
+            let result = removal.advance_removal(state, &mut self.fences, &mut self.random);
+            if removal.phase == Phase::Confirmed && previous_phase != Phase::Confirmed {
+                self.loss_tracker.confirmed_removals.announce_removal(state, outbox, removal.replicas[0]);
             }
             if !removal.list_missing_witnesses(state).is_empty() {
                 removal.witness_awaited_at = state.get_time();
@@ -248,7 +304,7 @@ impl Removals {
                         let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
                         peers.retain(|&peer| peer != state.get_id());
                         for &removed in removal.replicas.iter().filter(|_| removal.can_confirm) {
-                            self.loss_tracker.confirmed_removals.announce_removal(state, outbox, &peers, removed);
+                            self.loss_tracker.confirmed_removals.announce_removal(state, outbox, removed);
                         }
                         outbox.multicast_message(state, peers, &PeerMessage::ConfirmRemoval(removal.replicas.clone()));
                         (removal.phase, removal.can_confirm) = (Phase::VoterChange, false);
@@ -265,7 +321,7 @@ impl Removals {
                     removal.send_requests(state, outbox, &self.loss_tracker);
                     return true;
                 }
-                Err(reason) if matches!(removal.phase, Phase::FirstCheck | Phase::Declaration { .. }) => {
+                Err(reason) if removal.is_in_first_check() || matches!(removal.phase, Phase::Declaration { .. }) => {
                     Err(CommandError::new(ErrorCode::Refused, reason))
                 }
                 Err(reason) => {
@@ -283,7 +339,22 @@ impl Removals {
         let unconfirmed = self.pending.iter().filter(|removal| removal.can_confirm);
         self.loss_tracker.confirmed_removals.pending =
             unconfirmed.flat_map(|removal| removal.replicas.iter().copied()).collect();
+        let may_lift = |state: &_, fence| may_lift_fence(state, &self.pending, &self.loss_tracker, fence);
+        self.fences.run_timers(state, outbox, &mut self.random, may_lift);
     }
+}
+
+/// Whether this replica has no confirmation of the removal for which `fence` was set, and neither checks nor expects one.
+fn may_lift_fence(
+    state: &ReplicatedState,
+    pending: &[PendingRemoval],
+    tracker: &DiskLossTracker,
+    fence: Fence,
+) -> bool {
+    state.get_membership().is_member(fence.leaver)
+        && !tracker.confirmed_removals.replicas.contains(&fence.leaver)
+        && !pending.iter().any(|removal| removal.phase == Phase::FencedCheck && removal.replicas == [fence.leaver])
+        && fence.has_heard_coordinator(state)
 }
 
 fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
@@ -293,16 +364,36 @@ fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
 impl PendingRemoval {
     fn send_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox, tracker: &DiskLossTracker) {
         let mut members = state.get_membership().list_members().collect::<Vec<_>>();
+        match self.phase {
+            Phase::Declaration { .. } | Phase::Confirmed => {}
+            Phase::FencedCheck => {
+                self.collector.send_fence_requests(state, outbox, Fence::new(state, self.replicas[0]))
+            }
+            _ => self.collector.send_requests(state, outbox),
+        }
         if !matches!(self.phase, Phase::Declaration { .. }) {
-            self.collector.send_requests(state, outbox);
             let is_lost = |member| self.list_blocking_losses(state).any(|loss| loss.lost == member);
-            members.retain(|&member| self.phase == Phase::FirstCheck && is_lost(member));
+            members.retain(|&member| self.is_in_first_check() && is_lost(member));
         }
         self.leaver_poll.send_queries(state, outbox, tracker, &self.replicas, members);
     }
 
+    fn is_in_first_check(&self) -> bool {
+        matches!(self.phase, Phase::FirstCheck | Phase::FencedCheck)
+    }
+
+    fn begin_check(&mut self, state: &ReplicatedState, random: &mut ChaCha8Rng, phase: Phase) {
+        self.logged.join(&state.get_replicator().get_held_streams().get_lengths());
+        (self.phase, self.collector) = (phase, create_collector(random));
+    }
+
     /// Fails with what the removal waits for.
-    fn advance_removal(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+    fn advance_removal(
+        &mut self,
+        state: &mut ReplicatedState,
+        fences: &mut Fences,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), String> {
         let version = state.get_catalog().get_version();
         let unchanged = self.undecided_since.filter(|&(previous_version, _)| previous_version == version);
         self.undecided_since = state.has_catalog_proposal().then(|| unchanged.unwrap_or((version, state.get_time())));
@@ -333,15 +424,14 @@ impl PendingRemoval {
             state.remove_members(&self.replicas);
             self.phase = Phase::Destroyed;
         }
-        if self.phase == Phase::FirstCheck {
-            self.check_copies(state)?;
-            self.check_losses(state)?;
-            check_unreached(state, &self.replicas, |replica| state.get_replicator().find_peer_that_may_reach(replica))?;
-            // Another removal may have taken effect meanwhile.
-            self.replicas.iter().try_for_each(|&replica| check_removable(state, replica, false))?;
-            state.remove_members(&self.replicas);
-            self.logged.join(&state.get_replicator().get_held_streams().get_lengths());
-            (self.phase, self.collector) = (Phase::SecondCheck, create_collector(random));
+        if self.is_in_first_check() {
+            self.run_first_check(state, fences, random)?;
+        }
+        if self.phase == Phase::Confirmed {
+            if state.get_membership().is_member(self.replicas[0]) {
+                return Err("no member has stored its confirmation yet".to_owned());
+            }
+            self.begin_check(state, random, Phase::SecondCheck);
         }
         if self.phase == Phase::SecondCheck {
             self.check_copies(state)?;
@@ -352,6 +442,60 @@ impl PendingRemoval {
             self.check_closes(state)?;
         }
         Ok(())
+    }
+
+    fn run_first_check(
+        &mut self,
+        state: &mut ReplicatedState,
+        fences: &mut Fences,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), String> {
+        let (leaver, can_fence) = (self.replicas[0], state.get_wire_version() >= FENCE_WIRE_VERSION);
+        if can_fence && !state.get_membership().is_member(leaver) {
+            self.begin_check(state, random, Phase::SecondCheck);
+            return Ok(());
+        }
+        let is_reachable = |peer: &ReplicaId| state.get_replicator().find_incarnation(*peer).is_some();
+        if can_fence && self.phase == Phase::FirstCheck && self.list_missing_witnesses(state).iter().all(is_reachable) {
+            check_stopped(state, leaver)?;
+            self.begin_check(state, random, Phase::FencedCheck);
+        }
+        let is_fenced = self.phase == Phase::FencedCheck;
+        let has_own_fence = is_fenced && fences.set_fence(state, random, Fence::new(state, leaver));
+        self.check_copies(state)?;
+        self.check_losses(state)?;
+        check_stopped(state, leaver)?;
+        if is_fenced && !has_own_fence {
+            return Err("the disk of this replica has not completed a write".to_owned());
+        }
+        let registrars = self.list_unfenced_registrars(state);
+        if is_fenced && registrars.is_empty() {
+            self.phase = Phase::Confirmed;
+            return Ok(());
+        }
+        let mut registrars = registrars.into_iter().filter(|_| is_fenced);
+        if let Some(peer) = registrars.find(|&peer| state.get_replicator().find_incarnation(peer).is_some()) {
+            return Err(format!("no answer came from {}", state.get_member_name(peer)));
+        }
+        state.remove_members(&self.replicas);
+        self.begin_check(state, random, Phase::SecondCheck);
+        self.can_confirm = true;
+        Ok(())
+    }
+
+    /// Returns the members of the leaver's failure group that have not reported, if a witness with a new log could register at
+    /// those and the leaver alone. No fence would then count the loss of its previous log.
+    fn list_unfenced_registrars(&self, state: &ReplicatedState) -> Vec<ReplicaId> {
+        let (membership, leaver) = (state.get_membership(), self.replicas[0]);
+        let mut peers = self.collector.list_missing_peers(state);
+        peers.retain(|&peer| peer != leaver && state.is_local(peer) && membership.is_same_failure_group(peer, leaver));
+        let members = membership.get_region_members(state.get_region());
+        let can_register = |&witness: &ReplicaId| {
+            let is_included = |member| member == witness || member == leaver || peers.contains(&member);
+            membership.is_majority_of_members(state.get_region(), is_included)
+        };
+        let is_any_unnoticed = members.iter().find(|&&member| self.is_witness(state, member)).is_some_and(can_register);
+        if is_any_unnoticed { peers } else { Vec::new() }
     }
 
     /// Closed keys accept a replay only after the lossy `Close`, on which every member votes.
@@ -414,11 +558,7 @@ impl PendingRemoval {
     }
 
     fn is_witness(&self, state: &ReplicatedState, peer: ReplicaId) -> bool {
-        let membership = state.get_membership();
-        self.replicas.iter().any(|&replica| {
-            membership.get_region(replica) == membership.get_region(peer)
-                && !membership.is_same_failure_group(replica, peer)
-        })
+        self.replicas.iter().any(|&replica| is_witness(state.get_membership(), replica, peer))
     }
 
     fn list_missing_witnesses(&self, state: &ReplicatedState) -> Vec<ReplicaId> {
@@ -482,6 +622,12 @@ fn check_unreached(
         }
     }
     Ok(())
+}
+
+/// Repeats the checks of the request, since another removal may have taken effect meanwhile.
+fn check_stopped(state: &ReplicatedState, leaver: ReplicaId) -> Result<(), String> {
+    check_unreached(state, &[leaver], |replica| state.get_replicator().find_peer_that_may_reach(replica))?;
+    check_removable(state, leaver, false)
 }
 
 fn validate_request(

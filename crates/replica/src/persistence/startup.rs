@@ -19,7 +19,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::catalog::genesis::{Genesis, StartError};
 use crate::catalog::join_catalog::JoinCatalog;
 use crate::catalog::{Catalog, EncodedChange, check_encoded_changes, select_new_changes};
+use crate::membership::fences::FENCES_FILE;
 use crate::membership::removal_marker::{describe_removal, read_removal_marker};
+use crate::membership::tie_pledges::TIE_PLEDGE_FILE;
 use crate::monitoring::alarms::Alarms;
 use crate::persistence::checkpoint::CheckpointHeader;
 use crate::persistence::disk::LogPayload;
@@ -191,7 +193,8 @@ fn migrate_directory(
 /// Opens the directory, and quarantines its corrupt small files. Also returns a description of each damaged file.
 fn open_directory(file_system: Arc<dyn FileSystem>, owner: &Owner) -> std::io::Result<(DataDirectory, Vec<String>)> {
     let (directory, mut damage) = DataDirectory::open(file_system, owner)?;
-    let corrupt_names = list_corrupt_files(&directory, &[IDENTITY_FILE, LOG_ID_FILE, PEER_LOGS_FILE])?;
+    let corrupt_names =
+        list_corrupt_files(&directory, &[IDENTITY_FILE, LOG_ID_FILE, PEER_LOGS_FILE, FENCES_FILE, TIE_PLEDGE_FILE])?;
     if !corrupt_names.is_empty() {
         quarantine_files(&directory, |name| corrupt_names.contains(&name))?;
     }

@@ -44,8 +44,13 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned + Send + 'sta
 
     /// Whether the file has `value`.
     pub fn is_synced(&self, value: &T) -> bool {
+        self.has_synced_value(|synced| synced == value)
+    }
+
+    /// Whether the file has a value that satisfies `predicate`.
+    pub fn has_synced_value(&self, predicate: impl FnOnce(&T) -> bool) -> bool {
         let last_write = self.last_write.lock().unwrap();
-        !last_write.is_running && !last_write.has_failed && last_write.value == *value
+        !last_write.is_running && !last_write.has_failed && predicate(&last_write.value)
     }
 
     /// Starts a job if the file may differ from `value`, and none is running. Call it at every timer run.

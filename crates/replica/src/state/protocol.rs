@@ -123,6 +123,22 @@ impl ReplicatedState {
         self.replicator.remove_members(replicas);
     }
 
+    pub fn set_fenced_peers(&mut self, peers: Vec<ReplicaId>) {
+        self.replicator.set_fenced_peers(peers);
+    }
+
+    pub fn set_tie_pledged(&mut self, is_pledged: bool) {
+        self.replicator.set_tie_pledged(is_pledged);
+    }
+
+    pub fn inherit_tie_pledge(&mut self, frontier: Frontier) {
+        self.replicator.inherit_tie_pledge(frontier);
+    }
+
+    pub fn set_minority_baseline(&mut self, byte_count: u64) {
+        self.replicator.set_minority_baseline(byte_count);
+    }
+
     pub fn bind_histories(&mut self, history_ids: &[u8]) -> Result<(), RegionId> {
         self.replicator.bind_histories(history_ids)
     }

@@ -14,7 +14,9 @@ use latchdb_stream::{Batch, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
+use crate::membership::fences::Fence;
 use crate::membership::leaver_poll::LeaverReport;
+use crate::membership::tie_pledges::{HeldTiePledge, TiePledgeRequest};
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
 use crate::recovery::partial_digest_check::{PartialDigestQuery, PartialDigestReport};
 use crate::recovery::sample_check::SampleQuery;
@@ -253,6 +255,32 @@ pub(crate) enum PeerMessage {
     /// The `list_last_updates` of a replica that has learned of its removal. Only the handshake reads it, and an acceptor from
     /// before wire version 7 has closed the connection instead.
     ReportLastUpdates(Vec<(StreamId, Timestamp)>),
+    /// A `RequestReport` that is answered once `fence` is on disk. Since wire version 7.
+    RequestFence {
+        id: u64,
+        removed: Vec<ReplicaId>,
+        fence: Fence,
+    },
+    RequestLiftPermit {
+        id: u64,
+        fence: Fence,
+    },
+    PermitLift {
+        id: u64,
+        incarnation: u64,
+    },
+    /// Since wire version 7.
+    RequestTiePledge {
+        id: u64,
+        request: TiePledgeRequest,
+    },
+    ReportTiePledge {
+        id: u64,
+        held: HeldTiePledge,
+    },
+    /// Since wire version 7.
+    QueryMinorityBaseline,
+    ReportMinorityBaseline(Option<u64>),
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

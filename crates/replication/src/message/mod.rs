@@ -257,6 +257,11 @@ pub enum Message {
         sent_at: Micros,
         changes: MemberChanges,
     },
+    /// A `ReportCheckpoint` that counts only in strict majorities. Since wire version 7.
+    ReportPledgedCheckpoint {
+        round: u64,
+        frontier: Frontier,
+    },
 }
 
 impl Message {
@@ -306,7 +311,9 @@ impl Message {
                     && are_in_range([*applied])
                     && descriptor.is_none_or(|descriptor| membership.is_valid_descriptor(&descriptor))
             }
-            Message::ReportCheckpoint { frontier, .. } => membership.is_valid_frontier(frontier),
+            Message::ReportCheckpoint { frontier, .. } | Message::ReportPledgedCheckpoint { frontier, .. } => {
+                membership.is_valid_frontier(frontier)
+            }
             Message::QueryForgotten(streams)
             | Message::ReportForgotten(streams)
             | Message::QueryKnownStreams { streams, .. }

@@ -14,6 +14,9 @@ use crate::recovery::refill::read_chunk;
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
+        if self.fenced_peers.contains(&source) {
+            return;
+        }
         if !self.is_routine_message(source, &message) {
             self.record_activity();
         }
@@ -122,10 +125,18 @@ impl Replicator {
                         self.disk.request_checkpoint(view);
                     }
                     let frontier = self.disk.get_checkpoint().clone();
-                    outbox.send_message(source, Message::ReportCheckpoint { round, frontier });
+                    let report = if self.voting.is_pledged {
+                        Message::ReportPledgedCheckpoint { round, frontier }
+                    } else {
+                        Message::ReportCheckpoint { round, frontier }
+                    };
+                    outbox.send_message(source, report);
                 }
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),
+            Message::ReportPledgedCheckpoint { round, frontier } => {
+                self.truncator.handle_pledged_report(source, round, frontier)
+            }
             Message::QueryForgotten(streams) => self.report_forgotten_streams(source, streams),
             Message::ReportForgotten(streams) => self.forgetter.handle_report(view, streams),
             Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),

@@ -13,6 +13,7 @@ mod holding;
 mod losses;
 mod merging;
 mod messages;
+mod minority;
 mod probing;
 mod provenance;
 mod registration;
@@ -26,6 +27,7 @@ mod signals;
 mod state_delta;
 #[cfg(test)]
 pub(crate) mod testing;
+mod ties;
 mod timers;
 mod voters;
 mod witnesses;
@@ -134,8 +136,12 @@ pub struct Replicator {
     is_draining: bool,
     /// See `set_log_registered`.
     is_log_registered: bool,
+    /// See `set_fenced_peers`.
+    fenced_peers: Vec<ReplicaId>,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
+    /// See `set_minority_baseline`.
+    inherited_majority_bytes: Option<u64>,
     has_reached_majority: bool,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
@@ -228,7 +234,9 @@ impl Replicator {
             is_log_overfull: false,
             is_draining: false,
             is_log_registered: true,
+            fenced_peers: Vec::new(),
             majority_bytes: None,
+            inherited_majority_bytes: None,
             has_reached_majority: false,
             backlogged_since: None,
             bulk_backlog_bytes: 0,
@@ -359,12 +367,26 @@ impl Replicator {
         }
     }
 
+    /// No message is handled from `peers` or sent to them, so this replica commits nothing with them.
+    pub fn set_fenced_peers(&mut self, peers: Vec<ReplicaId>) {
+        self.fenced_peers = peers;
+    }
+
     pub fn handle_disconnect(&mut self, peer: ReplicaId) {
         self.record_activity();
         self.view.detector.handle_disconnect(peer, self.view.now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outbox.pop_output()
+        loop {
+            let mut output = self.outbox.pop_output()?;
+            if let Output::Send { destinations, .. } = &mut output {
+                destinations.retain(|destination| !self.fenced_peers.contains(destination));
+                if destinations.is_empty() {
+                    continue;
+                }
+            }
+            return Some(output);
+        }
     }
 }

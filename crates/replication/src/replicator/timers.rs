@@ -152,12 +152,14 @@ impl Replicator {
             !self.view.status.is_leaving && held_bytes <= limit_bytes && !self.is_empty_in_minority();
         self.has_reached_majority |= has_majority;
         self.register_before_activation();
-        // Only a process that started during the cut has to estimate what was written since.
+        // Before wire version 7, a process that started during the cut has to estimate what was written since.
         let count_earlier_bytes = || if self.has_reached_majority { 0 } else { self.count_minority_bytes() };
         let is_in_minority = !has_majority && !self.lacks_only_one_failure_group();
         self.majority_bytes = (is_in_minority && self.catch_up.is_serving()).then(|| {
-            self.majority_bytes.unwrap_or_else(|| self.get_own_region_bytes().saturating_sub(count_earlier_bytes()))
+            let estimate_baseline = || self.get_own_region_bytes().saturating_sub(count_earlier_bytes());
+            self.get_minority_baseline().unwrap_or_else(estimate_baseline)
         });
+        self.inherited_majority_bytes.take_if(|_| !is_in_minority);
     }
 
     /// Whether most members are reachable, and the others share a failure group. Those commit nothing, even if they have most

@@ -10,7 +10,7 @@ use crate::failure_detection::readiness::ServiceLevel;
 /// A new tie loser takes two catalog changes, so it waits until the failure has lasted this long.
 const TIE_BREAKER_DELAY: Micros = SECOND;
 /// The same for one voter of a larger failure group, whose routine restart is not worth those changes.
-const SINGLE_FAILURE_DELAY: Micros = 10 * SECOND;
+pub(super) const SINGLE_FAILURE_DELAY: Micros = 10 * SECOND;
 
 /// The next change to the `Voters` of a region.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,10 +82,19 @@ impl Replicator {
         list_live_voters().any(loses_tie).then_some(loser)
     }
 
+    /// Whether `failed` is the only voter that `is_present` rejects, and is not alone in its failure group.
+    pub(super) fn is_single_failure(
+        &self,
+        voters: &Voters,
+        failed: ReplicaId,
+        is_present: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
+        let mut others = voters.current.iter().copied().filter(|&voter| voter != failed);
+        others.clone().all(is_present) && others.any(|voter| self.view.membership.is_same_failure_group(voter, failed))
+    }
+
     fn choose_tie_loser_delay(&self, voters: &Voters, loser: ReplicaId) -> Micros {
-        let mut others = voters.current.iter().copied().filter(|&voter| voter != loser);
-        let is_single_failure = others.clone().all(|voter| self.view.is_live(voter))
-            && others.any(|voter| self.view.membership.is_same_failure_group(voter, loser));
+        let is_single_failure = self.is_single_failure(voters, loser, |voter| self.view.is_live(voter));
         if is_single_failure { SINGLE_FAILURE_DELAY } else { TIE_BREAKER_DELAY }
     }
 

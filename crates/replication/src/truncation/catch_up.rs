@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
-use latchdb_stream::may_report_checkpoint;
+use latchdb_stream::{may_report_checkpoint, may_report_checkpoint_after_pledge};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::fetch::gossip::build_gossip;
@@ -154,7 +154,13 @@ impl CatchUp {
                 voting.get_predecessor_frontier().is_some_and(|last| view.table.dominates(last));
             let is_matched =
                 |member| self.matched.contains(&member) || (member == view.replica && is_predecessor_matched);
-            if voting.is_catching_up() && may_report_checkpoint(&view.membership, view.replica, is_matched) {
+            let is_pledge_matched = || {
+                voting.pledge_frontier.as_ref().is_some_and(|pledged| view.table.dominates(pledged))
+                    && may_report_checkpoint_after_pledge(&view.membership, view.replica, is_matched)
+            };
+            if voting.is_catching_up()
+                && (may_report_checkpoint(&view.membership, view.replica, is_matched) || is_pledge_matched())
+            {
                 voting.finish_catch_up();
             }
         }

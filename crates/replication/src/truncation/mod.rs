@@ -34,6 +34,8 @@ const OVERDUE_PERCENT: u64 = 50;
 pub(crate) struct Truncator {
     /// Collects the checkpoint frontier of each member.
     poll: MemberPoll<Frontier>,
+    /// The senders of a report in the current round that counts only in strict majorities.
+    pledged_reporters: Vec<ReplicaId>,
     /// The members that are asked for a checkpoint if they report this frontier again in the current round.
     oldest_reports: BTreeMap<ReplicaId, Frontier>,
     truncation: Truncation,
@@ -69,9 +71,17 @@ impl Truncator {
         self.poll.record_reply(source, round, frontier);
     }
 
+    pub fn handle_pledged_report(&mut self, source: ReplicaId, round: u64, frontier: Frontier) {
+        if round == self.poll.get_round_id() && !self.pledged_reporters.contains(&source) {
+            self.pledged_reporters.push(source);
+        }
+        self.handle_report(source, round, frontier);
+    }
+
     /// Discards the reports of the current round, and the progress of the handover.
     pub fn cancel_round(&mut self) {
         self.poll.begin_round(self.poll.get_round_id().wrapping_add(1));
+        self.pledged_reporters.clear();
         self.handover = None;
     }
 
@@ -116,6 +126,7 @@ impl Truncator {
             membership: &view.membership,
             table: &view.table,
             reports,
+            pledged_reporters: &std::mem::take(&mut self.pledged_reporters),
             is_urgent,
             forgettable_streams: forgetter.get_local_streams(),
         };

@@ -5,6 +5,7 @@
 //! as soon as each batch has passed some audit.
 //!
 //! Some bounds add a voter, or destroy and remove one. Each replica learns of each step of that at any time.
+//! Others let one voter pledge, at any time, that its checkpoints count only in strict majorities.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_stream::{
     Batch, BatchContent, CheckpointRound, Descriptor, Entry, HeldStreams, LoggedEntries, Membership, MissingCopy,
     OwnStream, RegionDisks, StreamTable, Truncation, VoterHandover, Voters, may_report_checkpoint,
+    may_report_checkpoint_after_pledge,
 };
 
 use crate::explorer::{Id, Interner, Model, assert_safe, assert_violation};
@@ -38,6 +40,7 @@ struct Bounds {
     /// search ends with the last loss, and shows only that this loss destroyed nothing.
     requires_all_reports: bool,
     member_change: Option<MemberChange>,
+    pledging_replica: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +77,8 @@ enum Mutant {
     IgnoreOldVotersDuringChange,
     SkipHandover,
     CountReportOfOtherCatalog,
+    PledgedVoteWinsTie,
+    IgnorePledgeFrontier,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -86,6 +91,8 @@ struct Replica {
     truncation: Truncation,
     /// Bit `n` says that this replica, which was wiped, reports no checkpoint while `applied` is `n`.
     non_voter_states: u8,
+    /// What it had applied when it made its pledge, which its witnesses keep across a disk loss.
+    pledge: Option<BatchSet>,
     knowledge: Knowledge,
     handover: Option<VoterHandover>,
 }
@@ -101,11 +108,13 @@ enum Input {
     },
     FinishRound {
         checkpoints: [Option<BatchSet>; MAX_REPLICA_COUNT],
+        has_pledge: bool,
     },
     FinishHandoverRound {
         checkpoints: [Option<BatchSet>; MAX_REPLICA_COUNT],
     },
     Learn(Knowledge),
+    Pledge,
     Destroy,
     Copy {
         stream: usize,
@@ -157,6 +166,7 @@ impl Replica {
             logged: 0,
             truncation: Truncation::default(),
             non_voter_states,
+            pledge: None,
             knowledge: Knowledge::default(),
             handover: None,
         }
@@ -281,18 +291,22 @@ impl StorageModel {
                     replica.counter = replica.counter.max(counter);
                 }
             }
-            Input::FinishRound { checkpoints } | Input::FinishHandoverRound { checkpoints } => {
+            Input::FinishRound { checkpoints, .. } | Input::FinishHandoverRound { checkpoints } => {
                 // With only the common part of the checkpoints, steps 2 and 3 require nothing.
                 let common = checkpoints.into_iter().flatten().fold(BatchSet::MAX, |common, applied| common & applied);
                 let mask = if self.mutant == Some(Mutant::TruncateAfterFirstStep) { common } else { BatchSet::MAX };
                 let build_report =
                     |reporter: usize| Some((to_replica(reporter), self.build_frontier(checkpoints[reporter]? & mask)));
                 let reports = &(0..MAX_REPLICA_COUNT).filter_map(build_report).collect();
+                let has_pledge = matches!(input, Input::FinishRound { has_pledge: true, .. })
+                    && self.mutant != Some(Mutant::PledgedVoteWinsTie);
+                let pledged_reporter = self.bounds.pledging_replica.filter(|_| has_pledge).map(to_replica);
                 let round = CheckpointRound {
                     replica: to_replica(index),
                     membership,
                     table: &table,
                     reports,
+                    pledged_reporters: pledged_reporter.as_slice(),
                     forgettable_streams: &[],
                     is_urgent: true,
                 };
@@ -313,6 +327,7 @@ impl StorageModel {
                 replica.knowledge = knowledge;
                 replica.handover.take_if(|_| knowledge.catalog_version != 1);
             }
+            Input::Pledge => replica.pledge = Some(replica.applied),
             Input::Destroy => *replica = Replica::new(0),
             Input::Copy { stream } => {
                 let (descriptor, batch) = self.batches[stream].clone();
@@ -323,10 +338,19 @@ impl StorageModel {
                     let is_matched = |peer: ReplicaId| {
                         membership.is_member(peer) && catch_up_targets[usize::from(peer.0)] & !applied == 0
                     };
-                    !may_report_checkpoint(membership, to_replica(index), is_matched)
+                    let is_pledge_matched = replica.pledge.is_some_and(|pledged| {
+                        pledged & !applied == 0 || self.mutant == Some(Mutant::IgnorePledgeFrontier)
+                    });
+                    !(may_report_checkpoint(membership, to_replica(index), is_matched)
+                        || (is_pledge_matched
+                            && may_report_checkpoint_after_pledge(membership, to_replica(index), is_matched)))
                 };
                 let non_voter_states = (0..=self.get_all_batches()).filter(is_non_voter).map(|applied| 1 << applied);
-                *replica = Replica { knowledge: replica.knowledge, ..Replica::new(non_voter_states.sum()) };
+                *replica = Replica {
+                    knowledge: replica.knowledge,
+                    pledge: replica.pledge,
+                    ..Replica::new(non_voter_states.sum())
+                };
             }
             Input::PassAudit { .. } => {}
         }
@@ -414,7 +438,8 @@ impl StorageModel {
         let checkpoints = std::array::from_fn(|index| (index < self.bounds.replica_count).then_some(applied));
         (0..self.bounds.replica_count).any(|index| {
             // The first round finishes the pending frontier, and the second the current one.
-            let finish_round = |state, _| self.apply_input(state, index, Input::FinishRound { checkpoints }).1;
+            let finish_round =
+                |state, _| self.apply_input(state, index, Input::FinishRound { checkpoints, has_pledge: false }).1;
             let replica = (0..2).fold(*state, finish_round).replicas[index];
             self.replicas[replica].logged & applied != 0
         })
@@ -445,6 +470,9 @@ impl Model for StorageModel {
         let is_reporting = state.replicas.map(|replica| self.replicas[replica].is_voter());
         let (logged, is_repaired) = (self.get_logged_batches(state), state.verified == self.get_all_batches());
         let mut steps = self.list_member_steps(state);
+        let has_pledge = self.list_replicas(state).any(|replica| replica.pledge.is_some());
+        let pledging_replica = self.bounds.pledging_replica.filter(|&index| !has_pledge && is_reporting[index]);
+        steps.extend(pledging_replica.map(|index| (*state, index, Input::Pledge)));
         let awaits_removal =
             self.bounds.member_change == Some(MemberChange::RemoveFirst) && !state.decided.is_first_removed;
         for index in self.list_members(state) {
@@ -474,7 +502,7 @@ impl Model for StorageModel {
                 let checkpoints = std::array::from_fn(|peer| {
                     (reporters >> peer & 1 == 1 && is_reporting[peer]).then_some(applied[peer])
                 });
-                steps.push((*state, index, Input::FinishRound { checkpoints }));
+                steps.push((*state, index, Input::FinishRound { checkpoints, has_pledge }));
                 if index == COORDINATOR && knowledge.catalog_version == 1 {
                     steps.push((*state, index, Input::FinishHandoverRound { checkpoints }));
                 }
@@ -526,6 +554,7 @@ const THREE_STREAMS: Bounds = Bounds {
     is_truncation_atomic: false,
     requires_all_reports: false,
     member_change: None,
+    pledging_replica: None,
 };
 /// The holders of the second stream are a minority.
 const SPLIT_REGION: Bounds = Bounds {
@@ -535,6 +564,7 @@ const SPLIT_REGION: Bounds = Bounds {
     is_truncation_atomic: true,
     requires_all_reports: false,
     member_change: None,
+    pledging_replica: None,
 };
 /// The holders of the first stream are a majority of the old voters, and those of the second of the new ones.
 const ADDED_VOTER: Bounds = Bounds {
@@ -555,6 +585,9 @@ const MOVED_TIE_BREAKER: Bounds =
     Bounds { disk_loss_count: 0, member_change: Some(MemberChange::MoveTieBreaker), ..SPLIT_REGION };
 /// The same, for a new tie loser.
 const NEW_TIE_LOSER: Bounds = Bounds { member_change: Some(MemberChange::SetTieLoser), ..MOVED_TIE_BREAKER };
+/// The pledging replica wins a tie with the first one, and matches the other two after the loss of its disk.
+const PLEDGED_VOTER: Bounds =
+    Bounds { disk_loss_count: 1, requires_all_reports: true, pledging_replica: Some(1), ..SPLIT_REGION };
 
 #[test]
 fn truncation_and_counter_adoption_are_safe() {
@@ -600,6 +633,11 @@ fn new_tie_loser_makes_no_second_majority() {
 }
 
 #[test]
+fn pledged_voter_makes_no_second_majority_after_a_disk_loss() {
+    assert_safe(StorageModel::new(PLEDGED_VOTER, None));
+}
+
+#[test]
 fn region_survives_a_disk_loss_during_a_voter_change() {
     for bounds in [
         Bounds { disk_loss_count: 1, requires_all_reports: true, ..ADDED_VOTER },
@@ -635,6 +673,8 @@ fn detects_every_mutant() {
         (Mutant::SkipHandover, MOVED_TIE_BREAKER, "region_can_converge"),
         (Mutant::SkipHandover, NEW_TIE_LOSER, "region_can_converge"),
         (Mutant::CountReportOfOtherCatalog, ADDED_VOTER, "region_can_converge"),
+        (Mutant::PledgedVoteWinsTie, PLEDGED_VOTER, "region_can_converge"),
+        (Mutant::IgnorePledgeFrontier, PLEDGED_VOTER, "region_can_converge"),
     ] {
         assert_violation(StorageModel::new(bounds, Some(mutant)), invariant);
     }

@@ -25,7 +25,6 @@ impl Cluster {
 
     /// Lets `damage` delete or replace the contents of the disk of `node`.
     pub fn damage_disk(&mut self, node: NodeIndex, damage: impl FnOnce(&mut Arc<MemoryFileSystem>)) {
-        self.nodes[node].last_disk_loss_time = Some(self.get_time());
         let state = &mut self.nodes[node];
         let (contents, start_count) = (state.get_counted_contents().cloned(), state.start_count);
         state.disk_losses.extend(contents.map(|contents| DiskLoss { contents, start_count }));

@@ -64,7 +64,6 @@ impl Cluster {
                 process: None,
                 recent_messages: VecDeque::new(),
                 is_host_up: false,
-                last_disk_loss_time: None,
                 is_lost: false,
                 is_removal_requested: false,
                 is_removed: false,
@@ -119,10 +118,6 @@ impl Cluster {
         if let Some(replica) = self.get_replica(node) {
             self.nodes[node].is_initial_member &= replica.get_replicator().find_open_genesis().is_some();
             self.record_counters(node);
-            if self.nodes[node].disk_losses.last().is_some_and(|loss| loss.start_count == self.nodes[node].start_count)
-            {
-                self.nodes[node].last_disk_loss_time = Some(self.get_time());
-            }
             disk.crash_after_operations(Some(self.random.draw_range(0..=4)));
             if !self.get_process(node).log_queue.is_empty() {
                 self.coverage.count_event("disk.interrupted_write");

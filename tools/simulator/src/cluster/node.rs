@@ -37,8 +37,6 @@ pub struct Node {
     pub recent_messages: VecDeque<(NodeIndex, Bytes)>,
     /// Whether peers get a connection reset while no process runs, as opposed to silence.
     pub is_host_up: bool,
-    /// When its disk last lost any contents, or when the process that still had them in memory ended.
-    pub last_disk_loss_time: Option<Micros>,
     /// Whether the node has left the cluster for good.
     pub is_lost: bool,
     /// Whether an operator has tried to remove the node, so that its process may refuse to start.

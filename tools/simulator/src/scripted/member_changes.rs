@@ -13,18 +13,18 @@ use crate::scenario::define_member;
 use crate::time::{MILLISECOND, SECOND};
 
 /// Without a cache, only a log can supply a batch.
-fn build_settings() -> Settings {
+pub fn build_settings() -> Settings {
     let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
     settings.replication.cache_bytes_per_region = 0;
     settings
 }
 
-fn get_replicator(script: &Script, node: NodeIndex) -> &Replicator {
+pub fn get_replicator(script: &Script, node: NodeIndex) -> &Replicator {
     script.cluster.get_replica(node).unwrap().get_replicator()
 }
 
 /// Writes at `node`, and waits for as long as a truncation takes. Returns whether its log still has the batch.
-fn write_and_checkpoint(script: &mut Script, node: NodeIndex) -> bool {
+pub fn write_and_checkpoint(script: &mut Script, node: NodeIndex) -> bool {
     script.wait_until(|script| script.get_status(node).refusal_reason.is_none());
     write_scores(script, node, 500);
     script.run_for(6 * SECOND);
@@ -366,6 +366,28 @@ fn logs_are_truncated_after_a_second_failure_group_has_crashed_while_that_of_the
 }
 
 #[test]
+fn logs_are_truncated_after_the_crash_of_any_voter_while_any_failure_group_is_down() {
+    for failed_nodes in [[0, 3], [1, 4], [2, 5]] {
+        run_scripts(&[6], &build_settings(), |script| {
+            stop_nodes(script, &failed_nodes);
+            script.run_for(4 * SECOND);
+            crash_each_running_voter(script, failed_nodes);
+        });
+    }
+}
+
+fn crash_each_running_voter(script: &mut Script, failed_nodes: [NodeIndex; 2]) {
+    for node in (0..6).filter(|node| !failed_nodes.contains(node)) {
+        stop_nodes(script, &[node]);
+        start_nodes(script, &[node]);
+        script.run_for(4 * SECOND);
+        assert!(!write_and_checkpoint(script, node), "after the crash of node {node} without {failed_nodes:?}");
+    }
+    start_nodes(script, &failed_nodes);
+    script.wait_for_keys();
+}
+
+#[test]
 fn logs_are_truncated_after_the_crash_of_any_voter_while_two_are_down() {
     for failed_nodes in [[0, 3], [1, 4], [3, 4]] {
         run_scripts(&[6], &build_settings(), |script| {
@@ -373,14 +395,7 @@ fn logs_are_truncated_after_the_crash_of_any_voter_while_two_are_down() {
                 stop_nodes(script, &[node]);
                 script.run_for(4 * SECOND);
             }
-            for node in (0..6).filter(|node| !failed_nodes.contains(node)) {
-                stop_nodes(script, &[node]);
-                start_nodes(script, &[node]);
-                script.run_for(4 * SECOND);
-                assert!(!write_and_checkpoint(script, node), "after the crash of node {node} without {failed_nodes:?}");
-            }
-            start_nodes(script, &failed_nodes);
-            script.wait_for_keys();
+            crash_each_running_voter(script, failed_nodes);
         });
     }
 }

@@ -3,14 +3,13 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, ResponseBody};
 use latchdb_disk::FileSystem;
-use latchdb_replica::Settings;
+use latchdb_replica::{Settings, WireVersions};
 
 use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::list_links;
 use crate::scenario::define_member;
-use crate::simulation::removal::are_losses_of_unchecked_witnesses;
 use crate::time::{MILLISECOND, SECOND};
 
 const MAJORITY: [usize; 4] = [1, 2, 3, 5];
@@ -163,6 +162,11 @@ fn removal_is_refused_if_a_wiped_witness_has_not_caught_up_with_the_replica_that
     });
 }
 
+/// Wire version 6 has no fences, so a witness can commit with the leaver between the two checks of a removal.
+fn build_unfenced_settings() -> Settings {
+    Settings { wire_versions: WireVersions { oldest: 6, newest: 6 }, ..Settings::default() }
+}
+
 /// Node 2 removes node 0, which then commits with node 4. The second check of that removal times out.
 fn write_between_the_checks_of_a_removal(script: &mut Script) {
     script.cut(&[0], &[1, 2, 3, 4, 5]);
@@ -208,12 +212,14 @@ fn check_timed_out_removal(script: &mut Script, inject_fault: fn(&mut Script)) {
 
 #[test]
 fn removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked() {
-    run_scripts(&[6], &Settings::default(), |script| check_timed_out_removal(script, |_| {}));
+    for settings in [Settings::default(), build_unfenced_settings()] {
+        run_scripts(&[6], &settings, |script| check_timed_out_removal(script, |_| {}));
+    }
 }
 
 #[test]
 fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
-    run_scripts(&[6], &Settings::default(), |script| {
+    run_scripts(&[6], &build_unfenced_settings(), |script| {
         write_between_the_checks_of_a_removal(script);
         script.cluster.suspend_region_checks(0, true);
         script.destroy_node(0);
@@ -228,50 +234,9 @@ fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
     });
 }
 
-/// The loss records of seed 70012020 at `7b63084f`.
-#[test]
-fn loss_between_the_checks_of_a_removal_is_accepted_if_two_members_record_it() {
-    run_scripts(&[6], &Settings::default(), |script| {
-        let incarnations =
-            [0, 4].map(|node| script.cluster.get_replica(node).unwrap().get_replicator().get_incarnation());
-        stop_nodes(script, &[0]);
-        script.run_for(5 * SECOND);
-        script.cut(&[2], &[1]);
-        script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() });
-        script.run_for(SECOND / 5);
-        script.cut(&[2], &[4]);
-        script.heal(&[2], &[1]);
-        script.run_for(5 * SECOND);
-        stop_nodes(script, &[4]);
-        wipe_disk(script, 4);
-        script.heal(&[2], &[4]);
-        start_nodes(script, &[4]);
-        script.wait_until(|script| count_loss_alarms(script) == 5);
-        script.run_for(SECOND);
-
-        let table = script.cluster.get_replica(2).unwrap().get_replicator().get_table();
-        let mut losses = Vec::from_iter(table.list_lossy_closes().map(|close| close.descriptor));
-        assert_eq!(losses.len(), 1, "{losses:?}");
-        // A second record is closed only if two proposals race, so the test builds it.
-        losses.push(losses[0]);
-        [losses[1].holders[0].incarnation, losses[1].holders[1].incarnation] = incarnations;
-        let is_expected = |losses: &[_]| are_losses_of_unchecked_witnesses(losses, &[0], &[0, 1, 4]);
-        assert!(is_expected(&losses), "the Removal round would not accept {losses:?}");
-        // The second record is unexpected on its own, and so is a record of another pair.
-        assert!(!is_expected(&losses[1..]));
-        let mut unrelated_losses = losses.clone();
-        unrelated_losses[1].holders[1..].iter_mut().for_each(|holder| holder.replica.0 = 1);
-        assert!(!is_expected(&unrelated_losses));
-
-        accept_loss(script, 2);
-        script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
-        assert_eq!(count_loss_alarms(script), 0);
-    });
-}
-
 #[test]
 fn witness_that_was_cut_off_between_the_checks_of_a_removal_is_not_removed() {
-    run_scripts(&[6], &Settings::default(), |script| {
+    run_scripts(&[6], &build_unfenced_settings(), |script| {
         let [first, second] = ["n0", "n4"].map(|name| AdminRequest::RemoveReplica { name: name.to_owned() });
         write_between_the_checks_of_a_removal(script);
 
@@ -378,9 +343,7 @@ fn removal_names_the_origin_of_an_uncommitted_stream_that_blocks_it() {
     });
 }
 
-/// A known issue: see `journal/bugs/removal_raises_false_loss_alarm.md`.
 #[test]
-#[should_panic(expected = "a false alarm was raised")]
 fn removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked() {
     run_scripts(&[6], &Settings::default(), |script| {
         check_timed_out_removal(script, |script| {
@@ -389,3 +352,9 @@ fn removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that
         })
     });
 }
+#[path = "fences.rs"]
+mod fences;
+#[path = "minority_limit.rs"]
+mod minority_limit;
+#[path = "tie_pledges.rs"]
+mod tie_pledges;

@@ -25,10 +25,6 @@ fn run_races(region_sizes: &[usize], wire_version: u16, test: impl Fn(&mut Scrip
         println!("wire version {wire_version}, seed {seed}");
         let settings = Settings { wire_versions, ..Settings::default() };
         let mut script = Script::new(seed, define_members(region_sizes), SCHEMA.to_owned(), &settings);
-        if wire_version < WireVersions::SUPPORTED.newest {
-            // That of a new cluster would activate the newest version.
-            (0..region_sizes.iter().sum()).for_each(|node| script.cluster.get_node_mut(node).join_catalog.clear());
-        }
         script.start_processes();
         script.run_for(2 * SECOND);
         test(&mut script);

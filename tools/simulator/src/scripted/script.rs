@@ -9,7 +9,7 @@ use latchdb_command::{
     SessionToken, Update, UpdatePacker,
 };
 use latchdb_disk::FileSystem;
-use latchdb_replica::{Genesis, Replica, RequestId, Settings};
+use latchdb_replica::{Genesis, Replica, RequestId, Settings, WireVersions};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{Cluster, NodeIndex, Notice, Reply, StopKind, list_two_way_links};
@@ -45,7 +45,12 @@ impl Script {
         let settings =
             Settings { log_segment_bytes: MAX_SEGMENT_BYTES.min(settings.log_segment_bytes), ..settings.clone() };
         let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema, shard: None };
-        let cluster = Cluster::new(Random::new(seed), genesis, settings, false);
+        let is_old_release = settings.wire_versions.newest < WireVersions::SUPPORTED.newest;
+        let mut cluster = Cluster::new(Random::new(seed), genesis, settings, false);
+        if is_old_release {
+            // That of a new cluster would activate the newest version.
+            (0..cluster.get_node_count()).for_each(|node| cluster.get_node_mut(node).join_catalog.clear());
+        }
         Script { cluster, replies: BTreeMap::new(), key_count: 0 }
     }
 

@@ -199,7 +199,6 @@ fn seals_resume_after_repeated_restarts_of_a_failure_group_without_votes() {
 }
 
 #[test]
-#[should_panic(expected = "the log is not truncated")]
 fn logs_are_truncated_after_a_group_restart_that_directly_follows_the_failure_of_the_first_voter() {
     run_scripts(&[6], &build_settings(), |script| {
         restart_group_without_first_voter(script, 1);

@@ -13,7 +13,7 @@ use crate::time::{Micros, SECOND};
 use crate::violation::{Violation, violation};
 
 /// How long the operator watches for a further alarm. A stream that no member knows is found lost within this time.
-pub(super) const ALARM_DELAY: Micros = 5 * SECOND;
+const ALARM_DELAY: Micros = 5 * SECOND;
 
 /// The commands that an alarm can ask for, each with its request and its coverage counter.
 const REMEDIES: [(&str, AdminRequest, &str); 2] = [

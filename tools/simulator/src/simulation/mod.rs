@@ -6,7 +6,7 @@ mod disk_loss;
 mod moves;
 mod outage;
 mod recovery;
-pub(crate) mod removal;
+mod removal;
 mod restore;
 mod site_outage;
 mod topology;

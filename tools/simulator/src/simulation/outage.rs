@@ -2,6 +2,7 @@
 
 use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_checker::history::{Answer, Event, Request};
+use latchdb_replica::Replica;
 
 use super::Simulation;
 use super::deadline::Deadline;
@@ -15,6 +16,15 @@ use crate::workload::keyspaces::{Keyspace, PROBE_KEYSPACE};
 const SEAL_RESUMPTION_LIMIT: Micros = 3 * SECOND;
 const MAX_CHECKPOINT_WAIT_COUNT: usize = 10;
 const PROBE_RETRY_INTERVAL: Micros = 200 * MILLISECOND;
+
+/// Whether the votes of removed members keep the region of `replica` from losing a failure group.
+fn needs_removed_voters(replica: &Replica) -> bool {
+    let membership = replica.get_replicator().get_membership();
+    let region = membership.get_region(replica.get_id());
+    let mut voters = membership.get_voters(region).into_iter().flat_map(|voters| &voters.current);
+    let is_needed = |group: &Vec<_>| !membership.is_majority(region, |member| !group.contains(&member));
+    voters.any(|&voter| !membership.is_member(voter)) && membership.list_failure_groups(region).iter().any(is_needed)
+}
 
 impl Simulation {
     /// Loses one replica or failure group of a healthy cluster, which must recover by itself.
@@ -36,12 +46,12 @@ impl Simulation {
         self.finish_round()
     }
 
-    /// Until the running members are the voters, `check-restart` fails, and the loss of a failure group can leave a minority.
+    /// Until the votes of removed replicas have moved, `check-restart` fails, and the loss of a failure group can leave a minority.
+    /// Added replicas need no votes yet.
     pub(super) fn wait_for_voters(&mut self) -> Result<Micros, Violation> {
         self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
-            let replica =
-                simulation.list_replicas().find(|replica| replica.get_replicator().is_awaiting_voter_change())?;
-            Some(violation!("schema_change_stalled", "{:?} still has its earlier voters", replica.get_id()))
+            let replica = simulation.list_replicas().find(|replica| needs_removed_voters(replica))?;
+            Some(violation!("schema_change_stalled", "{:?} still counts removed voters", replica.get_id()))
         })
     }
 

@@ -4,46 +4,22 @@ use std::collections::BTreeSet;
 
 use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_replica::write_removal_marker;
-use latchdb_stream::{Descriptor, LogId};
 
-use super::disk_loss::ALARM_DELAY;
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{Link, NodeIndex, StopKind, list_two_way_links};
 use crate::durability::has_removed;
 use crate::scenario::{DestructionKind, OutageExtent};
-use crate::time::{Micros, SECOND};
+use crate::time::SECOND;
 use crate::violation::{Violation, ensure, violation};
-
-/// Whether `descriptor` stands for what a replica may have committed after its removal. It names no real log.
-fn is_removed_writer_record(descriptor: &Descriptor) -> bool {
-    descriptor
-        .list_known_holders()
-        .all(|holder| LogId::from_incarnation(holder.incarnation) == LogId::from_random_bits(u64::MAX))
-}
-
-/// Whether `losses` is not empty, and names only pairs that the second check of a removal has recorded, with both nodes in `lost`
-/// and one in `removed`. A member that reached neither node closes a second record for the same pair, with their real log IDs.
-pub(crate) fn are_losses_of_unchecked_witnesses(
-    losses: &[Descriptor],
-    removed: &[NodeIndex],
-    lost: &[NodeIndex],
-) -> bool {
-    let get_nodes = |descriptor: &Descriptor| descriptor.holders.map(|holder| usize::from(holder.replica.0));
-    let mut pairs = Vec::from_iter(losses.iter().filter(|loss| is_removed_writer_record(loss)).map(get_nodes));
-    pairs.retain(|pair| pair.iter().all(|node| lost.contains(node)) && pair.iter().any(|node| removed.contains(node)));
-    !losses.is_empty() && losses.iter().all(|loss| loss.generation == 1 && pairs.contains(&get_nodes(loss)))
-}
 
 impl Simulation {
     /// Requests the removal of one or two replicas that run, are cut off together, or are down for a while.
     pub(super) fn run_removal_round(&mut self) -> Result<(), Violation> {
         let victims = self.choose_removable_nodes();
-        let earlier_losses = self.list_lossy_streams();
         let [before_request, request_period] = [(); 2].map(|()| self.random.draw_range(1..=4 * SECOND));
         self.begin_fault_phase(before_request + request_period);
         let links = if self.random.draw_percent(60) { self.cut_off_nodes(&victims) } else { Vec::new() };
         self.run_for(before_request)?;
-        let started_at = self.cluster.get_time();
         for &node in &victims {
             self.cluster.get_node_mut(node).is_removal_requested = true;
             if self.random.draw_percent(30) {
@@ -74,32 +50,7 @@ impl Simulation {
         removed.iter().for_each(|&node| self.cluster.lose_node(node));
         self.stop_removed_nodes(&removed)?;
         self.remove_nodes(&removed, false)?;
-        self.accept_loss_of_unchecked_witness(&removed, started_at, &earlier_losses)?;
         self.finish_round()
-    }
-
-    /// A witness that loses its disk between the two checks of a removal is the second of two lost disks. Only that loss is
-    /// accepted, and only if it names one of `removed` and a disk that was lost since `started_at`.
-    fn accept_loss_of_unchecked_witness(
-        &mut self,
-        removed: &[NodeIndex],
-        started_at: Micros,
-        earlier_losses: &[Descriptor],
-    ) -> Result<(), Violation> {
-        let has_lost_disk = |&node: &NodeIndex| self.cluster.get_node(node).last_disk_loss_time >= Some(started_at);
-        let lost = Vec::from_iter((0..self.cluster.get_node_count()).filter(has_lost_disk));
-        if removed.is_empty() || lost.len() < 2 {
-            return Ok(());
-        }
-        self.run_for(ALARM_DELAY)?;
-        let losses =
-            Vec::from_iter(self.list_lossy_streams().into_iter().filter(|loss| !earlier_losses.contains(loss)));
-        if are_losses_of_unchecked_witnesses(&losses, removed, &lost) { self.accept_loss() } else { Ok(()) }
-    }
-
-    fn list_lossy_streams(&self) -> Vec<Descriptor> {
-        let closes = self.list_replicas().flat_map(|replica| replica.get_replicator().get_table().list_lossy_closes());
-        closes.map(|close| close.descriptor).collect()
     }
 
     /// Chooses up to two nodes of one region, without which it still has three failure groups.

@@ -1,0 +1,118 @@
+//! The fences that keep the witnesses of a removal from committing with the replica that leaves.
+
+use latchdb_command::Operation;
+use latchdb_command::admin::AdminRequest;
+use latchdb_replica::Settings;
+
+use crate::scripted::script::{Script, run_scripts};
+use crate::scripted::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
+use crate::time::SECOND;
+
+const REMAINING_NODES: [usize; 6] = [1, 2, 3, 4, 5, 6];
+const MAJORITY: [usize; 5] = [1, 2, 3, 5, 6];
+
+fn build_removal() -> AdminRequest {
+    AdminRequest::RemoveReplica { name: "n0".to_owned() }
+}
+
+/// Node 2 begins to remove node 0, which is cut off. Every witness but node 5, which node 2 does not reach, has reported.
+fn begin_removal(script: &mut Script) {
+    script.cut(&[0], &REMAINING_NODES);
+    script.run_for(5 * SECOND);
+    script.cut(&[2], &[5]);
+    script.cluster.submit_admin_request(2, build_removal());
+    script.run_for(SECOND / 5);
+}
+
+/// Lets the removal take effect without node 4.
+fn decide_removal(script: &mut Script) {
+    script.cut(&[4], &MAJORITY);
+    script.heal(&[2], &[5]);
+    script.wait_until(|script| MAJORITY.iter().all(|&node| script.get_status(node).members.len() == 6));
+}
+
+fn replace_disk(script: &mut Script, node: usize) {
+    stop_nodes(script, &[node]);
+    wipe_disk(script, node);
+    start_nodes(script, &[node]);
+}
+
+#[test]
+fn witness_that_has_missed_a_removal_commits_nothing_with_the_leaver_and_may_lose_its_disk() {
+    run_scripts(&[7], &Settings::default(), |script| {
+        begin_removal(script);
+        decide_removal(script);
+        script.heal(&[0], &[4]);
+        for _ in 0..2 {
+            script.run_for(5 * SECOND);
+            assert_eq!(script.get_status(4).members.len(), 7);
+            for node in [0, 4] {
+                assert_ne!(script.run_update(node, "best:ada", Operation::Max(1)), None, "n{node}");
+            }
+            script.restart_node(4);
+        }
+
+        script.destroy_node(0);
+        replace_disk(script, 4);
+        script.heal(&[4], &MAJORITY);
+        script.wait_until(|script| script.run_admin_request(2, build_removal()).is_ok());
+        script.run_for(5 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0);
+        script.time_seal(1);
+    });
+}
+
+#[test]
+fn witness_that_loses_its_fence_with_one_disk_raises_the_alarm_with_a_second() {
+    run_scripts(&[7], &Settings::default(), |script| {
+        begin_removal(script);
+        script.cut(&[4], &[2, 5]);
+        replace_disk(script, 4);
+        script.wait_until(|script| script.get_status(4).refusal_reason.is_none());
+        decide_removal(script);
+        script.heal(&[0], &[4]);
+        script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+        write_scores(script, 0, 10);
+
+        script.cluster.suspend_region_checks(0, true);
+        script.destroy_node(0);
+        replace_disk(script, 4);
+        script.heal(&[4], &MAJORITY);
+        script.heal(&[4], &[2, 5]);
+        script.wait_until(|script| count_loss_alarms(script) == 6);
+    });
+}
+
+#[test]
+fn abandoned_removal_lifts_its_fences() {
+    for is_coordinator_restarted in [false, true] {
+        run_scripts(&[7], &Settings::default(), |script| {
+            begin_removal(script);
+            if is_coordinator_restarted {
+                script.restart_node(2);
+                script.heal(&[2], &[5]);
+            }
+            script.run_for(6 * SECOND);
+            script.heal(&[0], &[4]);
+            script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+            write_scores(script, 0, 10);
+
+            script.heal(&[0], &MAJORITY);
+            script.wait_for_keys();
+        });
+    }
+}
+
+#[test]
+fn restarted_coordinator_alone_lifts_no_fence() {
+    run_scripts(&[7], &Settings::default(), |script| {
+        begin_removal(script);
+        decide_removal(script);
+        script.cut(&[2], &[1, 3, 5, 6]);
+        replace_disk(script, 2);
+        script.heal(&[4], &[0, 2]);
+        script.run_for(6 * SECOND);
+        assert_eq!(script.get_status(4).members.len(), 7);
+        assert_ne!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+    });
+}
