@@ -10,7 +10,6 @@ report.
 **Fix.** Before each report is joined, its name must be that of the certificate, and be removed neither in the address book nor in
 the catalog. That also ends an exchange that was open at the removal.
 
-**What remains.** The address book is not stored. A replica of another shard accepts the certificate until gossip has told it of
-the removal, also after each of its restarts.
+**What remains.** See [restart_forgets_removal_in_other_shard](restart_forgets_removal_in_other_shard.md).
 
 **Tests.** `security/removed_replica_redirects_clients`.

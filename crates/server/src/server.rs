@@ -24,7 +24,7 @@ use crate::metrics::Metrics;
 use crate::peer::{PeerSender, Transport, count_peer_descriptors, enlarge_receive_buffer, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
-use crate::shards::{ShardDirectory, start_monitors};
+use crate::shards::{RemovalFile, ShardDirectory, start_monitors};
 use crate::signals::Signals;
 use crate::socket::BoundSocket;
 use crate::{Config, Limits, Permit, ServerError, files, system};
@@ -134,6 +134,9 @@ impl Server {
         let data_directory = parts.2.get_directory();
 
         let shards = genesis.shard.clone().map(load_directory).transpose()?;
+        if let Some(directory) = shards.clone() {
+            peer_runtime.spawn(RemovalFile::load(&config.data_directory, directory).store_changes());
+        }
         let local_id = parts.0.get_id();
         let (engine, metrics) = (Arc::new(EngineHandle::new(memory)), Arc::new(Metrics::new()));
         let mut transport = Transport::new(

@@ -89,12 +89,12 @@ impl AddressBook {
         self.members.values().map(|member| Member::clone(member)).collect()
     }
 
+    pub fn list_removed_members(&self) -> Vec<Member> {
+        self.members.values().filter(|member| member.is_removed).map(|member| Member::clone(member)).collect()
+    }
+
     pub fn list_removed_replicas(&self) -> BTreeMap<String, usize> {
-        self.members
-            .values()
-            .filter(|member| member.is_removed)
-            .map(|member| (member.name.clone(), member.shard))
-            .collect()
+        self.list_removed_members().into_iter().map(|member| (member.name, member.shard)).collect()
     }
 
     pub fn is_removed(&self, name: &str) -> bool {

@@ -8,9 +8,11 @@ mod directory;
 mod exchange;
 mod monitor;
 mod ownership;
+mod removal_file;
 
 pub(crate) use address_book::Member;
 pub(crate) use directory::{Health, ShardDirectory};
 pub(crate) use exchange::{accept_exchange, is_exchange};
 pub(crate) use monitor::start_monitors;
 pub(crate) use ownership::OwnershipCheck;
+pub(crate) use removal_file::RemovalFile;
