@@ -21,7 +21,16 @@ machine's memory and not part of `memory_limit_bytes`, and a state delta replace
 
 **Tests.** `repair/slowest_replica_backlog_grows`, `backlog_of_the_slowest_replica_stops_growing` and `queries_that_are_queued_for_too_long_are_refused`.
 
-## Open again
+## After an absence
 
-On a machine with 32 cores, the script failed in all six runs with wire version 7, with 3.3 to 7.7 million updates, and in both runs of `61ad47b0`,
-with 4.0 and 4.3 million. The cause was not traced. It is an expected failure.
+**Symptom.** On an idle machine with 32 cores, the script failed in eight of eight runs, with 3.3 to 7.7 million updates. On a busy one it held. There, one
+pause of 1.2 s during the load raised the backlog from under 1.2 million to 6.8 million.
+
+**Cause.** No peer sheds for a replica that is catching up after a start, a pause or a state delta. That state ended only once its lag was 0, which a slow
+replica never reaches. The idle machine probably began the load within a second of the start.
+
+**Fix.** It also ends once the backlog has grown by an eighth of `inbox_bytes` above its lowest size since the absence.
+
+**Cost.** A replica that returns and cannot keep up now limits the statistics of its region, like one that never left.
+
+**Test.** `backlog_of_a_slow_replica_stops_growing_after_a_pause`.

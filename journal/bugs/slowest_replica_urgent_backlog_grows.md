@@ -1,4 +1,4 @@
-# Urgent updates are not shed for a slow replica (open)
+# Urgent updates are not shed for a slow replica (a limit)
 
 **Found by** the project itself, as what [an earlier fix](slowest_replica_backlog_grows.md) left.
 
@@ -12,4 +12,8 @@ One slow machine would thus stop most prizes and rounds, which a stopped one doe
 **Why no fix exists.** The backlog is what the region accepts, less what that replica applies. At 2.5% of a core, it applies under 100,000 updates a second, and a state
 delta of these uniform keys is no less work. Only refusals of urgent updates can therefore bound the backlog. Its memory is bounded, and it is not ready meanwhile.
 
-**Tests.** `repair/slowest_replica_urgent_backlog_grows` is expected to fail. `repair/slow_replica_refuses_no_urgent_update` checks what holds instead.
+**Decision.** The script of this name required a bounded backlog, and so contradicted `repair/slow_replica_refuses_no_urgent_update`. One slow replica must not
+make its region refuse wins. The script now requires, under the same load, that the replica stays within its memory budgets, is not ready, and replies `LAGGING`.
+That needed no change: with 8.5 million updates missing, its process had 26 MiB less than a peer's beyond the store.
+
+**Tests.** `repair/slowest_replica_urgent_backlog_grows` and `repair/slow_replica_refuses_no_urgent_update`.

@@ -41,6 +41,15 @@ pub struct ReplicationSettings {
     pub retained_stream_count: usize,
 }
 
+impl ReplicationSettings {
+    /// Returns the size above which the peers of a replica shed bulk updates for its growing backlog.
+    pub(crate) fn get_lasting_backlog_bytes(&self) -> u64 {
+        const INBOX_DIVISOR: u64 = 8;
+        const MIN_BYTES: u64 = 1 << 20;
+        MIN_BYTES.max(self.inbox_bytes as u64 / INBOX_DIVISOR)
+    }
+}
+
 impl Default for ReplicationSettings {
     fn default() -> ReplicationSettings {
         ReplicationSettings {

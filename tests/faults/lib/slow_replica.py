@@ -5,12 +5,14 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from convergence import IS_CONTROL, build_options
 from harness import Cluster, Verdict
 
 RATE, LOAD_SECONDS, MAX_BACKLOG_COUNT = 500_000, 20, 3_000_000
+INBOX_BYTES = 64 << 20
 RUN_SECONDS, PAUSE_SECONDS = 0.002, 0.078
 
 
@@ -25,8 +27,14 @@ def count_backlog(cluster: Cluster) -> int:
     return cluster.get_counter("eu-1", "applied_updates") - cluster.get_counter("eu-3", "applied_updates")
 
 
-def measure_max_backlog(cluster: Cluster, is_urgent: bool, load_seconds: int = LOAD_SECONDS) -> int:
-    options = build_options({"replication.inbox_bytes": 64 << 20})
+def measure_max_backlog(
+    cluster: Cluster,
+    is_urgent: bool,
+    load_seconds: int = LOAD_SECONDS,
+    observe_backlog: Callable[[int], None] = lambda _: None,
+) -> int:
+    """Calls `observe_backlog` with each sample, while eu-3 is throttled."""
+    options = build_options({"replication.inbox_bytes": INBOX_BYTES})
     schema = cluster.run_latchdb("bench", "schema")
     if is_urgent:
         schema = schema.replace("[keyspaces.board]", "[keyspaces.board]\nsealable = true")
@@ -45,6 +53,7 @@ def measure_max_backlog(cluster: Cluster, is_urgent: bool, load_seconds: int = L
             while time.monotonic() < deadline:
                 time.sleep(0.5)
                 backlog_counts.append(count_backlog(cluster))
+                observe_backlog(backlog_counts[-1])
         finally:
             stop_event.set()
         throttle.result()
@@ -52,8 +61,8 @@ def measure_max_backlog(cluster: Cluster, is_urgent: bool, load_seconds: int = L
     return max(backlog_counts)
 
 
-def check_backlog(cluster: Cluster, is_urgent: bool) -> Verdict:
-    backlog_count = measure_max_backlog(cluster, is_urgent)
+def check_backlog(cluster: Cluster) -> Verdict:
+    backlog_count = measure_max_backlog(cluster, is_urgent=False)
     summary = (
         f"eu-3 lacked up to {backlog_count} updates, expected fewer than {MAX_BACKLOG_COUNT}; "
         f"eu-1 applied {cluster.get_counter('eu-1', 'applied_updates')} and refused {cluster.get_counter('eu-1', 'refused_updates')}"

@@ -11,4 +11,4 @@ Tags: crash
 from harness import run_checks
 from slow_replica import check_backlog
 
-run_checks(lambda cluster: check_backlog(cluster, is_urgent=False))
+run_checks(check_backlog)

@@ -102,6 +102,8 @@ pub(crate) struct LagMeter {
     sampled_at: Micros,
     /// Set from an absence until there is no lag. Before this time, the statuses of the peers may be outdated.
     earliest_catch_up_at: Option<Micros>,
+    /// The least that it has lacked since that time.
+    lowest_missing_bytes: u64,
 }
 
 impl LagMeter {
@@ -110,13 +112,21 @@ impl LagMeter {
         self.lag
     }
 
-    /// Whether the lag has lasted since a start, a state delta, a pause or a partition.
+    /// Whether the lag has lasted since a start, a state delta, a pause or a partition, and has not grown much since.
     pub fn is_catching_up(&self) -> bool {
         self.earliest_catch_up_at.is_some()
     }
 
-    /// `is_loading` holds until this replica serves, and during a state delta.
-    pub fn add_sample(&mut self, now: Micros, joined_bytes: u64, peer_bytes: Vec<u64>, is_loading: bool) {
+    /// `is_loading` holds until this replica serves, and during a state delta. A replica whose backlog has grown by
+    /// `max_growth_bytes` since its absence is too slow to catch up.
+    pub fn add_sample(
+        &mut self,
+        now: Micros,
+        joined_bytes: u64,
+        peer_bytes: Vec<u64>,
+        is_loading: bool,
+        max_growth_bytes: u64,
+    ) {
         let was_paused = now > std::mem::replace(&mut self.sampled_at, now) + ABSENCE_DURATION;
         if is_loading {
             self.earliest_catch_up_at = Some(now);
@@ -133,7 +143,13 @@ impl LagMeter {
         } else {
             (Some((target_bytes, since)), self.lag.max(now - since))
         };
-        self.earliest_catch_up_at.take_if(|&mut time| now > time && self.lag == 0);
+        let missing_bytes = expected_bytes.saturating_sub(joined_bytes);
+        let is_absence_over = self.earliest_catch_up_at.is_some_and(|time| now > time);
+        self.lowest_missing_bytes =
+            if is_absence_over { self.lowest_missing_bytes.min(missing_bytes) } else { missing_bytes };
+        if is_absence_over && (self.lag == 0 || missing_bytes > self.lowest_missing_bytes + max_growth_bytes) {
+            self.earliest_catch_up_at = None;
+        }
     }
 }
 

@@ -154,7 +154,7 @@ impl Replicator {
         let statuses = view.list_local_peers().filter_map(|peer| view.get_live_status(peer));
         let peer_bytes = statuses.map(|status| status.joined_bytes).collect();
         let is_loading = !self.is_serving() || !self.inbox.get_paused_regions().is_empty();
-        self.lag.add_sample(view.now, joined_bytes, peer_bytes, is_loading);
+        self.lag.add_sample(view.now, joined_bytes, peer_bytes, is_loading, view.settings.get_lasting_backlog_bytes());
         if self.should_report_joins() {
             self.view.status.joined_bytes = joined_bytes;
         }

@@ -158,6 +158,25 @@ fn replica_that_catches_up_makes_no_other_refuse() {
     }
 }
 
+/// The others take 5 MB a second, which is over twice what the third replica can join. Its pause precedes any refusal.
+#[test]
+fn backlog_of_a_slow_replica_stops_growing_after_a_pause() {
+    let mut settings = build_settings();
+    settings.replication.inbox_bytes = 64 << 20;
+    run_scripts(&[3], &settings, |script| {
+        add_keyspaces(script);
+        enable_processor_model(script);
+        multiply_costs(script, 2, 6);
+        script.cluster.pause_process(2, 1200 * MILLISECOND);
+        for step in 0..500 {
+            submit_mixed_request(script, step % 2, 100);
+            script.run_for(20 * MILLISECOND);
+        }
+        let [fast, slow] = [0, 2].map(|node| script.get_status(node).counters.applied_updates);
+        assert!(fast < slow + 22_000, "the third replica has applied {slow} of {fast} updates");
+    });
+}
+
 /// Offers node 0 results of 1 KB at 2.2 MB a second for 3 s, and node 2 wins. Returns how many node 2 refused as `backlogged`.
 fn count_backlogged_wins(script: &mut Script) -> u64 {
     for _ in 0..300 {
