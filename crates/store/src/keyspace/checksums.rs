@@ -71,7 +71,7 @@ impl Keyspace {
 
 #[cfg(test)]
 mod tests {
-    use latchdb_lattice::Max;
+    use latchdb_lattice::{Max, Set};
     use latchdb_schema::Schema;
 
     use super::*;
@@ -90,13 +90,37 @@ mod tests {
         cell
     }
 
+    fn is_change_detected(cell: Cell, changed: Cell) -> bool {
+        let mut keyspace = build_keyspace(cell);
+        keyspace.cells[0] = changed;
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| _ = keyspace.get_verified_cell(0))).is_err()
+    }
+
+    /// A known issue: see `journal/bugs/corruption_of_large_or_open_value.md`.
+    #[test]
+    #[should_panic(expected = "the change is not detected")]
+    fn change_of_an_open_value_is_detected() {
+        let [cell, changed] = [2, 3].map(|number| Cell::new(Max::new(number).into()));
+        assert!(is_change_detected(cell, changed), "the change is not detected");
+    }
+
+    /// A known issue, like the previous one.
+    #[test]
+    #[should_panic(expected = "the change is not detected")]
+    fn change_of_a_large_closed_value_is_detected() {
+        let [cell, changed] = [0..1000u32, 1..1001].map(|members| {
+            let mut set = Set::default();
+            members.for_each(|member| _ = set.insert(&member.to_le_bytes()));
+            let mut cell = Cell::new(set.into());
+            cell.close_at(100);
+            cell
+        });
+        assert!(is_change_detected(cell, changed), "the change is not detected");
+    }
+
     #[test]
     fn change_of_a_closed_value_or_of_its_timestamp_is_detected() {
-        let is_detected = |changed: Cell| {
-            let mut keyspace = build_keyspace(build_closed_cell(2, 100));
-            keyspace.cells[0] = changed;
-            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| _ = keyspace.get_verified_cell(0))).is_err()
-        };
+        let is_detected = |changed| is_change_detected(build_closed_cell(2, 100), changed);
         let cells = [build_closed_cell(2, 100), build_closed_cell(3, 100), build_closed_cell(2, 101)];
         assert_eq!(cells.map(is_detected), [false, true, true]);
         assert!(is_detected(Cell::new(Max::new(2).into())));
