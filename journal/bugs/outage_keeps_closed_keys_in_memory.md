@@ -25,4 +25,4 @@ damaged. The apply of such a batch would have to wait for the load.
 The survivors took 1.3 million rounds with a store of 6 MiB, and delivered every event after the outage. But each acknowledgement loads its
 key at every replica, and the returning region applies those of its whole catch-up at once. With 400,000 rounds, its stores jumped to
 48 MiB and stayed there while the consumer ran. A load was charged for an entry that already existed, so loads were suspended too early.
-With that corrected, and a replay waiting for such loads, the stores shrink again within seconds. The jump itself, to 43 MiB, remains.
+With that corrected, and a replay waiting for such loads, the stores shrink again within seconds. The jump itself had [another cause](returning_region_exceeds_memory_limit.md).

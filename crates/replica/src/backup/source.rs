@@ -23,6 +23,8 @@ const REPORT_TIMEOUT: Micros = 2 * SECOND;
 /// A scan whose client has not read for this long is cancelled.
 const IDLE_TIMEOUT: Micros = 10 * SECOND;
 const MAX_BACKUP_COUNT: usize = 2;
+/// A preparation that is complete at its deadline may wait this much longer for cold keys.
+const LOAD_TIMEOUT: Micros = SECOND;
 const REPLY_BYTES: usize = 1 << 20;
 /// A scan buffers the old state of the keys that are written ahead of it, up to this or an eighth of the store.
 const MIN_BACKLOG_LIMIT_BYTES: u64 = 64 << 20;
@@ -63,6 +65,15 @@ pub(crate) struct BackupSource {
     transfers: Vec<Transfer>,
     next_step_at: Micros,
     random: ChaCha8Rng,
+}
+
+fn list_undecided_batches<'a>(state: &ReplicatedState, collector: &'a LogCollector) -> Vec<UpdateBatch<'a>> {
+    let batches = collector.list_undecided_batches(state).0.into_iter().map(|batch| UpdateBatch {
+        region: state.get_membership().get_stream_region(batch.stream),
+        timestamp: batch.timestamp,
+        payload: &batch.payload,
+    });
+    batches.collect()
 }
 
 impl BackupSource {
@@ -162,13 +173,13 @@ impl BackupSource {
             collector.send_requests(state, outbox, elapsed >= REPORT_TIMEOUT);
             // The other keyspaces get that long to become complete too.
             let is_spanning_only = preparation.is_spanning_only && elapsed >= REPORT_TIMEOUT;
-            if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
+            let is_ready = (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
                 && (collector.find_omission(state, is_spanning_only).is_none()
                     || (is_expired && preparation.allow_incomplete))
-                && state.can_take_snapshot()
-            {
+                && state.can_take_snapshot();
+            if is_ready && state.load_incremented_keys(&list_undecided_batches(state, collector)) {
                 outbox.send_admin_response(preparation.id, self.begin_transfer(state, collector));
-            } else if is_expired {
+            } else if is_expired && !(is_ready && elapsed < REQUEST_TIMEOUT + LOAD_TIMEOUT) {
                 let message = match collector
                     .find_omission(state, preparation.is_spanning_only)
                     .filter(|_| !preparation.allow_incomplete)
@@ -192,11 +203,7 @@ impl BackupSource {
         let mut header = BackupHeader::new(state, &self.genesis, collector.find_omission(state, false));
         header.has_complete_spanning_keyspaces =
             state.get_membership().get_spanning_region().is_some() && collector.find_omission(state, true).is_none();
-        let batches = Vec::from_iter(collector.list_undecided_batches(state).0.into_iter().map(|batch| UpdateBatch {
-            region: state.get_membership().get_stream_region(batch.stream),
-            timestamp: batch.timestamp,
-            payload: &batch.payload,
-        }));
+        let batches = list_undecided_batches(state, collector);
         let mut preview = None;
         if !batches.is_empty() {
             let mut store = header

@@ -6,7 +6,7 @@ use latchdb_command::{RegionSet, Timestamp};
 use latchdb_disk::{ColdError, FileSystem};
 use latchdb_schema::SchemaChange;
 use latchdb_state_transfer::SnapshotPosition;
-use latchdb_store::{ColdJob, ColdManifest, Epoch, FinalityWatermarks, InstallPreview};
+use latchdb_store::{ColdJob, ColdManifest, Epoch, FinalityWatermarks, InstallPreview, UpdateBatch};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
@@ -24,6 +24,14 @@ const TALLY_EVICTION_WIRE_VERSION: u16 = 7;
 const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
 /// About 25,000 keys a second, for 6% of the engine thread. See `journal/background-pacing.md`.
 const ROUTINE_EVICTION_STEP_INTERVAL: Timestamp = 2_000;
+
+/// Why entries wait for cold data.
+#[derive(Default)]
+pub(super) struct ThrottleState {
+    /// Whether the entries that arrived during a start or a replay are not all applied.
+    has_replay_backlog: bool,
+    is_throttled: bool,
+}
 
 impl ReplicatedState {
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
@@ -48,16 +56,27 @@ impl ReplicatedState {
 
     /// Makes a replay wait for eviction. A replica that serves keeps applying the entries of its own region.
     pub(super) fn throttle_replay(&mut self) {
+        let is_replaying = !self.replicator.is_caught_up() || self.is_in_replay_period();
+        let throttle = &mut self.deferral.throttle;
+        throttle.has_replay_backlog = is_replaying
+            || throttle.has_replay_backlog && (throttle.is_throttled || self.replicator.has_applicable_entries());
         let regions = match self.replicator.is_caught_up() {
             false => RegionSet::ALL,
-            true if self.is_in_replay_period() => RegionSet::ALL.difference(RegionSet::from_iter([self.region])),
+            true if throttle.has_replay_backlog => RegionSet::ALL.difference(RegionSet::from_iter([self.region])),
             true => RegionSet::EMPTY,
         };
         // A replay can add tens of megabytes between two runs of the timers.
         if !regions.is_empty() && self.replicator.has_applicable_entries() {
             self.measure_memory();
         }
-        self.replicator.set_throttled_regions(if self.store.must_replay_wait() { regions } else { RegionSet::EMPTY });
+        let is_throttled = !regions.is_empty() && self.store.must_replay_wait();
+        self.deferral.throttle.is_throttled = is_throttled;
+        self.replicator.set_throttled_regions(if is_throttled { regions } else { RegionSet::EMPTY });
+    }
+
+    /// See `Store::load_incremented_keys`.
+    pub fn load_incremented_keys(&mut self, batches: &[UpdateBatch<'_>]) -> bool {
+        self.store.load_incremented_keys(batches)
     }
 
     /// See `Store::preview_install`. A loss that is not accepted here can reopen keys, so it limits finality.

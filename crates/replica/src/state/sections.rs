@@ -24,6 +24,7 @@ use latchdb_stream::{Batch, Entry};
 
 use super::ReplicatedState;
 use super::bulk_queue::Selection;
+use super::cold::ThrottleState;
 
 /// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
 const APPLY_BYTES_PER_TURN: usize = 32 << 10;
@@ -65,6 +66,7 @@ pub(super) struct DeferralState {
     /// See `Replica::pause_bulk_joins`.
     is_paused: bool,
     replay: Option<ReplayPeriod>,
+    pub throttle: ThrottleState,
 }
 
 /// A batch, with the function that selects the part of its payload to join.

@@ -181,6 +181,7 @@ impl Store {
             Arc::strong_count(file) == 1 && !checkpointed_numbers.contains(&file.get_id().number)
         };
         for file in obsolete_files.extract_if(.., is_unused).filter_map(Arc::into_inner) {
+            self.cold.jobs.clear_damage(&file);
             let file_system = disk.file_system.clone();
             self.cold.jobs.spawn_job(ColdLane::Background, move || Ok(file.remove_file(&*file_system)?));
         }
