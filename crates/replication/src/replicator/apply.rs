@@ -17,10 +17,8 @@ const SATURATED_QUEUE_DELAY: Micros = 10 * MILLISECOND;
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica that is always busy, but never this many entries behind on a stream, is keeping up.
 const BACKLOG_ENTRY_COUNT: u64 = 16;
-/// A backlog is lasting once it exceeds this fraction of `inbox_bytes`. After `BULK_BACKLOG_TIMEOUT`, all that is committed
-/// counts toward that until it is gone, because its replica can take no snapshot meanwhile.
-const LASTING_BACKLOG_DIVISOR: usize = 8;
-const MIN_LASTING_BACKLOG_BYTES: usize = 1 << 20;
+/// After this time, all that is committed counts toward `get_lasting_backlog_bytes` until the backlog is gone, because its
+/// replica can take no snapshot meanwhile.
 const BULK_BACKLOG_TIMEOUT: Micros = 15 * SECOND;
 
 /// Whether `batch` belongs to another region, whose finality has not passed it.
@@ -102,8 +100,8 @@ impl Replicator {
 
     fn is_backlog_lasting(&self, status: &PeerStatus) -> bool {
         let applied_bytes: u64 = self.view.table.get_region_bytes().iter().sum();
-        let max_bytes = (self.view.settings.inbox_bytes / LASTING_BACKLOG_DIVISOR).max(MIN_LASTING_BACKLOG_BYTES);
-        status.health == Health::Congested && applied_bytes.saturating_sub(status.joined_bytes) > max_bytes as u64
+        let max_bytes = self.view.settings.get_lasting_backlog_bytes();
+        status.health == Health::Congested && applied_bytes.saturating_sub(status.joined_bytes) > max_bytes
     }
 
     /// Whether applying has had no break for long enough to delay answers.
