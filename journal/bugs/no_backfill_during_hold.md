@@ -11,5 +11,6 @@ restore stops only that of user keyspaces.
 activated meanwhile, so a barrier starts again when its groups change.
 
 **Cost.** During a hold, such a `schema apply --no-backfill` completes only after `accept-loss`, and so do retirements.
+That broke the replay, and [another fix](replayed_no_backfill_skips_later_rounds.md) has replaced the wait.
 
 **Tests.** `feeds/no_backfill_during_hold`.

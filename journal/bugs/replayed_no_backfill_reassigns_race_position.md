@@ -8,4 +8,9 @@
 **Cause.** `Store::list_activatable_groups` in `crates/store/src/feed/activation.rs` keeps the group inactive until `accept-loss`, and an inactive
 group refuses `FEEDACK`. `docs/backup.md` needs both before `accept-loss`.
 
+**Fix.** As for [rounds](replayed_no_backfill_skips_later_rounds.md): the activation acknowledges the unmarked keys whose claims are undecided, and does not wait.
+It gives them no replayed claim, because that would precede the `FEEDACK` of another group, which knows the true order.
+
+**Cost.** Unless the operator acknowledges the skipped winners too, a paid key can get a lower position than it had. It is paid once.
+
 **Test.** `backup/replayed_no_backfill_reassigns_race_position`.

@@ -179,6 +179,8 @@ impl Store {
             | SchemaChange::AddGroup { .. }
             | SchemaChange::AddGroupWithBackfill { .. } => self.add_definitions(trigger_count),
             SchemaChange::BeginMove { .. } => {
+                self.gate
+                    .inherit_backup_watermark(self.schema.get_keyspaces().last().expect("a destination was added"));
                 self.add_definitions(trigger_count);
                 self.refresh_definitions();
             }
@@ -278,6 +280,7 @@ impl Store {
                 keyspace_index: keyspace.index,
                 marked_keys: Set::default(),
                 checked_sequence: 0,
+                unchecked_close_timestamp: 0,
             });
         }
     }

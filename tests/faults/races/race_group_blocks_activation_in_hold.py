@@ -1,8 +1,8 @@
 """During the hold after a restore, the new group of a race does not block the activation of other groups.
 
-Steps: restore a backup, and replay one finisher of a race. Add a group to that race with `--no-backfill`. It waits for
-`accept-loss`. Then add a threshold trigger with the group `mailer` to another keyspace, and fire one of its keys.
-Promises: F1, F9, and docs/guarantees.md#groups-without-backfill (only a group of an `outcome` trigger waits).
+Steps: restore a backup, and replay one finisher of a race. Add a group to that race with `--no-backfill`.
+Then add a threshold trigger with the group `mailer` to another keyspace, and fire one of its keys.
+Promises: F1, F9, and docs/guarantees.md#groups-without-backfill.
 Expected: `mailer` receives that event before `accept-loss`.
 With CONTROL=1, the race gets no new group.
 

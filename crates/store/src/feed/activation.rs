@@ -7,9 +7,9 @@
 //!
 //! See `journal/backfill.md` for the alternatives.
 
-use latchdb_command::{Operation, PackedUpdates, Path, Update, UpdatePacker};
+use latchdb_command::{Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
 use latchdb_lattice::Set;
-use latchdb_schema::SealState;
+use latchdb_schema::{Schema, SealState};
 
 use super::Shard;
 use crate::Store;
@@ -20,7 +20,7 @@ use crate::keyspace::Requirement;
 /// The payload of a mark in a snapshot. An acknowledgement is in the same table, with an empty payload.
 pub const MARK_PAYLOAD: &[u8] = &[1];
 /// The number of events that one call of `list_old_events` inspects, which takes about a millisecond.
-const EVENTS_PER_STEP: usize = 8192;
+pub(super) const EVENTS_PER_STEP: usize = 8192;
 
 /// A clone shares the memory of `marked_keys`.
 #[derive(Clone)]
@@ -31,17 +31,31 @@ pub struct InactiveGroup {
     pub marked_keys: Set,
     /// No pending event up to this sequence number is old.
     pub checked_sequence: u64,
+    /// No key with a lower close timestamp is a result of `list_suspended_keys`, unless it has changed since that call.
+    pub unchecked_close_timestamp: Timestamp,
+}
+
+impl InactiveGroup {
+    fn build_acknowledgement<'a>(&self, schema: &'a Schema) -> Operation<'a> {
+        Operation::FeedAck {
+            trigger: &schema.get_triggers()[self.trigger_index as usize].name,
+            group: &schema.get_groups()[self.group_index as usize].name,
+        }
+    }
 }
 
 impl Store {
-    fn is_old_event(&self, group: &InactiveGroup, name: &[u8]) -> bool {
+    pub(super) fn is_old_event(&self, group: &InactiveGroup, name: &[u8]) -> bool {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
         let target = self.keyspaces.locate_name(keyspace.index, name);
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         // The part of a cold key that is in memory can show that a threshold is met, but not an outcome.
         let has_fired = self.observers.feeds.has_event(trigger.index, target.key)
             || (!trigger.condition.is_outcome() || !keyspace.request_if_cold(&target, Requirement::Value))
-                && keyspace.meets_condition(trigger, name, &keyspace.read_summary(&target), &self.observers.decisions);
+                && keyspace.meets_condition(trigger, name, &keyspace.read_summary(&target), &self.observers.decisions)
+            || keyspace
+                .find_entry(&target)
+                .is_some_and(|(_, entry)| self.has_suspended_outcome(keyspace, trigger, entry));
         has_fired && !group.marked_keys.contains(name) || self.has_fired_unmarked(group.group_index, name)
     }
 
@@ -109,10 +123,7 @@ impl Store {
             .any(|group| group_indexes.contains(&group.group_index) && self.may_add_old_events(group));
         for group in self.inactive_groups.iter_mut().filter(|group| group_indexes.contains(&group.group_index)) {
             let keyspace = &self.keyspaces[group.keyspace_index as usize];
-            let operation = Operation::FeedAck {
-                trigger: &self.schema.get_triggers()[group.trigger_index as usize].name,
-                group: &self.schema.get_groups()[group.group_index as usize].name,
-            };
+            let operation = group.build_acknowledgement(&self.schema);
             let feed = self.observers.feeds.get_feed(group.group_index);
             let mut events = feed.list_events(Shard::ALL, group.checked_sequence);
             for (sequence, name) in events.by_ref().take(EVENTS_PER_STEP) {
@@ -131,7 +142,29 @@ impl Store {
                 return None;
             }
         }
+        if packer.get_count() == 0 && self.gate.is_suspended_by_restore() {
+            self.pack_suspended_events(group_indexes, &mut packer)?;
+        }
         (packer.get_count() > 0 || !is_incomplete).then(|| packer.finish())
+    }
+
+    /// Adds the acknowledgements of `list_suspended_keys`. Returns `None` if it has added none, but a later call may.
+    fn pack_suspended_events(&mut self, group_indexes: &[u32], packer: &mut UpdatePacker) -> Option<()> {
+        for index in 0..self.inactive_groups.len() {
+            if packer.get_count() > 0 || !group_indexes.contains(&self.inactive_groups[index].group_index) {
+                continue;
+            }
+            let names = self.list_suspended_keys(index)?;
+            let group = &self.inactive_groups[index];
+            let operation = group.build_acknowledgement(&self.schema);
+            for name in names {
+                let key = self.keyspaces[group.keyspace_index as usize].format_key(&name);
+                if packer.push(&Update { key: &key, path: Path::ROOT, operation }).is_err() {
+                    break;
+                }
+            }
+        }
+        Some(())
     }
 
     /// Whether the keyspace of one of the inactive groups with `group_indexes` has any key, in memory or cold.
@@ -146,13 +179,13 @@ impl Store {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
         self.maintenance.is_backfilling(group.trigger_index)
             || keyspace.find_unprocessed_key().is_some()
-            || self.is_awaiting_finality(group)
+            || !self.gate.is_suspended_by_restore() && self.is_awaiting_finality(group)
             || self.is_group_awaiting_sweep(keyspace, group.group_index)
             || keyspace.cold.requests.borrow().count_trigger_loads() > 0
     }
 
     /// Whether a key that is not marked can fire the trigger of `group` once finality advances: by its outcome, its ruling
-    /// or its claim. That lasts only during the suspension after a restore, which does not stop the finality of the catalog.
+    /// or its claim.
     fn is_awaiting_finality(&self, group: &InactiveGroup) -> bool {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
@@ -164,12 +197,8 @@ impl Store {
                 && self.observers.decisions.iter_undecided_names(keyspace.index).any(is_unmarked))
     }
 
-    /// Returns those of `list_marking_groups` that do not have to wait for the end of the suspension after a restore.
+    /// Returns the groups that `list_old_events` can prepare for their activation, which are all inactive ones.
     pub fn list_activatable_groups(&self) -> Vec<u32> {
-        let groups = self
-            .inactive_groups
-            .iter()
-            .filter(|group| !self.gate.is_suspended_by_restore() || !self.is_awaiting_finality(group));
-        groups.map(|group| group.group_index).collect()
+        self.list_marking_groups()
     }
 }

@@ -9,6 +9,7 @@ mod cursor;
 mod events;
 mod hash_sums;
 mod lazy_box;
+mod suspended_events;
 mod unmarked_values;
 
 use std::cmp::Reverse;
@@ -21,6 +22,7 @@ pub use activation::{InactiveGroup, MARK_PAYLOAD};
 pub use cursor::{Cursor, find_redelivery_time};
 pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
+use latchdb_command::Timestamp;
 use lazy_box::LazyBox;
 use unmarked_values::UnmarkedValues;
 
@@ -70,6 +72,7 @@ pub struct Feeds {
     groups: Vec<GroupState>,
     /// By the index of an inactive group.
     unmarked_values: BTreeMap<u32, UnmarkedValues>,
+    lowest_changed_close_timestamp: Option<Timestamp>,
 }
 
 /// The events of a trigger as one group sees them.
@@ -142,6 +145,18 @@ impl Feeds {
     /// Returns how often triggers have fired since the last call, repetitions included.
     pub fn take_firing_count(&mut self) -> u64 {
         std::mem::take(&mut self.firing_count)
+    }
+
+    /// Records the change or the load of a closed key that has a trigger, and is not final.
+    #[inline(always)]
+    pub fn record_closed_key_change(&mut self, close_timestamp: Timestamp) {
+        let lowest = self.lowest_changed_close_timestamp.get_or_insert(close_timestamp);
+        *lowest = close_timestamp.min(*lowest);
+    }
+
+    /// Returns the lowest argument of `record_closed_key_change` since the last call.
+    fn take_lowest_changed_close_timestamp(&mut self) -> Option<Timestamp> {
+        self.lowest_changed_close_timestamp.take()
     }
 
     /// Records that the trigger has fired for `key`. Returns the partition of the event, if it is new.

@@ -157,6 +157,15 @@ impl FinalityGate {
         release_timestamp.filter(|&timestamp| is_unrecorded && self.watermarks.global >= timestamp)
     }
 
+    /// Call it when a move to `destination` begins. Exactly the keys that are final in its source then stay final.
+    pub fn inherit_backup_watermark(&mut self, destination: &Definition) {
+        if let Some((restore, source)) = self.restore.as_mut().zip(destination.moved_from) {
+            let watermarks = &mut restore.backup_watermarks;
+            watermarks.resize(watermarks.len().max(destination.index as usize + 1), 0);
+            watermarks[destination.index as usize] = watermarks[source.keyspace_index as usize];
+        }
+    }
+
     pub fn is_move_held(&self, source: &Definition, destination: &Definition) -> bool {
         (self.restore.as_ref())
             .is_some_and(|restore| restore.get_backup_watermark(destination) < restore.get_backup_watermark(source))

@@ -413,6 +413,11 @@ impl Keyspace {
             Residency::Unknown => self.reserve_candidacies(key, cell, observers),
             Residency::Unstored | Residency::Stored => {}
         }
+        if !self.triggers.is_empty()
+            && let Some(timestamp) = cell.get_close_timestamp().filter(|&timestamp| timestamp > self.watermark)
+        {
+            observers.feeds.record_closed_key_change(timestamp);
+        }
         for trigger in &self.triggers {
             if residency.is_complete() && self.meets_condition(trigger, key.name, cell, &observers.decisions) {
                 observers.fire_trigger(trigger, *key);

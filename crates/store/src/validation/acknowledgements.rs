@@ -2,7 +2,7 @@
 
 use latchdb_command::{ErrorCode, Path, Update};
 use latchdb_lattice as lattice;
-use latchdb_schema::SealState;
+use latchdb_schema::{SealState, Trigger, TriggerCondition};
 
 use super::Preparation;
 use super::admission::check_keyspace_writable;
@@ -41,6 +41,9 @@ impl Preparation<'_> {
             _ if self.context.is_baseline => self.check_baseline_key(update, keyspace, target)?,
             EventState::Acknowledged if self.context.is_state_durable => return Ok(()),
             EventState::Acknowledged | EventState::Pending => {}
+            // See `feed/suspended_events.rs`.
+            EventState::Absent if self.context.is_privileged && !group.is_active => {}
+            EventState::Absent if self.is_awaiting_replayed_ruling(keyspace, trigger, target) => {}
             EventState::Absent => {
                 // Maintenance may not have added the event yet.
                 let cell = keyspace.read_key(target);
@@ -69,6 +72,15 @@ impl Preparation<'_> {
             None,
         );
         Ok(())
+    }
+
+    /// Whether the lost cluster can have fired `trigger` for `target` by a ruling, which a restored cluster decides only after
+    /// `accept-loss`. The acknowledgement has to precede that, or the event would be delivered.
+    fn is_awaiting_replayed_ruling(&self, keyspace: &Keyspace, trigger: &Trigger, target: &Target<'_>) -> bool {
+        self.store.gate.is_suspended_by_restore() && trigger.condition == TriggerCondition::Decided && {
+            let cell = keyspace.read_key(target);
+            cell.has_conflict() && (cell.get_close_timestamp().is_some() || keyspace.is_final(&cell))
+        }
     }
 
     /// Fails if the key of `update` rejects the changes of a baseline, so that its event is not one that those fire.

@@ -207,3 +207,66 @@ fn rejects_move_that_would_change_an_answer() {
         }
     }
 }
+
+/// Acknowledges the old events of the inactive groups, and returns their keys.
+pub fn acknowledge_old_events(replica: &mut Replica, timestamp: u64) -> Vec<String> {
+    replica.finish_maintenance();
+    let (group_indexes, mut keys) = (replica.list_marking_groups(), Vec::new());
+    replica.context.is_privileged = true;
+    for _ in 0..100 {
+        let Some(updates) = replica.list_old_events(&group_indexes) else { continue };
+        let updates = Box::leak(Box::new(updates)).iter();
+        let updates = Vec::from_iter(updates.map(|update| create_update(update.key, update.operation)));
+        if updates.is_empty() {
+            replica.context.is_privileged = false;
+            return keys;
+        }
+        replica.commit_updates(&updates, timestamp);
+        keys.extend(updates.into_iter().map(|update| String::from_utf8(update.key).unwrap()));
+    }
+    panic!("list_old_events does not end during the suspension");
+}
+
+#[test]
+fn group_without_backfill_skips_the_closed_keys_of_a_suspension_in_any_order_of_arrival() {
+    let [mut replica, mut uninformed] = [0, 1].map(Replica::new);
+    replica.suspend_finality(1, Vec::new());
+    for (timestamp, key_count) in [(2, 9000), (3, 9000), (4, 1)] {
+        let seals = (0..key_count).map(|index| create_update(format!("prizes:{timestamp}-{index}"), Operation::Seal));
+        replica.commit_updates(&Vec::from_iter(seals), timestamp);
+    }
+    let group = "keyspaces.prizes = { type = 'tally', sealable = true, triggers.closed = { outcome = 'sealed', groups = ['late'] } }";
+    replica.extend_schema(group, Some(false));
+    replica.commit_update("prizes:new", Operation::Seal, 5);
+    assert_eq!(acknowledge_old_events(&mut replica, 6).len(), 18_001);
+    replica.apply_batches([&uninformed.commit_update("prizes:delayed", Operation::Seal, 1)]);
+    assert_eq!(acknowledge_old_events(&mut replica, 7), ["prizes:delayed"]);
+
+    let activation = SchemaChange::ActivateGroup { trigger: "closed".into(), group: "late".into() };
+    replica.apply_schema_change(&activation).unwrap();
+    replica.set_suspension_end(8);
+    replica.finalize_keys(8);
+    assert_eq!(replica.read_feed("closed", "late"), ["prizes:new"]);
+}
+
+#[test]
+fn move_during_a_suspension_keeps_final_keys_final_and_closed_keys_replayable() {
+    let mut replica = Replica::new(0);
+    replica.commit_update("prizes:final", Operation::Seal, 1);
+    replica.finalize_keys(1);
+    replica.commit_update("prizes:closed", Operation::Seal, 2);
+    let watermarks = replica.list_keyspace_watermarks();
+    replica.suspend_finality(1, watermarks);
+    begin_move(&mut replica, "prizes", "type = 'tally', sealable = true").unwrap();
+    copy_keys(&mut replica, "prizes", 3);
+    replica.apply_schema_change(&SchemaChange::FinishMove { source: "prizes".into(), copy_timestamp: 3 }).unwrap();
+    replica.finalize_keys(4);
+    assert_eq!(replica.run_query(&create_final_query("moved:final")), Ok(Answer::Final(FinalValue::Integer(0))));
+    let late_update = create_update("moved:final", create_tally("a"));
+    assert_eq!(replica.validate_update(late_update), Outcome::Rejected(ErrorCode::Sealed));
+    replica.commit_update("moved:closed", create_tally("a"), 5);
+    assert_eq!(replica.run_query(&create_final_query("moved:closed")), Ok(Answer::Pending));
+    replica.set_suspension_end(6);
+    replica.finalize_keys(6);
+    assert_eq!(replica.run_query(&create_final_query("moved:closed")), Ok(Answer::Final(FinalValue::Integer(1))));
+}

@@ -1,9 +1,11 @@
 //! Rounds with `requires_seal`, disputes and rulings.
 
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, RegionSet, Ruling, Timestamp, Update};
+use latchdb_schema::SchemaChange;
 use latchdb_store::{KeyState, ValidationOutcome};
 
 use crate::harness::{Batch, Outcome, Replica, create_fill, create_final_query, create_update};
+use crate::recovery::acknowledge_old_events;
 
 const SCHEMA: &str = r#"
     [keyspaces.matches]
@@ -230,4 +232,37 @@ fn ruling_that_outlives_its_results_decides_no_other_dispute() {
     }
     let update = Update { key: KEY.as_bytes(), path: Path::ROOT, operation: create_ruling(&[(0, "eve")]) };
     assert_eq!(origin.find_ruling_result(&update), Some(Ok(())));
+}
+
+#[test]
+fn group_without_backfill_after_a_restore_skips_a_ruling_only_if_it_is_acknowledged_or_in_the_backup() {
+    let mut replica = create_disputed_replica(0);
+    let dispute_round = |replica: &mut Replica, key, timestamp| {
+        for operation in [create_fill(0, "ada"), create_fill(1, "bob"), create_fill(1, "cy"), Operation::Seal] {
+            replica.commit_update(key, operation, timestamp);
+        }
+    };
+    replica.finalize_keys(5);
+    let (batch, _) = replica.prepare_batch(&[create_update(KEY, create_ruling(&[(1, "cy")]))], 6);
+    replica.apply_batches([&batch]);
+    let watermarks = replica.list_keyspace_watermarks();
+    replica.suspend_finality(1, watermarks);
+    ["matches:ruled-before", "matches:ruled-after"].into_iter().for_each(|key| dispute_round(&mut replica, key, 7));
+    replica.extend_schema(&SCHEMA.replace(r#"["brackets"]"#, r#"["brackets", "late"]"#), Some(false));
+    assert_eq!(acknowledge_old_events(&mut replica, 8), [KEY]);
+    let activation = SchemaChange::ActivateGroup { trigger: "result".into(), group: "late".into() };
+    replica.apply_schema_change(&activation).unwrap();
+    let acknowledgement = Operation::FeedAck { trigger: "result", group: "late" };
+    replica.commit_update("matches:ruled-before", acknowledgement, 9);
+    let undisputed = create_update("matches:empty", acknowledgement);
+    assert_eq!(replica.validate_update(undisputed), Outcome::Rejected(ErrorCode::Lagging));
+
+    replica.set_suspension_end(10);
+    replica.finalize_keys(10);
+    let rulings =
+        ["matches:ruled-before", "matches:ruled-after"].map(|key| create_update(key, create_ruling(&[(1, "cy")])));
+    let (batch, _) = replica.prepare_batch(&rulings, 11);
+    replica.apply_batches([&batch]);
+    replica.finalize_keys(11);
+    assert_eq!(replica.read_feed("result", "late"), ["matches:ruled-after"]);
 }
