@@ -20,5 +20,7 @@
 every new keyspace with a trigger, and explains why, until the operator passes `--original-keyspace-names`.
 
 **Cost.** The correct step needs that option too. An operator who passes it with the wrong file, or sends the admin request directly, still gets other IDs.
+No check can prevent that. A lost cluster that created `wins_v2`, and one that created `wins` and moved it, leave the same backup and the same
+last file, but have delivered different IDs. Only the operator knows which one it was.
 
 **Tests.** `backup/current_schema_after_restore_pays_twice`, `upgrade/current_schema_after_restore_pays_twice_in_old_cluster`.

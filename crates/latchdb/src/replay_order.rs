@@ -1,4 +1,7 @@
-//! Refuses a `schema apply` after a restore if it could deliver an event that the lost cluster has skipped or delivered.
+//! Refuses a `schema apply` after a restore if it could deliver an event that the lost cluster has skipped or delivered, and
+//! omits from it the keyspaces that a later step must create by a move.
+
+use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use latchdb_command::admin::Status;
@@ -51,6 +54,40 @@ pub fn check_event_ids_are_kept(shards: &Shards<'_>, text: &str) -> anyhow::Resu
         }
     }
     Ok(())
+}
+
+/// Returns the schema file `text` without each new keyspace that has a trigger of another keyspace of a restored cluster that
+/// awaits `accept-loss`. Only a move can have given it that trigger, and the move is repeated after `accept-loss`.
+pub fn omit_move_destinations(shards: &Shards<'_>, text: String) -> anyhow::Result<String> {
+    let Ok(requested) = Schema::parse_formatted(&text) else { return Ok(text) };
+    if requested.get_triggers().is_empty() {
+        return Ok(text);
+    }
+    let mut sources = BTreeMap::new();
+    for current in list_schemas(shards, |status| status.is_restore_unaccepted) {
+        for trigger in requested.get_triggers() {
+            let destination = &requested.get_keyspaces()[trigger.keyspace_index as usize].name;
+            if let Some(existing) = current.find_trigger(&trigger.name)
+                && current.find_keyspace(destination.as_bytes()).is_none()
+            {
+                sources.insert(destination, current.get_keyspaces()[existing.keyspace_index as usize].name.clone());
+            }
+        }
+    }
+    if sources.is_empty() {
+        return Ok(text);
+    }
+    let mut file: toml::Table = text.parse()?;
+    if let Some(keyspaces) = file.get_mut("keyspaces").and_then(toml::Value::as_table_mut) {
+        for (destination, source) in sources {
+            keyspaces.remove(destination);
+            eprintln!(
+                "warning: skipped keyspace {destination:?}, which has a trigger of {source:?}. Replay its updates to {source:?}. \
+                 After `replica accept-loss`, repeat the `schema move`, and then this command"
+            );
+        }
+    }
+    Ok(toml::to_string(&file)?)
 }
 
 /// Returns the schemas of the reachable shards whose status `is_selected`.
