@@ -11,8 +11,12 @@ became final with 10 instead of the acknowledged 99.
 replica fills no key and fails permanently. The streams of one incident close at different times, so the IDs also name the pairs of logs that
 have held a displayed stream, and the members that were removed by then.
 
-**Cost.** A command that starts before its replica has detected a loss fails, and must be repeated. The request `accept_loss`, which the
-command line of release 0.4.0 sends and its replicas need, still accepts every loss. While one loss is unaccepted, a further pair of lost logs
-without a known stream gets no loss record, and so has no name.
+A further pair of lost logs without a known stream used to get no loss record during the hold, and so had no name. A replica now drops a
+lost pair only for a lossy `Close` that it applies after finding that pair.
 
-**Tests.** `recovery/accept_loss_covers_later_loss`, and those of `recovery/loss_ids.rs`.
+**Cost.** A command that starts before its replica has detected a loss fails, and must be repeated.
+
+**Limit.** Release 0.4.0 accepts every loss, as a command line or as a replica. Its request names no loss, and its status tells no two losses
+of the same replicas apart, so the newer side cannot know what was displayed.
+
+**Tests.** `recovery/accept_loss_covers_later_loss`, `acceptance_omits_a_pair_without_a_known_stream_that_is_lost_during_the_hold`, and those of `recovery/loss_ids.rs`.

@@ -1,16 +1,27 @@
-# A keyspace accepts no replay once the end of its seal is proposed
+# A keyspace accepted no replay once the end of its seal, move or rekeying was proposed
 
-**Found by** a review of the code (a model). **Open.**
+**Found by** a review of the code (a model).
 
 **Symptom.** A replica lagged while a `schema seal` ended, and the other two then lost their disks. It refused the replay of an acknowledged
-`MAX 99`, and the key became final with 10.
+`MAX 99`, and the key became final with 10. The simulator showed the same refusal after a move in a single region.
 
-**Cause.** The barrier before `FinishSeal` makes only its proposer apply every update. A lagging member reports at once, and logs the change
-without the updates that it relies on. No later rule can accept the replay: the seal may have given final answers at a replica that is cut off,
-and a replay looks like any new update. `FinishRekeying` has the same barrier. A move waits for checkpoints only in a cluster with several regions.
+**Cause.** The barrier makes only its proposer apply every update. A lagging member reports at once, and logs the change without the updates
+that it relies on. No later rule can accept the replay: the seal may have given final answers at a replica that is cut off.
 
-**Attempt.** The replay is unnecessary if `poll_final_barrier` also waits for `Task::poll_checkpoints`, as the activation of a group does. The
-script holds with that line. It is not merged: each seal would wait for a checkpoint at every member, which is unmeasured, and the simulator's
-scripts and mutations for a deferred `FinishSeal` need a member that lacks its frontier, so they have to be written anew.
+**Fix.** `FinishSeal`, `FinishRekeying` and `FinishMove` are proposed only once two failure groups of every region, and three in all, have
+checkpointed those updates. Until then, a loss reopens the keyspace for its replay. The members start such a checkpoint at once.
 
-**Test.** `recovery/finished_seal_accepts_no_replay`, which is expected to fail.
+A move used to propose `Void` before its checkpoints, to advance finality, and that already ended the replay. It now fills another catalog key.
+
+A retirement needs no checkpoint: its proposer has every update, and has found every event acknowledged. It had
+[another gap](retirement_precedes_lossy_close.md).
+
+**Rejected.** A checkpoint at every member. One member that stops after its report, or cannot write a checkpoint, would then block seals in
+any cluster. Now it does so only if it is a whole failure group of a single region of three.
+
+**Cost.** A seal, a rekeying and a move in a single region refuse updates for one checkpoint longer, which grows with the data in memory.
+A replica of release 0.4.0 starts its checkpoint after 1 to 2 s.
+
+**Limit.** If all of those checkpoints are lost, and the survivors still lag, the keyspace accepts no replay.
+
+**Tests.** `recovery/finished_seal_accepts_no_replay`, `final_changes.rs` in the simulator, the model `final_change`, and two mutations.

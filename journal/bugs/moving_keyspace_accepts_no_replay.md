@@ -17,6 +17,7 @@
 
 **Cost.** It needs wire version 5. After a loss, a move takes a second copy, and up to two more catalog versions.
 
-**Limit.** If `Void` or `FinishMove` was proposed first, there is no replay. The copy then has every update to the source.
+**Limit.** If `FinishMove` was proposed first, there is no replay. The copy then has every update to the source, and
+[is checkpointed](finished_seal_accepts_no_replay.md). Since that fix, only release 0.4.0 proposes the `Void`.
 
 **Tests.** `recovery/moving_keyspace_accepts_no_replay`, `move_copies_a_replay_to_its_source`, `source_of_a_move_accepts_no_replay_once_the_end_of_the_move_is_proposed`.

@@ -8,5 +8,6 @@
 - **Fix:** `EXPIRED` has the reason `not_counted` if no attempt can have counted, and the runbook resends only those. A writer whose registration was lost
   gets it too, unless the table of its region has ever forgotten a writer. No such verdict is given while sections of that region are queued.
 - **Rejected:** `DUPLICATE` for a forgotten dot, which may be false.
-- **Cost:** the outcome of a forgotten dot stays unknown, so the replay can omit it. The table is bounded.
+- **Cost:** the outcome of a forgotten dot stays unknown, so the replay can omit it. No bounded table avoids that: for some two histories of a writer,
+  of which only one has counted a dot, it has the same contents. Sending the increment again counts twice in that one, and omitting it loses it in the other.
 - **Test:** the script of this name, which now resends by the reason, and `lost_writer_is_redirected_to_destroyed_region`.

@@ -5,6 +5,7 @@ mod catalog_home;
 mod counter_dots;
 mod explorer;
 mod exposed_pairs;
+mod final_change;
 mod first_k;
 mod first_sighting;
 mod keyspace_seal;
@@ -38,6 +39,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("repetitions", repetitions::list_scenarios()),
         ("superseded_close", superseded_close::list_scenarios()),
         ("loss_hold", loss_hold::list_scenarios()),
+        ("final_change", final_change::list_scenarios()),
         ("exposed_pairs", exposed_pairs::list_scenarios()),
         ("first_sighting", first_sighting::list_scenarios()),
         ("spanning_outage", spanning_outage::list_scenarios()),

@@ -120,7 +120,7 @@ impl CatalogChange {
         matches!(self, BeginVoterChange { .. } | BeginTieLoserChange { .. } | FinishVoterChange(_))
     }
 
-    /// A `FinishMove` can follow a `Void` without another barrier.
+    /// Release 0.4.0 proposes a `FinishMove` after a `Void` without another barrier.
     fn may_finish_move(&self) -> bool {
         match self {
             CatalogChange::Schema(changes) => matches!(changes[..], [SchemaChange::FinishMove { .. }]),
@@ -414,11 +414,6 @@ impl Catalog {
     /// Like `may_finish_seals`, for a `FinishMove`.
     pub fn may_finish_moves(&self, store: &Store) -> bool {
         self.may_finish_next(store, CatalogChange::may_finish_move)
-    }
-
-    /// Whether `Void` was the only proposal for the current version.
-    pub fn is_last_change_uncontested_void(&self, store: &Store) -> bool {
-        list_proposals(store, self.get_version()) == [encode_value(&CatalogChange::Void)]
     }
 
     /// Whether the next change may satisfy `is_finishing`, which must hold for no change that can follow `HoldSeals`.

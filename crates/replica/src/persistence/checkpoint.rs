@@ -233,7 +233,7 @@ impl Checkpointer {
                 interval_count * self.checkpoint_interval_ms * MILLISECOND,
             ));
         }
-        if is_saving_unreachable_region(state) {
+        if state.poll_expedited_checkpoint() || is_saving_unreachable_region(state) {
             (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
         } else if state.get_replicator().is_checkpoint_urgent() {
             // A truncation needs several checkpoints in a row, whose delays add up while the log grows.

@@ -42,6 +42,11 @@ pub(crate) fn list_origin_names(state: &ReplicatedState, streams: impl Iterator<
     names.into_iter().map(str::to_owned).collect()
 }
 
+/// Returns the names of the unreachable members, if a lossy `Close` may be waiting for their votes.
+pub(crate) fn list_members_blocking_close(state: &ReplicatedState) -> Vec<String> {
+    if state.is_loss_suspected() { list_unreachable_members(state) } else { Vec::new() }
+}
+
 /// Raises or clears the alarm.
 pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
     let origins = list_origin_names(state, list_lost_streams(state));
@@ -54,8 +59,8 @@ pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
          `latchdb replica accept-loss`",
         origins.join(", ")
     );
-    let unreachable_names = list_unreachable_members(state).join(", ");
-    if state.is_loss_suspected() && !unreachable_names.is_empty() {
+    let unreachable_names = list_members_blocking_close(state).join(", ");
+    if !unreachable_names.is_empty() {
         description += &format!(
             ". Closed keys accept the replay only once every member has answered: first start {unreachable_names}, or \
              declare them destroyed"

@@ -9,7 +9,7 @@ use latchdb_command::{CommandError, ReplicaId, StreamId};
 use latchdb_stream::{Descriptor, Holder, LogId};
 
 use crate::recovery::disk_losses::is_removed_writer_record;
-use crate::recovery::loss_alarm::{list_lost_streams, list_origin_names};
+use crate::recovery::loss_alarm::{list_lost_streams, list_members_blocking_close, list_origin_names};
 use crate::state::ReplicatedState;
 
 const REMOVED_PREFIX: &str = "removed-";
@@ -28,8 +28,11 @@ fn list_log_pair_ids(descriptor: &Descriptor) -> Vec<String> {
     pairs.filter(|(first, second)| first < second).map(|(first, second)| format!("logs-{first}-{second}")).collect()
 }
 
-/// Returns `Status::loss_ids`.
+/// Returns `Status::loss_ids`. They omit a stream whose `Close` waits for a member, since no closed key has accepted its replay.
 pub(crate) fn list_loss_ids(state: &ReplicatedState) -> Vec<String> {
+    if !list_members_blocking_close(state).is_empty() {
+        return state.list_unaccepted_losses().map(|descriptor| format_stream_id(descriptor.stream)).collect();
+    }
     let format_range = |range: Range<ReplicaId>| format!("{REMOVED_PREFIX}{}-{}", range.start.0, range.end.0);
     let mut ids = Vec::from_iter(state.get_membership().list_removed_ranges().into_iter().map(format_range));
     ids.extend(list_lost_streams(state).map(format_stream_id));
@@ -73,7 +76,7 @@ pub(crate) fn check_named_losses(state: &ReplicatedState, loss_ids: &[String]) -
         return Ok(());
     }
     Err(CommandError::new_malformed(format!(
-        "a loss in the streams of {} was detected after this command had started, and is not accepted: replay those updates, \
+        "a loss in the streams of {} was detected or closed after this command had started, and is not accepted: replay those updates, \
          and then repeat the command",
         origins.join(", ")
     )))

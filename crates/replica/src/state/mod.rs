@@ -10,6 +10,7 @@
 //! | `advance` | Every other change to the table: snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
 //! | `catalog_decisions` | Learns the catalog changes that have become final |
+//! | `checkpoint_requests` | The checkpoints that a catalog operation waits for |
 //! | `claims` | Logs the claims of triggers with `first` |
 //! | `ruling_copies` | Logs a winning ruling again before its rival is refused |
 //! | `cold` | Eviction to disk |
@@ -23,6 +24,7 @@ mod advance;
 mod append;
 mod bulk_queue;
 mod catalog_decisions;
+mod checkpoint_requests;
 mod claims;
 mod cold;
 mod loss;
@@ -82,6 +84,8 @@ pub(crate) struct ReplicatedState {
     last_claim_batch: Option<(StreamId, u64)>,
     rank_groups: claims::RankGroups,
     ruling_copies: RulingCopies,
+    /// See `expedite_checkpoint`.
+    expedited_frontier: Option<Frontier>,
     /// The last token, with the version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
 }
@@ -130,6 +134,7 @@ impl ReplicatedState {
             last_claim_batch: None,
             rank_groups: claims::RankGroups::default(),
             ruling_copies: RulingCopies::new(),
+            expedited_frontier: None,
             token: None,
         };
         state.replicator.set_drained(state.catalog.is_closing_streams(state.id));

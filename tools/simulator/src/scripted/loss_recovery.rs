@@ -11,7 +11,7 @@ use latchdb_replica::Settings;
 use super::backups::download_backup;
 use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
-use crate::cluster::{NodeIndex, StopKind};
+use crate::cluster::{NodeIndex, Reply, StopKind};
 use crate::scenario::{define_member, define_members};
 use crate::time::SECOND;
 
@@ -22,12 +22,12 @@ pub fn accept_loss(script: &mut Script, node: NodeIndex) {
     script.wait_until(|script| script.run_admin_request(node, AdminRequest::AcceptLoss).is_ok());
 }
 
-fn destroy_second_region(script: &mut Script) {
+pub fn destroy_second_region(script: &mut Script) {
     script.cluster.suspend_region_checks(1, true);
     SECOND_REGION.into_iter().for_each(|node| script.destroy_node(node));
 }
 
-fn declare_destroyed(script: &mut Script, nodes: &[NodeIndex], survivor: NodeIndex) {
+pub fn declare_destroyed(script: &mut Script, nodes: &[NodeIndex], survivor: NodeIndex) {
     let request = AdminRequest::DeclareDestroyed { names: nodes.iter().map(|node| format!("n{node}")).collect() };
     script.wait_until(|script| script.run_admin_request(survivor, request.clone()).is_ok());
 }
@@ -213,6 +213,64 @@ fn two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream() {
     });
 }
 
+fn build_named_acceptance(script: &Script, node: NodeIndex) -> AdminRequest {
+    AdminRequest::AcceptNamedLosses { loss_ids: script.get_status(node).loss_ids }
+}
+
+#[test]
+fn acceptance_that_precedes_the_start_of_a_missing_member_ends_no_replay() {
+    for is_named in [true, false] {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            stop_nodes(script, &[0, 1, 5]);
+            script.cluster.suspend_region_checks(0, true);
+            [0, 1].into_iter().for_each(|node| wipe_disk(script, node));
+            start_nodes(script, &[0, 1]);
+            script.wait_until(|script| count_loss_alarms(script) == 5);
+            script.run_for(3 * SECOND);
+            let acceptance = if is_named { build_named_acceptance(script, 3) } else { AdminRequest::AcceptLoss };
+            if is_named {
+                // The command waits at its prompt.
+                start_nodes(script, &[5]);
+                script.run_for(5 * SECOND);
+            }
+            let id = script.cluster.submit_admin_request(3, acceptance);
+            script.run_for(SECOND / 10);
+            if !is_named {
+                start_nodes(script, &[5]);
+            }
+            assert!(matches!(script.wait_for_reply(id), Reply::Admin(Err(_))));
+            script.run_for(5 * SECOND);
+            assert_eq!(count_loss_alarms(script), 6);
+            script.run_admin_request(3, build_named_acceptance(script, 3)).unwrap();
+        });
+    }
+}
+
+#[test]
+fn acceptance_omits_a_pair_without_a_known_stream_that_is_lost_during_the_hold() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        script.cluster.suspend_region_checks(0, true);
+        let lose_pair = |script: &mut Script, pair: [NodeIndex; 2]| {
+            let majority = Vec::from_iter((0..9).filter(|node| !pair.contains(node)));
+            script.isolate_pair(pair, &majority);
+            write_scores(script, pair[0], 1);
+            stop_nodes(script, &pair);
+            pair.into_iter().for_each(|node| wipe_disk(script, node));
+            script.heal(&pair, &majority);
+            start_nodes(script, &pair);
+            script.wait_until(|script| count_loss_alarms(script) == 9);
+            script.run_for(10 * SECOND);
+        };
+        lose_pair(script, [7, 8]);
+        let acceptance = build_named_acceptance(script, 1);
+        lose_pair(script, [5, 6]);
+        assert_eq!(script.run_admin_request(1, acceptance).unwrap_err().code, ErrorCode::Malformed);
+        script.run_admin_request(1, build_named_acceptance(script, 1)).unwrap();
+        script.run_for(5 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0);
+    });
+}
+
 #[test]
 fn loss_that_was_accepted_before_a_backup_hides_no_loss_in_the_restored_cluster() {
     run_scripts(&[6], &Settings::default(), |script| {
@@ -273,7 +331,7 @@ fn keyspace_that_is_being_sealed_accepts_a_replay() {
     }
 }
 
-fn build_move() -> AdminRequest {
+pub fn build_move() -> AdminRequest {
     let schema = "keyspaces.moved.type = 'max'".to_owned();
     AdminRequest::MoveKeyspace { source: "best".to_owned(), destination: "moved".to_owned(), schema }
 }
@@ -302,7 +360,7 @@ fn move_copies_a_replay_to_its_source() {
                     assert!(script.cluster.get_time() < deadline, "node 0 has not copied the keys");
                     script.run_for(200);
                 }
-                // Node 0 crashes before it proposes `Void`.
+                // Node 0 crashes before it proposes `FinishMove`.
                 stop_nodes(script, &[0]);
                 script.cut(&FIRST_REGION, &SECOND_REGION);
                 start_nodes(script, &[0]);
@@ -328,19 +386,23 @@ fn move_copies_a_replay_to_its_source() {
 
 #[test]
 fn source_of_a_move_accepts_no_replay_once_the_end_of_the_move_is_proposed() {
-    // The changes of a move are `BeginMove`, `Void` and `FinishMove`.
-    for decided_count in [1, 2] {
+    // After `BeginMove`, a move closes a key that advances finality, and then that of `FinishMove`.
+    for (closed_key_count, expected_error) in [(1, None), (2, Some(ErrorCode::Refused))] {
         run_scripts(&[3, 3], &Settings::default(), |script| {
             write_scores(script, 0, 10);
-            let catalog_version = script.get_status(0).catalog_version + decided_count;
+            let catalog_version = script.get_status(0).catalog_version + 1;
             script.cluster.submit_admin_request(0, build_move());
             script.wait_until(|script| script.get_status(0).catalog_version == catalog_version);
-            script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+            for _ in 0..closed_key_count {
+                script.wait_until(|script| script.get_status(0).closed_key_count == 0);
+                script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+            }
             script.cut(&FIRST_REGION, &SECOND_REGION);
             lose_second_region(script);
             assert_eq!(script.get_status(0).catalog_version, catalog_version);
-            assert_eq!(script.run_update(2, "best:ada", Operation::Max(99)), Some(ErrorCode::Refused));
+            assert_eq!(script.run_update(2, "best:ada", Operation::Max(99)), expected_error);
             finish_move(script);
+            assert_eq!(has_score_in_key(script, 0, b"moved:ada"), expected_error.is_none());
         });
     }
 }

@@ -12,6 +12,7 @@ mod corrupt_store;
 mod corruption;
 mod counters;
 mod delta_snapshot_shards;
+mod final_changes;
 mod forwards;
 mod heavy_requests;
 mod history;

@@ -220,14 +220,17 @@ fn broken_link_within_a_region_refuses_no_round() {
     }
 }
 
-fn seal_beside_isolated_pair(pair: [NodeIndex; 2], others: &[NodeIndex]) {
+fn run_beside_isolated_pair(pair: [NodeIndex; 2], others: &[NodeIndex], request: AdminRequest) {
     let schema = "keyspaces.best.type = 'max'".to_owned();
     let mut script = Script::new(0, define_members(&[6, 3]), schema, &Settings::default());
     script.start_processes();
     script.isolate_pair(pair, others);
     script.wait_until(|script| script.run_update(pair[0], "best:ada", Operation::Max(1)).is_none());
-    let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
-    script.wait_until(|script| script.run_admin_request(2, seal.clone()).is_ok());
+    script.wait_until(|script| script.run_admin_request(2, request.clone()).is_ok());
+}
+
+fn seal_beside_isolated_pair(pair: [NodeIndex; 2], others: &[NodeIndex]) {
+    run_beside_isolated_pair(pair, others, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
 }
 
 #[test]
@@ -238,4 +241,9 @@ fn keyspace_seal_finishes_while_a_pair_is_reachable_only_through_another_region(
 #[test]
 fn keyspace_seal_finishes_while_the_first_member_is_reachable_only_through_another_region() {
     seal_beside_isolated_pair([0, 4], &[1, 2, 3, 5]);
+}
+
+#[test]
+fn move_finishes_while_the_first_member_is_reachable_only_through_another_region() {
+    run_beside_isolated_pair([0, 4], &[1, 2, 3, 5], super::loss_recovery::build_move());
 }

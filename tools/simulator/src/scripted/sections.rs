@@ -269,8 +269,8 @@ fn queued_increment_counts_once_although_a_state_delta_has_it_too() {
 
 #[test]
 fn keyspace_is_not_sealed_at_a_replica_that_has_its_updates_queued() {
-    run_scripts(&[3], &Settings::default(), |script| {
-        script.cluster.pause_bulk_joins(2, true);
+    run_scripts(&[4], &Settings::default(), |script| {
+        script.cluster.pause_bulk_joins(3, true);
         commit_score(script, 0, 1);
         script.cluster.submit_admin_request(0, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
         script.wait_until(|script| {
@@ -278,7 +278,7 @@ fn keyspace_is_not_sealed_at_a_replica_that_has_its_updates_queued() {
             matches!(body, ResponseBody::Queries(results) if results[0].is_err())
         });
         script.run_for(SECOND);
-        assert_answer(&run_query(script, 2, &build_threshold(1), None), Answer::Pending);
+        assert_answer(&run_query(script, 3, &build_threshold(1), None), Answer::Pending);
     });
 }
 

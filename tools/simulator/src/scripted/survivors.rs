@@ -152,11 +152,14 @@ fn batch_that_retires_a_lost_stream_is_applied() {
 fn keyspace_seal_that_names_a_lost_stream_takes_effect() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
         script.wait_until(|script| script.list_statuses().all(|status| status.counters.checkpoints > 0));
-        script.restart_node(3);
-        script.wait_until(|script| script.get_status(3).is_ready);
-        script.run_for(SECOND);
-        write_scores(script, 3, 1);
+        // The first region writes its checkpoints for the seal, which then waits for a second one of the other region.
+        [4, 5].into_iter().for_each(|node| script.cluster.pause_bulk_joins(node, true));
+        write_scores(script, 0, 1);
         let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+        assert!(script.run_admin_request(0, seal.clone()).is_err());
+        script.restart_node(3);
+        script.run_for(2 * SECOND);
+        [4, 5].into_iter().for_each(|node| script.cluster.pause_bulk_joins(node, false));
         script.wait_until(|script| script.run_admin_request(0, seal.clone()).is_ok());
         script.run_for(300 * MILLISECOND);
         // The logs of the first region have the catalog, and no disk there has the newest stream of node 3.
@@ -393,19 +396,54 @@ fn restarted_survivors_keep_the_increments_of_both_sides_of_a_destroyed_region()
 #[test]
 fn keyspace_accepts_no_replay_once_the_end_of_its_seal_is_proposed() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
-        script.cut(&[2], &[0, 1, 3, 4, 5]);
-        let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
-        assert!(script.run_admin_request(0, seal).is_err());
-        // Only node 2 has not reported to the barrier.
-        let declaration = destroy_region(script, 1);
-        script.heal(&[2], &[0, 1]);
+        let catalog_version = script.get_status(0).catalog_version + 1;
+        script.cluster.submit_admin_request(0, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
+        script.wait_until(|script| script.get_status(0).catalog_version == catalog_version);
         script.wait_until(|script| script.get_status(0).closed_key_count > 0);
+        let declaration = destroy_region(script, 1);
         script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
         script.wait_until(|script| count_loss_alarms(script) == 3);
         script.run_for(3 * SECOND);
         assert_eq!(script.run_update(1, "best:ada", Operation::Max(99)), Some(ErrorCode::Refused));
         check_recovery(script);
     });
+}
+
+/// Two pairs of the second region each reach one other region, add 5 and 3 to a counter, and are destroyed.
+fn check_sum_of_survivors_in_two_regions(settings: &Settings) {
+    run_scripts(&[3, 6, 3], settings, |script| {
+        create_counter_dot(script);
+        let sides: [&[NodeIndex]; 2] = [&[0, 1, 2, 3, 4, 5], &[6, 7, 8, 9, 10, 11]];
+        script.cut(sides[0], sides[1]);
+        script.run_for(4 * SECOND);
+        for (origin, survivor, increment_count) in [(3, 0, 5), (6, 9, 3)] {
+            let dot = create_dot(script, origin);
+            (1..=increment_count).for_each(|sequence| commit_increment(script, origin, Dot { sequence, ..dot }));
+            script.wait_until(|script| has_hits(script, survivor, increment_count as i64));
+        }
+        let declaration = destroy_region(script, 1);
+        script.run_for(3 * SECOND);
+        script.heal(sides[0], sides[1]);
+        script.run_for(10 * SECOND);
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        check_recovery(script);
+        assert!([0, 9].into_iter().all(|node| has_hits(script, node, 5) && !has_hits(script, node, 9)));
+        assert!([0, 9].into_iter().all(|node| has_hits(script, node, 8)), "the lesser sum is lost");
+    });
+}
+
+#[test]
+fn survivors_in_two_regions_add_their_cached_increments() {
+    check_sum_of_survivors_in_two_regions(&Settings::default());
+}
+
+/// A known issue: see `journal/bugs/survivors_in_two_regions_drop_lesser_sum.md`.
+#[test]
+#[should_panic(expected = "the lesser sum is lost")]
+fn survivors_in_two_regions_add_increments_that_their_caches_have_lost() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    check_sum_of_survivors_in_two_regions(&settings);
 }
 
 /// Whichever two of these states are merged, the third may have a greater counter column than the result.

@@ -430,27 +430,25 @@ fn seal_includes_a_bulk_section_that_the_other_replicas_have_queued() {
 
 #[test]
 fn seal_whose_updates_are_lost_waits_until_the_loss_is_accepted() {
-    run_scripts(&[3], &Settings::default(), |script| {
+    run_scripts(&[4], &Settings::default(), |script| {
         let is_final = |script: &mut Script, node| matches!(script.run_query(node, &FINAL_SCORE), Ok(Answer::Final(_)));
-        // Node 2 neither logs nor joins the update.
-        script.cluster.pause_bulk_joins(2, true);
-        script.cut(&[0], &[2]);
+        // Node 3 neither logs nor joins the update, and all three checkpoints with it are lost.
+        script.cluster.pause_bulk_joins(3, true);
         assert_eq!(script.run_update(0, "best:ada", Operation::Max(7)), None);
-        script.heal(&[0], &[2]);
         script.run_admin_request(0, AdminRequest::SealKeyspace { keyspace: "best".to_owned() }).unwrap();
-        script.time_seal(2);
+        script.time_seal(3);
         let sealed_version = script.get_status(0).catalog_version;
-        stop_nodes(script, &FIRST_REGION);
+        stop_nodes(script, &[0, 1, 2, 3]);
         script.cluster.suspend_region_checks(0, true);
-        [0, 1].into_iter().for_each(|node| wipe_disk(script, node));
-        start_nodes(script, &FIRST_REGION);
-        script.cluster.pause_bulk_joins(2, false);
+        [0, 1, 2].into_iter().for_each(|node| wipe_disk(script, node));
+        start_nodes(script, &[0, 1, 2, 3]);
+        script.cluster.pause_bulk_joins(3, false);
 
-        script.wait_until(|script| count_loss_alarms(script) == 3);
+        script.wait_until(|script| count_loss_alarms(script) == 4);
         script.run_for(3 * SECOND);
         assert!(script.list_statuses().all(|status| status.catalog_version == sealed_version));
-        assert!((0..3).all(|node| !is_final(script, node)));
+        assert!((0..4).all(|node| !is_final(script, node)));
         script.run_admin_request(1, AdminRequest::AcceptLoss).unwrap();
-        script.wait_until(|script| (0..3).all(|node| is_final(script, node)));
+        script.wait_until(|script| (0..4).all(|node| is_final(script, node)));
     });
 }

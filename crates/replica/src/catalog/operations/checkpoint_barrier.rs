@@ -35,26 +35,24 @@ impl CheckpointBarrier {
         self.request_checkpoints(state, outbox, awaited)
     }
 
-    /// Like `poll_all_members`, for two failure groups of every region. The only region of a cluster needs no checkpoint.
+    /// Like `poll_all_members`, for two failure groups of every region and three in all. One checkpoint then survives the
+    /// loss of two failure groups or of a region.
     pub fn poll_completion(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
-        if state.get_membership().get_region_count() == 1 {
-            return true;
-        }
         self.poll_own_checkpoint(state);
-        let (membership, mut awaited) = (state.get_membership(), Vec::new());
-        for region in membership.list_regions() {
-            let groups = membership.list_failure_groups(region);
-            let (reported, missing): (Vec<_>, Vec<_>) =
-                groups.iter().partition(|group| group.iter().any(|&member| self.poll.has_reply(member)));
-            if reported.len() < 2 {
-                awaited.extend(missing.into_iter().flatten());
-            }
-        }
-        self.request_checkpoints(state, outbox, awaited)
+        let membership = state.get_membership();
+        let regions = Vec::from_iter(membership.list_regions().map(|region| {
+            let mut groups = membership.list_failure_groups(region);
+            let has_reported = |group: &mut Vec<ReplicaId>| group.iter().any(|&member| self.poll.has_reply(member));
+            (groups.extract_if(.., has_reported).count(), groups)
+        }));
+        let total_count: usize = regions.iter().map(|(reported_count, _)| reported_count).sum();
+        let incomplete = regions.into_iter().filter(|&(reported_count, _)| reported_count < 2 || total_count < 3);
+        let awaited = incomplete.flat_map(|(_, missing_groups)| missing_groups.concat());
+        self.request_checkpoints(state, outbox, awaited.collect())
     }
 
     fn poll_own_checkpoint(&mut self, state: &mut ReplicatedState) {
-        if state.checkpoint_frontier(&self.frontier) {
+        if state.expedite_checkpoint(&self.frontier) {
             self.poll.insert_reply(state.get_id(), ());
         }
     }

@@ -13,7 +13,7 @@ use latchdb_schema::SchemaChange;
 
 use super::barrier::send_stream_report;
 use super::bulk_pacer::EVICTION_CHECK_GROUPS;
-use super::keyspace_seal::is_finality_held;
+use super::keyspace_seal::{has_open_stream_of_removed_origin, is_finality_held};
 use super::members::{plan_catalog_home, plan_voter_change};
 use super::task::Task;
 use crate::catalog::CatalogChange;
@@ -27,6 +27,11 @@ pub(super) struct Completion<'a> {
     pub state: &'a mut ReplicatedState,
     pub outbox: &'a mut Outbox,
     pub updates: &'a mut UpdatePipeline,
+}
+
+/// Whether this is the completing member or its substitute.
+pub(super) fn should_complete_changes(state: &ReplicatedState) -> bool {
+    is_completing_member(state) || is_substitute(state)
 }
 
 /// A draining member refuses every update, so it could propose nothing.
@@ -43,6 +48,7 @@ fn is_substitute(state: &ReplicatedState) -> bool {
     let (replicator, store, catalog) = (state.get_replicator(), state.get_store(), state.get_catalog());
     let has_incomplete_change = || {
         catalog.is_rekeying_undecided()
+            || store.find_unfinished_move().is_some()
             || !(store.list_sealing_keyspaces().is_empty()
                 && store.list_retiring_keyspaces().is_empty()
                 && store.list_activatable_groups().is_empty()
@@ -82,7 +88,7 @@ impl Completion<'_> {
     }
 
     fn plan_schema_change(&mut self) -> Option<CatalogChange> {
-        if !(is_completing_member(self.state) || is_substitute(self.state)) {
+        if !should_complete_changes(self.state) {
             return None;
         }
         if self.state.get_catalog().is_rekeying_undecided() {
@@ -169,6 +175,7 @@ impl Completion<'_> {
             ));
         }
         if keyspaces.is_empty()
+            || has_open_stream_of_removed_origin(self.state)
             || self.task.poll_barrier(self.state, self.outbox, None).is_some()
             || self.state.is_installing()
         {
@@ -189,7 +196,7 @@ impl Completion<'_> {
         let is_passed = |check: OldEventCheck| {
             check.frontier.get_positions().iter().all(|&position| self.state.is_decided(position))
                 && if check.group_indexes.is_empty() {
-                    self.state.checkpoint_frontier(&check.frontier)
+                    self.state.expedite_checkpoint(&check.frontier)
                 } else if check.group_indexes == EVICTION_CHECK_GROUPS {
                     !self.state.get_store().is_eviction_behind()
                 } else {

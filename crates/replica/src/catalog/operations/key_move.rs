@@ -1,15 +1,15 @@
 //! Moves the keys of a keyspace to a new one.
 //!
 //! A request only proposes `BeginMove`. The member that runs `Completion` then waits until it has applied every update
-//! to the source, and copies the keys. `FinishMove` deletes the source, so it is proposed only once every region has the
-//! copy on disk. After a restart the member copies the keys again, which changes nothing.
+//! to the source, and copies the keys. `FinishMove` deletes the source, so it is proposed only once the checkpoints with the
+//! copy survive two lost disks or a lost region. After a restart, or as a substitute, a member copies the keys again, which changes nothing.
 //!
 //! One of several shards must not finish a move that another cancels. Between the check of its keys and the copy, the member
 //! therefore fills the catalog key of `MovePhase::Prepared`, and waits until `MoveKeyspace` has filled that of `Committed`.
 //!
-//! Until a loss is accepted, an origin accepts replays to the source while the next catalog version can be neither
-//! `FinishMove` nor the `Void` before it. Any later one follows a barrier, which shows that loss to the member. It then waits
-//! for the acceptance, and copies again.
+//! Until a loss is accepted, an origin accepts replays to the source while the next catalog version cannot be
+//! `FinishMove`, or the `Void` that release 0.4.0 proposes before it. Any later one follows a barrier, which shows that loss to the
+//! member. It then waits for the acceptance, and copies again.
 
 use std::ops::ControlFlow;
 
@@ -23,9 +23,9 @@ use latchdb_store::{CATALOG_KEYSPACE, MoveCursor};
 use rand_chacha::ChaCha8Rng;
 
 use super::checkpoint_barrier::CheckpointBarrier;
-use super::completion::is_completing_member;
+use super::completion::should_complete_changes;
 use super::keyspace_seal::has_open_stream_of_removed_origin;
-use super::loss_acceptance::plan_fills;
+use super::loss_acceptance::{find_unused_check_key, plan_fills};
 use super::task::Task;
 use super::{CatalogOperation, OPERATION_TIMEOUT, Step, convert_schema_error, propose_schema_changes};
 use crate::catalog::CatalogChange;
@@ -227,8 +227,6 @@ struct CopyProgress {
     submitted_updates: Option<PackedUpdates>,
     /// Set once the whole copy is acknowledged.
     copy_timestamp: Option<Timestamp>,
-    /// The catalog version for which `Void` is proposed, if no origin accepts a replay unless that proposal is contested.
-    void_version: Option<u32>,
     /// Starts once finality has passed `copy_timestamp`.
     checkpoint_barrier: Option<CheckpointBarrier>,
 }
@@ -255,7 +253,7 @@ impl KeyMover {
         outbox: &mut Outbox,
         updates: &mut UpdatePipeline,
     ) -> Result<(), CommandError> {
-        if !self.task.poll_ready(state, outbox, updates)? || !is_completing_member(state) {
+        if !self.task.poll_ready(state, outbox, updates)? || !should_complete_changes(state) {
             return Ok(());
         }
         let (store, progress) = (state.get_store(), &mut self.progress);
@@ -276,8 +274,7 @@ impl KeyMover {
         }
         let source_name = source.name.clone();
         if let Some(copy_timestamp) = progress.copy_timestamp {
-            self.finish_move(state, outbox, source_name, copy_timestamp);
-            return Ok(());
+            return self.finish_move(state, outbox, updates, source_name, copy_timestamp);
         }
         if store.is_move_held(source, destination)
             || self.task.poll_barrier(state, outbox, None).is_some()
@@ -348,20 +345,24 @@ impl KeyMover {
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
         source: String,
         copy_timestamp: Timestamp,
-    ) {
-        let catalog = state.get_catalog();
-        let are_replays_excluded = !catalog.are_seals_held()
-            && (self.progress.void_version == Some(catalog.get_version())
-                && catalog.is_last_change_uncontested_void(state.get_store())
-                || self.task.poll_barrier(state, outbox, None).is_none());
-        // Idle origins advance finality only for a closed key, such as that of a proposal.
-        if self.progress.checkpoint_barrier.is_none() && state.get_finality_watermarks().0 < copy_timestamp
-            || catalog.are_seals_held()
-        {
-            self.progress.void_version = are_replays_excluded.then_some(catalog.get_version() + 1);
-            return self.task.propose_change(state, CatalogChange::Void, Vec::new());
+    ) -> Result<(), CommandError> {
+        if state.get_catalog().are_seals_held() {
+            self.task.propose_change(state, CatalogChange::Void, Vec::new());
+            return Ok(());
+        }
+        let are_replays_excluded = self.task.poll_barrier(state, outbox, None).is_none();
+        // Idle origins advance finality only for a closed key. A proposal would end the replay before the checkpoints.
+        if self.progress.checkpoint_barrier.is_none() && state.get_finality_watermarks().0 < copy_timestamp {
+            let key = find_unused_check_key(state);
+            if state.get_store().find_catalog_close_timestamp(&key).is_none()
+                && let Step::Submit(packed) = plan_fills([key], b"")?
+            {
+                self.task.submit_updates(state, outbox, updates, packed);
+            }
+            return Ok(());
         }
         let barrier = (self.progress.checkpoint_barrier)
             .get_or_insert_with(|| CheckpointBarrier::new(state, self.task.draw_id()));
@@ -369,5 +370,6 @@ impl KeyMover {
             let change = SchemaChange::FinishMove { source, copy_timestamp };
             self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
         }
+        Ok(())
     }
 }

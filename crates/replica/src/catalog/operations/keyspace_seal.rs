@@ -1,7 +1,7 @@
 //! Seals every key of a keyspace, written or not.
 //!
 //! A request is recorded, and proposes `BeginSeal`, under which no origin accepts a change to the keyspace. The member that runs
-//! `Completion` then waits on a barrier, and proposes `FinishSeal` with its own frontier. Each replica applies that
+//! `Completion` then waits on a barrier and for checkpoints, and proposes `FinishSeal` with its own frontier. Each replica applies that
 //! change once it has reached the frontier, so a session token covers it. See `journal/keyspace-seal.md`.
 
 use std::ops::ControlFlow;
@@ -96,7 +96,7 @@ impl Completion<'_> {
     }
 
     /// Runs the barrier of a change that ends the replay of lost updates. Until it is complete, or while `is_held`, breaks with
-    /// what must be proposed instead.
+    /// what must be proposed instead. Every member logs that change, so its updates must survive two lost disks too.
     pub(super) fn poll_final_barrier(&mut self, is_held: bool) -> ControlFlow<Option<CatalogChange>> {
         let are_seals_held = self.state.get_catalog().are_seals_held();
         if is_held {
@@ -108,6 +108,7 @@ impl Completion<'_> {
         }
         if has_open_stream_of_removed_origin(self.state)
             || self.task.poll_barrier(self.state, self.outbox, None).is_some()
+            || !self.task.poll_checkpoint_quorum(self.state, self.outbox)
         {
             return ControlFlow::Break(None);
         }

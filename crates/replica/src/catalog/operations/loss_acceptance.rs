@@ -9,7 +9,7 @@ use latchdb_store::CATALOG_KEYSPACE;
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::membership::confirmed_removals::find_unfilled_removal_key;
-use crate::monitoring::status::list_unreachable_members;
+use crate::recovery::loss_alarm::list_members_blocking_close;
 use crate::recovery::loss_ids::{check_named_losses, list_named_removals};
 use crate::state::ReplicatedState;
 
@@ -27,7 +27,7 @@ pub(super) fn is_key_final(state: &ReplicatedState, key: &[u8]) -> bool {
 }
 
 /// Requests that time out share one key.
-fn find_unused_check_key(state: &ReplicatedState) -> Vec<u8> {
+pub(super) fn find_unused_check_key(state: &ReplicatedState) -> Vec<u8> {
     let mut keys = (0u64..).map(|index| format!("{CATALOG_KEYSPACE}:finality-check-{index}").into_bytes());
     keys.find(|key| !is_key_final(state, key)).expect("the store has finitely many keys")
 }
@@ -48,11 +48,12 @@ impl CatalogOperation {
             let removal_keys = removed.into_iter().filter_map(|replica| find_unfilled_removal_key(state, replica));
             return plan_fills(removal_keys.chain(acceptance_keys), b"accepted");
         }
-        // A client that retried would accept the loss as soon as the member returns, before any replay to a closed key.
-        if state.is_loss_suspected() && !list_unreachable_members(state).is_empty() {
-            return Ok(Step::Wait(CommandError::new_malformed(
-                "a stream with lost logs is not closed yet, which needs every member. Closed keys accept no replay until \
-                 then: replay afterwards, and only then repeat the request",
+        // A request that waited or was retried would accept the loss as soon as the member returns, before any replay to a closed key.
+        let missing_names = list_members_blocking_close(state).join(", ");
+        if !missing_names.is_empty() {
+            return Err(CommandError::new_malformed(format!(
+                "a stream with lost logs is not closed yet, which needs every member: start {missing_names}, or declare them \
+                 destroyed. Closed keys accept no replay until then: replay afterwards, and only then repeat the request"
             )));
         }
         if state.is_loss_suspected() {

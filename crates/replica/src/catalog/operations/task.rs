@@ -215,9 +215,16 @@ impl Task {
 
     /// Returns whether every member has checkpointed the updates that `poll_barrier` has waited for, and those of this task.
     pub fn poll_checkpoints(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
-        let barrier =
-            self.checkpoint_barrier.get_or_insert_with(|| CheckpointBarrier::new(state, self.random.random()));
-        barrier.poll_all_members(state, outbox)
+        self.start_checkpoint_barrier(state).poll_all_members(state, outbox)
+    }
+
+    /// Like `poll_checkpoints`, for the failure groups of `CheckpointBarrier::poll_completion`.
+    pub fn poll_checkpoint_quorum(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
+        self.start_checkpoint_barrier(state).poll_completion(state, outbox)
+    }
+
+    fn start_checkpoint_barrier(&mut self, state: &ReplicatedState) -> &mut CheckpointBarrier {
+        self.checkpoint_barrier.get_or_insert_with(|| CheckpointBarrier::new(state, self.random.random()))
     }
 
     pub fn handle_stream_report(

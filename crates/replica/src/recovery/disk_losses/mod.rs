@@ -87,6 +87,8 @@ pub(crate) struct DiskLossTracker {
     exposed_pairs: BTreeMap<[PeerLog; 2], Micros>,
     /// The logs that were lost together, as far as this replica knows, and whose loss record is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
+    /// The streams with unaccepted losses at the last `close_loss_records`, or `None` until this replica has caught up.
+    known_losses: Option<Vec<StreamId>>,
     /// The copies that `PEER_LOGS_FILE` had when it was last up to date.
     synced_copies: Vec<CopiedLog>,
     /// The peers that have a log ID in that file.
@@ -149,6 +151,7 @@ impl DiskLossTracker {
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             outages: Outages::default(),
             lost_pairs: contents.lost_pairs,
+            known_losses: None,
             observed_incarnations: Vec::new(),
             changed_peers: Vec::new(),
             synced_copies: Vec::new(),
@@ -341,8 +344,16 @@ impl DiskLossTracker {
         self.lost_pairs.extend(lost.map(|(logs, _)| logs));
     }
 
-    /// One lossy `Close` is enough to raise the alarm, so loss records are closed one at a time, and only while there
-    /// is none.
+    /// Returns whether a stream has closed with a loss since the last call.
+    fn poll_new_loss(&mut self, state: &ReplicatedState) -> bool {
+        let streams = Vec::from_iter(state.list_unaccepted_losses().map(|descriptor| descriptor.stream));
+        let is_new = self.known_losses.take().is_some_and(|known| streams.iter().any(|stream| !known.contains(stream)));
+        self.known_losses = Some(streams);
+        is_new
+    }
+
+    /// One lossy `Close` is enough to report all pairs that were lost before it, so loss records are closed one at a time. An
+    /// earlier one is not, since an `accept-loss` that has displayed only that loss may be running.
     fn close_loss_records(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let is_confirmed = |&(peer, log_id): &PeerLog| {
             self.confirmed_removals.replicas.contains(&peer)
@@ -350,6 +361,7 @@ impl DiskLossTracker {
         };
         self.exposed_pairs.retain(|logs, _| !logs.iter().any(is_confirmed));
         self.lost_pairs.retain(|logs| !logs.iter().any(is_confirmed));
+        let has_new_loss = state.get_replicator().is_caught_up() && self.poll_new_loss(state);
         if self.lost_pairs.is_empty() || !state.get_replicator().is_caught_up() {
             return self.confirmed_removals.clear_replies();
         }
@@ -358,8 +370,7 @@ impl DiskLossTracker {
             let mut holders = table.list_lossy_closes().flat_map(|close| close.descriptor.list_known_holders());
             holders.any(|holder| (holder.replica, LogId::from_incarnation(holder.incarnation)) == *log)
         };
-        let is_needed =
-            state.get_replicator().find_open_genesis().is_none() && state.list_unaccepted_losses().next().is_none();
+        let is_needed = state.get_replicator().find_open_genesis().is_none() && !has_new_loss;
         // An old disk can have a pair that the others have dropped because of a loss that is accepted by now.
         let is_accepted = |&(peer, log_id): &PeerLog| {
             find_unfilled_removal_key(state, peer).is_none()
