@@ -94,7 +94,10 @@ impl Task {
                 self.next_step_at = state.get_time();
             } else {
                 self.next_step_at = draw_deadline(&mut self.random, state.get_time(), RETRY_DELAY);
-                self.backoff_until = draw_deadline(&mut self.random, state.get_time(), BACKOFF_DELAY);
+                // A competitor that has won needs no further version.
+                if decided_change == CatalogChange::Void {
+                    self.backoff_until = draw_deadline(&mut self.random, state.get_time(), BACKOFF_DELAY);
+                }
             }
         }
         if self.has_updates_in_flight || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {
