@@ -1,6 +1,7 @@
 //! A witness decides the removal of a survivor, which may have committed an update with a peer that the witness has never seen.
 //!
 //! The peer can lose its disk, or return to a snapshot. The witness suspects each process that it sees for the first time.
+//! So does an *observer*, which may have seen the peer earlier, and reports the process that it does not suspect.
 
 use crate::explorer::{Model, Scenario, Search, Violation};
 
@@ -12,6 +13,7 @@ enum Variant {
     FirstSightingIsTrusted,
     StoredCopyCounts,
     ReportOfEarlierProcessCounts,
+    ObserverReportsUnseenProcess,
 }
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -32,7 +34,9 @@ struct State {
     has_own_copy: bool,
     observed_process_number: Option<u8>,
     is_loss_suspected: bool,
-    /// The last process that has reported a copy.
+    /// The last process that the observer has seen, and whether it suspects a loss.
+    observer_knowledge: Option<(u8, bool)>,
+    /// The last process that has reported a copy, or that the observer has reported.
     reporter_number: Option<u8>,
 }
 
@@ -47,6 +51,8 @@ enum Action {
     RollBack,
     ObservePeer,
     ReportCopy,
+    ObserverSeesPeer,
+    ObserverReportsPeer,
     RemoveSurvivor,
 }
 
@@ -84,6 +90,7 @@ impl Model for FirstSighting {
             });
             add_transition(Action::VerifyTwoCopies, &|next| {
                 (next.disk.has_update, next.is_loss_suspected) = (next.is_acknowledged, false);
+                next.observer_knowledge = next.observer_knowledge.map(|(number, _)| (number, false));
             });
             add_transition(Action::StopSurvivor, &|next| next.is_survivor_stopped = true);
         }
@@ -100,6 +107,16 @@ impl Model for FirstSighting {
         }
         if state.has_own_copy || (state.disk.has_copy_record && self.0 == Variant::StoredCopyCounts) {
             add_transition(Action::ReportCopy, &|next| next.reporter_number = Some(next.process_number));
+        }
+        if state.observer_knowledge.is_none_or(|(number, _)| number != state.process_number) {
+            add_transition(Action::ObserverSeesPeer, &|next| {
+                next.observer_knowledge = Some((next.process_number, true))
+            });
+        }
+        if let Some((number, false)) = state.observer_knowledge
+            && (number == state.process_number || self.0 == Variant::ObserverReportsUnseenProcess)
+        {
+            add_transition(Action::ObserverReportsPeer, &|next| next.reporter_number = Some(next.process_number));
         }
         let is_repaired = state
             .reporter_number
@@ -121,7 +138,12 @@ impl Model for FirstSighting {
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
-    let mutants = [Variant::FirstSightingIsTrusted, Variant::StoredCopyCounts, Variant::ReportOfEarlierProcessCounts];
+    let mutants = [
+        Variant::FirstSightingIsTrusted,
+        Variant::StoredCopyCounts,
+        Variant::ReportOfEarlierProcessCounts,
+        Variant::ObserverReportsUnseenProcess,
+    ];
     let correct = Scenario::expect_safety("exhaustive", FirstSighting(Variant::Correct), Search::Exhaustive);
     let mutants = mutants.map(|variant| Scenario::expect_violation(variant, FirstSighting(variant)));
     [correct].into_iter().chain(mutants).collect()

@@ -12,6 +12,7 @@ mod keyspace_seal;
 mod loss_hold;
 mod mirror_commit;
 mod new_race;
+mod removal_fence;
 mod repetitions;
 mod rulings;
 mod shard_move;
@@ -42,6 +43,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("final_change", final_change::list_scenarios()),
         ("exposed_pairs", exposed_pairs::list_scenarios()),
         ("first_sighting", first_sighting::list_scenarios()),
+        ("removal_fence", removal_fence::list_scenarios()),
         ("spanning_outage", spanning_outage::list_scenarios()),
         ("spanning_scopes", spanning_scopes::list_scenarios()),
         ("spanning_sessions", spanning_sessions::list_scenarios()),

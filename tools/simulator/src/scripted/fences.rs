@@ -4,8 +4,8 @@ use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
 
-use crate::scripted::script::{Script, run_scripts};
-use crate::scripted::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
+use super::script::{Script, run_scripts};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::time::SECOND;
 
 const REMAINING_NODES: [usize; 6] = [1, 2, 3, 4, 5, 6];

@@ -3,8 +3,8 @@
 use latchdb_command::ResponseBody;
 use latchdb_replica::Settings;
 
-use crate::scripted::script::{Script, run_scripts};
-use crate::scripted::two_copies::{start_nodes, stop_nodes};
+use super::script::{Script, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes};
 use crate::time::SECOND;
 
 const LIMIT_BYTES: u64 = 40_000;

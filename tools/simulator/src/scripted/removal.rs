@@ -352,9 +352,3 @@ fn removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that
         })
     });
 }
-#[path = "fences.rs"]
-mod fences;
-#[path = "minority_limit.rs"]
-mod minority_limit;
-#[path = "tie_pledges.rs"]
-mod tie_pledges;

@@ -1,8 +1,8 @@
 //! Restarts in a region of six with one failure group cut off, while a cut between the regions allows no new tie loser.
 
-use crate::scripted::member_changes::{build_settings, get_replicator, write_and_checkpoint};
-use crate::scripted::script::{Script, run_scripts};
-use crate::scripted::two_copies::{start_nodes, stop_nodes, wipe_disk};
+use super::member_changes::{build_settings, get_replicator, write_and_checkpoint};
+use super::script::{Script, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes, wipe_disk};
 use crate::time::SECOND;
 
 /// A region keeps a small log while another is unreachable, unless it is near this limit.

@@ -10,10 +10,9 @@ use latchdb_command::ReplicaId;
 use latchdb_replication::MemberPoll;
 use latchdb_stream::{LogId, Membership};
 
-use super::{DiskLossTracker, PeerLog, REMOVED_WRITER_LOG_BITS, REQUEST_INTERVAL, get_own_log_id};
+use super::{PeerLog, REQUEST_INTERVAL, get_own_log_id};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::PeerMessage;
 
 pub(crate) struct LogRegistration {
@@ -41,28 +40,6 @@ fn are_peers_sufficient(state: &ReplicatedState, peers: &[ReplicaId]) -> bool {
     first_peer.is_some_and(|peer| membership.spans_failure_groups(peer, |member| peers.contains(&member)))
         || membership
             .is_majority_of_members(state.get_region(), |member| member == state.get_id() || peers.contains(&member))
-}
-
-impl DiskLossTracker {
-    /// Notes that the current log of `witness` may have had no fence against `removed`. The delay lets it learn of the removal.
-    pub fn expose_unfenced_log(&mut self, state: &ReplicatedState, removed: ReplicaId, witness: ReplicaId) {
-        if let Some(&Some(log_id)) = self.log_ids.get(&witness) {
-            let logs = [(removed, LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)), (witness, log_id)];
-            self.exposed_pairs.insert(logs, state.get_time() + REQUEST_TIMEOUT);
-        }
-    }
-
-    /// Removes the members whose confirmation is on disk, so that no log has such a removal without any disk confirming it.
-    pub fn apply_stored_confirmations(&self, state: &mut ReplicatedState) {
-        for &replica in &self.confirmed_removals.replicas {
-            if state.get_membership().is_known(replica)
-                && state.get_membership().is_member(replica)
-                && self.file.has_synced_value(|contents| contents.confirmed_removals.contains(&replica))
-            {
-                state.remove_members(&[replica]);
-            }
-        }
-    }
 }
 
 impl LogRegistration {

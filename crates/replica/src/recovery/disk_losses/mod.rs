@@ -13,6 +13,7 @@ mod file_version;
 mod log_registration;
 mod outages;
 mod peer_processes;
+mod removal_evidence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
