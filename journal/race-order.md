@@ -105,5 +105,5 @@ is provisional, since a finisher with that token could rank first.
   not hedge a request whose updates of one keyspace can go to several origins.
 - While a race is undecided, a connection's updates of its keyspace wait for the previous request, which can double their latency. Each key of such a request is copied once.
   Neither cost was measured.
-- A [forwarded late update](bugs/forwarded_late_update_changes_winner.md) whose key is not closed at its sender holds the connection's later race updates for up to 3.5 s.
+- Before wire version 7, a [forwarded late update](bugs/late_update_after_forwarded_seal_changes_winner.md) whose key is not closed at its sender holds the connection's later race updates for up to 3.5 s.
 - If an origin fails between its forwards and their confirmation, the updates of those keys wait for up to 2 s, and other finishers can rank before them.

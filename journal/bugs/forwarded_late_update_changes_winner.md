@@ -12,7 +12,7 @@ design](../race-order.md) names only the learner, and the documents name neither
 **Fix.** The sender knows that the key is closed, and the receiver applies what the sender has. So the sender forwards the updates of
 closed keys in their own sub-request, which counts as waiting for finality. Validation no longer takes them for finishers.
 
-**Cost.** While a race is undecided, each forwarded update needs a lookup of its key. An update still holds later finishers if its
-key is closed only at the receiver, for example by an earlier `SEAL` of the same request at a learner.
+**Cost.** While a race is undecided, each forwarded update needs a lookup of its key. A key that is closed only at the receiver
+[needed another fix](late_update_after_forwarded_seal_changes_winner.md).
 
 **Test.** `races/forwarded_late_update_changes_winner`.

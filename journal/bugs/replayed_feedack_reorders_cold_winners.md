@@ -11,6 +11,6 @@ A connection holds a `FEEDACK` of a keyspace with an undecided race like a finis
 
 **Cost.** While a race is undecided, a connection has one request with acknowledgements of its keyspace in flight.
 
-**Limit.** A refused `FEEDACK` does not stop the later ones, since its key may never finish.
+**Limit.** A refused `FEEDACK` did not stop the later ones. That is [fixed](refused_feedack_loses_position.md).
 
 **Tests.** `backup/replayed_feedack_reorders_cold_winners`, `acknowledgement_waits_for_the_earlier_ones_only_in_the_keyspace_of_an_undecided_race`.

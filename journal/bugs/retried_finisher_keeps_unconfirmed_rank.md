@@ -12,7 +12,6 @@ claims of its own group, which thus rank first.
 **Fix.** The acknowledgement of a ranked update waits for the provisional claims of earlier groups, and so does the confirmation of
 its own group. It does not wait for later groups, since two requests could then wait for each other.
 
-**Cost.** Such a retry takes up to 2 s. If the clock of the second origin is so far behind that its group is the earlier one, the
-retried finishers still rank last.
+**Cost.** Such a retry takes up to 2 s. A second origin whose clock is far behind [needed another fix](retry_with_earlier_clock_reorders_finishers.md).
 
 **Test.** `races/retried_finisher_keeps_unconfirmed_rank`.

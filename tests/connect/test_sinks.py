@@ -84,6 +84,15 @@ def test_failing_events_delay_no_other_and_are_not_acknowledged(client, webhook,
     assert webhook.list_keys().count("wins:hangs") == 1
 
 
+@pytest.mark.parametrize("broker", ["nats"], indirect=True)
+def test_oversized_event_leaves_its_destination_healthy(broker, client, start_connector):
+    broker.run_request(lambda jetstream: jetstream.update_stream(name="EVENTS", subjects=["events"], max_msg_size=512))
+    fire_prizes(client, ["wins:" + "a" * 900])
+    connector = start_connector(build_sink(broker.sink))
+    wait_until(lambda: connector.get_metric("events_total", "failed") > 6, "the feed has returned the event again")
+    assert "sinks.payout.destination" not in connector.list_failing_components()
+
+
 def test_events_of_rounds_carry_their_outcome(client, webhook, start_connector):
     start_connector(build_webhook_sink(webhook.url, "round_*"))
     for key, index, value in [("1", 0, "ada"), ("1", 1, "bob"), ("2", 0, "ada"), ("2", 0, "eve"), ("2", 1, "bob")]:

@@ -16,7 +16,7 @@ use super::postgres::{self, Ledger};
 use super::webhook::Webhook;
 use crate::kafka::{PRODUCER_DEFAULTS, build_client_config, create_producer};
 use crate::nats::{NatsConnector, check_subject};
-use crate::publisher::{OutgoingMessage, Publisher};
+use crate::publisher::{OutgoingMessage, Publisher, is_size_error};
 
 const BROKER_CONCURRENCY: usize = 1024;
 
@@ -120,7 +120,11 @@ impl Destination {
                 let (idempotency_key, payload) = (body.event_id, &body.encode_json());
                 let message = OutgoingMessage { idempotency_key, key: Some(body.key_bytes), headers: &[], payload };
                 let publisher = publisher.get_or_try_init(|| broker.create_publisher()).await;
-                async { publisher?.publish_message(message).await }.await.map_err(DeliveryError::Unreachable)
+                let result = async { publisher?.publish_message(message).await }.await;
+                result.map_err(|error| match is_size_error(&error) {
+                    true => DeliveryError::Rejected(error),
+                    false => DeliveryError::Unreachable(error),
+                })
             }
         }
     }

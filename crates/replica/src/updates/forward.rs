@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use self::window::Window;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
+use crate::updates::late_forwards::take_late_updates;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
 use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
 
@@ -249,11 +250,17 @@ impl Forwarder {
         let blocked_targets = self.windows.iter().filter(|entry| entry.1.has_waiting_requests()).map(|entry| *entry.0);
         Vec::from_iter(blocked_targets).into_iter().for_each(|target| self.fill_window(state, outbox, open, target));
         let table = state.get_table();
-        for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
+        for mut answered in
+            self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
         {
             if answered.sent.loss_count == count_losses(state) {
                 state.claim_frontier(&answered.frontier);
                 open.record_forwarded_sub_request(&answered.sent.sub_request);
+                if !answered.sent.sub_request.is_expired(state.get_time())
+                    && let Some(late) = take_late_updates(open, &answered.sent.sub_request, &mut answered.failures)
+                {
+                    self.send_sub_request(state, outbox, open, late, answered.sent.target);
+                }
                 open.resolve_sub_request(state, outbox, &answered.sent.sub_request, answered.failures);
             } else {
                 open.fail_sub_request(state, outbox, &answered.sent.sub_request, &NOT_CONFIRMED);

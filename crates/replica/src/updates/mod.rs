@@ -610,7 +610,9 @@ impl UpdatePipeline {
                 allow_short_wait(state, &mut selected, scope);
                 let late = self.open.begin_finality_wait(selected);
                 match late.kind {
-                    RequestKind::Overdue => self.open.fail_sub_request(state, outbox, &late, &NOT_FINAL),
+                    RequestKind::Overdue | RequestKind::WithoutFinalityWait => {
+                        self.open.fail_sub_request(state, outbox, &late, &NOT_FINAL)
+                    }
                     _ => self.deferred.insert_late_sub_request(late, scope, close_timestamp),
                 }
             }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
-    CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, PackedUpdates, ReasonCode, ReplicaId, Response,
-    ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
+    CommandError, EARLIER_UPDATE_FAILED, ErrorCode, Frontier, Operation, PackedUpdates, ReasonCode, ReplicaId,
+    Response, ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
 use latchdb_store::{ConnectionSchema, FinisherRanks, RankGroup, SPANNING_CATALOG_PREFIX};
@@ -55,6 +55,8 @@ pub(crate) enum RequestKind {
     Import,
     /// Like `Ordinary`, but an update to a closed key does not wait for stalled seals. Since wire version 5.
     Overdue,
+    /// Like `Ordinary`, but an update to a closed key fails at once: see `late_forwards`. Since wire version 7.
+    WithoutFinalityWait,
 }
 
 impl Requester {
@@ -87,6 +89,25 @@ struct OpenRequest {
 fn list_home_regions<'a>(state: &'a ReplicatedState, updates: &PackedUpdates) -> BTreeSet<&'a String> {
     let schema = state.get_store().get_schema();
     updates.iter().filter_map(|update| schema.find_keyspace(get_keyspace(update.key))?.home_region.as_ref()).collect()
+}
+
+/// Returns, by trigger, the index of the first replayed `FEEDACK` of `request` whose retry can still give its key a position.
+fn find_failed_replays<'a>(state: &ReplicatedState, request: &'a OpenRequest) -> BTreeMap<&'a str, u32> {
+    let transient_failures = request.failures.iter().filter(|failure| failure.1.code.is_transient());
+    let (failed_indexes, mut first_indexes) =
+        (BTreeSet::from_iter(transient_failures.map(|failure| failure.0)), BTreeMap::new());
+    if matches!(request.requester.get_kind(), RequestKind::Operation | RequestKind::Baseline) {
+        return first_indexes;
+    }
+    for (update, index) in request.updates.iter().zip(0..failed_indexes.last().map_or(0, |last| last + 1)) {
+        if let Operation::FeedAck { trigger, .. } = update.operation
+            && failed_indexes.contains(&index)
+            && state.get_store().may_replay_position(&update)
+        {
+            first_indexes.entry(trigger).or_insert(index);
+        }
+    }
+    first_indexes
 }
 
 /// Updates of one request that share their fate.
@@ -318,6 +339,11 @@ impl OpenRequests {
         }
     }
 
+    /// Returns the kind with which the request of `sub_request` has arrived.
+    pub fn get_original_kind(&self, sub_request: &SubRequest) -> RequestKind {
+        self.requests[&sub_request.request].requester.get_kind()
+    }
+
     /// Returns the replica that forwarded the request of `sub_request`.
     pub fn find_source(&self, sub_request: &SubRequest) -> Option<ReplicaId> {
         if let Requester::Peer { source, .. } = self.requests[&sub_request.request].requester {
@@ -446,11 +472,16 @@ impl OpenRequests {
         }
         let is_baseline = sub_request.kind == RequestKind::Baseline;
         let barriers = RetryBarriers::from_failures(&request.updates, &request.failures, is_baseline);
-        if barriers.is_empty() {
+        let failed_replays = find_failed_replays(state, request);
+        if barriers.is_empty() && failed_replays.is_empty() {
             return self.unblocked_sub_requests.push(sub_request);
         }
         let blocked_offsets = RetryBarrier::list_blocked_offsets(sub_request.updates.iter(), |offset, update| {
-            barriers.find_barrier(update.key, sub_request.get_index(offset))
+            let index = sub_request.get_index(offset);
+            let takes_earlier_position = matches!(update.operation, Operation::FeedAck { trigger, .. }
+                if failed_replays.get(trigger).is_some_and(|&failed_index| failed_index < index))
+                && state.get_store().may_replay_position(update);
+            barriers.find_barrier(update.key, index).max(takes_earlier_position.then_some(RetryBarrier::AllUpdates))
         });
         let remaining = self.refuse_blocked_updates(state, outbox, sub_request, blocked_offsets);
         self.unblocked_sub_requests.extend(remaining);

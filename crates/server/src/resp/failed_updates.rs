@@ -88,6 +88,12 @@ impl FailedUpdates {
             if barrier == Some(RetryBarrier::AllUpdates) {
                 self.key_barriers.insert_barrier(self.hasher.hash_one(update.key), group);
             }
+            if let Operation::FeedAck { trigger, .. } = update.operation
+                && error.is_some_and(|error| error.code.is_transient())
+                && keyspaces.race_keyspaces.contains(get_keyspace(update.key))
+            {
+                self.key_barriers.insert_barrier(compute_trigger_hash(&self.hasher, trigger), group);
+            }
             if keyspaces.unsealable_keyspaces.contains(get_keyspace(update.key)) {
                 continue;
             }
@@ -114,7 +120,10 @@ impl FailedUpdates {
             // An update without an offset was read before every barrier.
             let input_offset = input_offsets.pop_front_if(|entry| entry.0 == index).map_or(0, |entry| entry.1);
             let id = compute_failure_id(&self.hasher, update);
-            if self.key_barriers.is_blocked(id.0, input_offset) {
+            if self.key_barriers.is_blocked(id.0, input_offset)
+                || matches!(update.operation, Operation::FeedAck { trigger, .. }
+                    if self.key_barriers.is_blocked(compute_trigger_hash(&self.hasher, trigger), input_offset))
+            {
                 return Some(RetryBarrier::AllUpdates);
             }
             // The client of a retry has read the error, so it has sent the rest of the input after that.
@@ -145,7 +154,7 @@ impl FailedUpdates {
 /// The barriers `AllUpdates`. Each blocks the updates that were read before its error was written: none of them is a retry.
 #[derive(Default)]
 struct KeyBarriers {
-    /// By the hash of a key, the last group in which its `SEAL` or `FILL` has failed.
+    /// By the hash of a key, the last group in which its `SEAL` or `FILL` has failed. See also `compute_trigger_hash`.
     last_groups: HashMap<u64, GroupIndex>,
     groups: BTreeMap<GroupIndex, FailedGroup>,
     /// The index and the input offset of each update of the open group that was parsed while a barrier existed.
@@ -213,6 +222,11 @@ type FailureId = (u64, u64);
 
 fn compute_failure_id(hasher: &DefaultHashBuilder, update: &Update<'_>) -> FailureId {
     (hasher.hash_one(update.key), hasher.hash_one(update))
+}
+
+/// Identifies the barrier between the `FEEDACK`s of an undecided race. During a replay, their order gives the positions.
+fn compute_trigger_hash(hasher: &DefaultHashBuilder, trigger: &str) -> u64 {
+    hasher.hash_one(("FEEDACK", trigger))
 }
 
 /// The last attempts that have had a retryable error, of `SEAL`s too. Each of the others blocks the `SEAL` of its key until

@@ -132,7 +132,7 @@ impl Harness<'_> {
                             let entry = self.values.entry(update.key.to_vec()).or_default();
                             *entry = value.max(*entry);
                         }
-                        Operation::FeedAck { .. } if update.key == b"fired" => {}
+                        Operation::FeedAck { .. } if update.key.ends_with(b"fired") => {}
                         Operation::FeedAck { .. } if update.key == b"unknown" => {
                             failures.push((index, CommandError::new(ErrorCode::Unknown, "model")));
                         }
@@ -320,7 +320,7 @@ fn acknowledgement_waits_for_the_earlier_ones_only_in_the_keyspace_of_an_undecid
     });
     for (keyspace, expected_request_count) in [("laps", 1), ("wins", 2), ("unknown", 1)] {
         let mut harness = Harness::new(&gateway);
-        for name in ["ada", "bob"] {
+        for name in ["first-fired", "second-fired"] {
             harness.send_input(&format!("FEEDACK trigger group {keyspace}:{name}\r\n"));
         }
         assert_eq!(harness.unanswered.len(), expected_request_count);

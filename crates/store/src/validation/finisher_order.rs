@@ -7,7 +7,7 @@
 //! rank if it can have one, and then blocks no other key.
 
 use hashbrown::HashMap;
-use latchdb_command::{Operation, ReasonCode, StreamId, Timestamp, Update};
+use latchdb_command::{CommandError, ErrorCode, Operation, ReasonCode, StreamId, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Threshold};
 use latchdb_schema::Trigger;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,11 @@ use crate::keyspace::{Keyspace, Requirement, Target, is_firing_when_final};
 const MAX_BLOCKED_COUNT: u32 = 1024;
 /// Bounds the size of a batch whose updates finish many races each.
 const MAX_CLAIM_COUNT: u32 = 16_384;
+
+const RANKED_BY_OTHER_ATTEMPT: CommandError = CommandError::new_static(
+    ErrorCode::Unknown,
+    "the key has finished a race in another request, whose position is not confirmed yet; retry the same update",
+);
 
 /// The size of the schema by which a connection has ordered a request after its earlier ones. It has done so for the races
 /// of that schema, and for every later keyspace.
@@ -262,6 +267,20 @@ impl<'a> Preparation<'a> {
         {
             self.block_finishers(keyspace);
         }
+    }
+
+    /// Fails a ranked update that the state contains if its first attempt has left a later rank, as one at an origin whose
+    /// clock is ahead does. The later finishers of this request are logged elsewhere, and would rank before its key.
+    #[cold]
+    pub(super) fn check_repeated_rank(
+        &self,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), ValidationOutcome> {
+        let Ranking::Assigned(ranks) = self.finishers.context.ranking else { return Ok(()) };
+        let decisions = &self.store.observers.decisions;
+        let has_later_rank = |trigger| decisions.has_claim_of_later_group(trigger, target.key.name, ranks.group);
+        if keyspace.triggers.iter().any(has_later_rank) { Err(RANKED_BY_OTHER_ATTEMPT.into()) } else { Ok(()) }
     }
 
     /// Adds the claims of the races that `update` finishes. On success, the caller must add `update` to the batch.

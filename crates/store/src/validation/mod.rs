@@ -175,7 +175,7 @@ impl<'a> Preparation<'a> {
             self.order.record_result((index, update), keyspace, target, &mut result);
         }
         if is_replayed && let Err(outcome) = &mut result {
-            self.record_replay_outcome(keyspace, outcome);
+            self.record_replay_outcome(update, keyspace, outcome);
         }
         if matches!(result, Err(ValidationOutcome::Blocked)) {
             self.finishers.record_block(index);

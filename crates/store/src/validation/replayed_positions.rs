@@ -52,6 +52,19 @@ impl Store {
             if keyspace.triggers.iter().any(|trigger| trigger.winner_count.is_some() && trigger.name == name))
             && self.find_replayed_claim_timestamp(keyspace).is_some()
     }
+
+    /// Whether `update` is an acknowledgement that could now give its key a position.
+    pub fn may_replay_position(&self, update: &Update<'_>) -> bool {
+        let Operation::FeedAck { trigger: name, .. } = update.operation else { return false };
+        let Some(target) = self.keyspaces.locate_key(update.key, false) else { return false };
+        let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
+        self.is_replayed_acknowledgement(update, keyspace)
+            && keyspace.triggers.iter().any(|trigger| {
+                trigger.name == name
+                    && decisions.has_undecided_positions(trigger)
+                    && decisions.find_position(trigger, target.key.name).is_none()
+            })
+    }
 }
 
 impl Preparation<'_> {
@@ -73,9 +86,20 @@ impl Preparation<'_> {
 
     /// Records the `outcome` of a replayed acknowledgement. Replaces it if that could overtake an earlier one.
     #[cold]
-    pub(super) fn record_replay_outcome(&mut self, keyspace: &Keyspace, outcome: &mut ValidationOutcome) {
+    pub(super) fn record_replay_outcome(
+        &mut self,
+        update: &Update<'_>,
+        keyspace: &Keyspace,
+        outcome: &mut ValidationOutcome,
+    ) {
         let postponement = match outcome {
-            ValidationOutcome::Rejected(_) => return,
+            ValidationOutcome::Rejected(error) => {
+                // The later ones are blocked, and their caller then refuses those that would overtake the retry.
+                if error.code.is_transient() && self.store.may_replay_position(update) {
+                    self.replay_order.postponements.insert(keyspace.index, Postponement::Waiting);
+                }
+                return;
+            }
             ValidationOutcome::Forward(_) => Postponement::Forwarded,
             _ => Postponement::Waiting,
         };

@@ -82,6 +82,7 @@ impl<'a> Preparation<'a> {
         let Containment { is_contained, logged_dot } =
             self.find_containment(update, &lattice_update, keyspace, target)?;
         if is_contained && self.finishers.is_enabled_for(keyspace) {
+            self.check_repeated_rank(keyspace, target)?;
             self.order_repetition(update, keyspace);
         }
         if is_contained && self.context.is_state_durable {

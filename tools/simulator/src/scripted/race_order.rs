@@ -8,6 +8,7 @@ use latchdb_command::{
 };
 use latchdb_replica::{RequestId, Settings};
 
+use super::counters::create_dot;
 use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, TIMEOUT, run_scripts};
 use crate::cluster::{NodeIndex, list_links};
@@ -218,5 +219,34 @@ fn minority_without_the_proposal_of_a_race_refuses_only_the_sessions_that_know_i
         script.heal(&pair, &others);
         script.wait_until(|script| list_refusals(script, 4, &updates).0.is_empty());
         assert_winners(script, "speed", &["speed:ada", "speed:bob", "speed:cy"].map(String::from));
+    });
+}
+
+#[test]
+fn retry_at_an_origin_whose_clock_is_behind_acknowledges_no_finisher_out_of_order() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        let schema =
+            "keyspaces.kills = { type = 'counter', triggers.kills = { at_least = 1, first = 9, groups = ['payer'] } }";
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema: schema.to_owned(), backfill: None }).unwrap();
+        let updates = [("kills:ada", 1), ("kills:bob", 2), ("kills:cy", 3)]
+            .map(|(key, node)| (key, Operation::Increment { amount: 1, dot: create_dot(script, node) }, None));
+        script.run_for(2 * SECOND);
+        // Node 0 confirms nothing, and node 3 learns neither of its clock nor of the claims before the retry.
+        let now = script.cluster.get_time();
+        script.cluster.network.stall_links(&list_links(&[1, 2, 3], &[0]), now + 3 * SECOND);
+        script.cluster.network.stall_links(&list_links(&[0, 1, 2], &[3]), now + CLOCK_JUMP);
+        script.cluster.jump_clock(0, CLOCK_JUMP);
+        submit_updates(script, 0, &updates[..2]);
+        script.run_for(CLOCK_JUMP / 5);
+        let id = submit_updates(script, 3, &updates);
+        let ResponseBody::Updates { failures } = script.wait_for_response(id).body else {
+            panic!("all updates failed")
+        };
+        let failed_indexes = Vec::from_iter(failures.iter().map(|failure| failure.0));
+        assert_eq!(failed_indexes, [0, 1], "the key of an acknowledged finisher ranks after kills:cy");
+        let id = submit_updates(script, 3, &updates[..2]);
+        script.wait_for_acknowledgement(id);
+        script.run_for(3 * SECOND);
+        assert_winners(script, "kills", &["kills:cy", "kills:ada", "kills:bob"].map(String::from));
     });
 }

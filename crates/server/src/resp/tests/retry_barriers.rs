@@ -116,3 +116,29 @@ fn update_that_was_unread_at_the_error_of_a_seal_is_refused_until_a_retry_or_the
         assert_eq!(harness.count_blocked_commands("MAX a 2\r\n"), 0);
     }
 }
+
+#[test]
+fn acknowledgement_is_refused_behind_a_failed_one_of_its_undecided_race() {
+    let gateway = create_gateway();
+    *gateway.engine.triggers.write().unwrap() = Arc::new(crate::engine::TriggerIndex {
+        keyspace_names: [b"laps".to_vec()].into(),
+        race_keyspaces: [b"laps".to_vec()].into(),
+        ..Default::default()
+    });
+    for (trigger, expected_count) in [("race", 1), ("other", 0)] {
+        let mut harness = Harness::new(&gateway);
+        harness.send_input("FEEDACK race group laps:unfinished\r\n");
+        let command = format!("FEEDACK {trigger} group laps:fired\r\n");
+        assert_eq!([(); 2].map(|()| harness.count_blocked_commands(&command)), [expected_count, 0]);
+    }
+}
+
+/// No connection can pass this: see `journal/bugs/unread_update_passes_failed_seal.md`.
+#[test]
+#[should_panic(expected = "the update has passed the SEAL")]
+fn update_that_arrives_after_a_pause_in_the_input_does_not_pass_a_failed_seal() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    assert!(harness.fail_first_request("SEAL a\r\n", UNKNOWN).starts_with("-UNKNOWN"));
+    assert_eq!(harness.count_blocked_commands("MAX a 1\r\n"), 1, "the update has passed the SEAL");
+}

@@ -95,6 +95,14 @@ impl Decisions {
         claims.find(|claim| is_provisional(claim, observed_timestamp))
     }
 
+    /// Whether the key `name` has an unconfirmed claim of another group that does not precede those of `group`.
+    pub(crate) fn has_claim_of_later_group(&self, trigger: &Trigger, name: &[u8], group: RankGroup) -> bool {
+        self.find_claim(trigger, name).is_some_and(|claim| {
+            is_provisional(claim, group.timestamp.saturating_sub(1))
+                && !(claim.timestamp == group.timestamp && claim.content.starts_with(&group.build_content_prefix()))
+        })
+    }
+
     pub(crate) fn has_claim(&self, trigger: &Trigger, name: &[u8]) -> bool {
         self.find_claim(trigger, name).is_some()
     }
