@@ -39,3 +39,14 @@ was destroyed. It was not traced. The test `repair_after_the_destruction_of_a_si
 
 **At c92c68e7,** 7,179 schedules from seed 91000000 had no failure. Of 611 from seed 1092000000, with a spanning region, two were slow, and were not traced:
 1092000487 reported a repair after 11.2 s, and 1092000584 converged after 10.6 s.
+
+## Two waits that were removed
+
+Both of those seeds, traced at `b21f303e`, spent most of their time in the backoff of a voter change: three or four pauses of 2 to 3 s. It had two causes.
+
+- Proposals voided each other at one spanning origin. [That origin now logs only the first](concurrent_changes_void_each_other.md).
+- A task also backed off when its competitor had simply won the version, although that competitor needs no other. It now backs off only after a `Void`.
+  `voter_change_that_loses_its_version_to_an_addition_does_not_back_off` took 3.3 s before, and must take under 1.5 s.
+
+Both seeds then passed, but a seed gives another schedule after any change of the code. The backoff after a real conflict remains, so proposers in different
+regions of a cluster without spanning members can still wait for it.

@@ -460,6 +460,13 @@ impl UpdatePipeline {
         }
     }
 
+    /// Whether a pending batch or the next one, which has `validated`, proposes a version of the spanning catalog. Its key
+    /// closes only once that batch is applied, so a second proposal would void the version.
+    fn has_unapplied_proposal<T>(&self, validated: &[(T, SubRequest)]) -> bool {
+        let pending = self.pending.iter().flat_map(|batch| &batch.sub_requests);
+        pending.chain(validated.iter().map(|entry| &entry.1)).any(SubRequest::is_spanning_proposal)
+    }
+
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
         let mut byte_count = 0;
@@ -468,6 +475,7 @@ impl UpdatePipeline {
         let max_bytes = if is_busy { MAX_BUSY_BATCH_BYTES } else { MAX_BATCH_BYTES };
         let max_bytes = max_bytes.min(state.get_replicator().get_window_bytes());
         let (proposal_target, mut proposals) = (state.find_proposal_target(), Vec::new());
+        let mut competing_proposals = Vec::new();
         let is_window_full = self.is_bulk_window_full(state);
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
@@ -481,6 +489,10 @@ impl UpdatePipeline {
                     && self.open.get_hop_count(&sub_request) < MAX_HOP_COUNT
                 {
                     proposals.push((sub_request, target));
+                    continue;
+                }
+                if sub_request.is_spanning_proposal() && self.has_unapplied_proposal(&validated) {
+                    competing_proposals.push(sub_request);
                     continue;
                 }
                 update_count += sub_request.updates.get_count();
@@ -508,6 +520,10 @@ impl UpdatePipeline {
         });
         for (sub_request, target) in proposals {
             self.forwarder.send_sub_request(state, outbox, &self.open, sub_request, target);
+        }
+        for sub_request in competing_proposals {
+            let error = CommandError::new(ErrorCode::Refused, "another catalog proposal is being committed; retry");
+            self.open.fail_sub_request(state, outbox, &sub_request, &error);
         }
         self.validated_update_count += u64::from(update_count);
         let mut sub_requests = Vec::new();

@@ -7,7 +7,7 @@ use latchdb_replica::{Settings, encode_initial_catalog};
 use super::script::{Script, TIMEOUT};
 use crate::cluster::{NodeIndex, Reply};
 use crate::load::build_site_delays;
-use crate::scenario::define_members;
+use crate::scenario::{define_member, define_members};
 use crate::spanning_scenario::define_spanning_member;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -242,4 +242,39 @@ fn seal_and_move_that_are_due_together_do_not_dispute_versions() {
     script.wait_until(|script| script.get_status(0).refusing_keyspaces.is_empty());
     // One version is `FinishSeal`, and one is `FinishMove`.
     assert_eq!(script.get_status(0).catalog_version, start_version + 2);
+}
+
+#[test]
+fn simultaneous_additions_at_all_sites_void_no_version() {
+    let script = &mut start_cluster();
+    script.cluster.network.region_delays = build_site_delays();
+    script.run_for(5 * SECOND);
+    let start_version = script.get_status(0).catalog_version;
+    let ids = SPANNING_NODES.map(|node| {
+        script.cluster.submit_admin_request(node, build_addition(&format!("[keyspaces.added{node}]\ntype = 'max'")))
+    });
+    for id in ids {
+        let reply = script.wait_for_reply(id);
+        assert!(matches!(reply, Reply::Admin(Ok(_))), "{reply:?}");
+    }
+    assert_eq!(script.get_status(0).catalog_version, start_version + 3);
+}
+
+#[test]
+fn voter_change_that_loses_its_version_to_an_addition_does_not_back_off() {
+    const PROPOSER: NodeIndex = 6;
+    let script = &mut start_cluster();
+    script.cluster.network.region_delays = build_site_delays();
+    script.run_for(5 * SECOND);
+    script.add_replicas(0, vec![define_member(12, "r2", 0)]);
+    script.cluster.start_process(12, 0).unwrap();
+    script.wait_until(|script| {
+        script.cluster.get_replica(PROPOSER).unwrap().get_replicator().plan_voter_change().is_some()
+    });
+    let start_version = script.get_status(0).catalog_version;
+    script.cluster.submit_admin_request(SPANNING_NODES[0], build_addition("[keyspaces.added]\ntype = 'max'"));
+    script.wait_until(|script| script.get_status(PROPOSER).catalog_version > start_version);
+    assert!(script.cluster.get_replica(PROPOSER).unwrap().get_schema().find_keyspace(b"added").is_some());
+    let duration = script.wait_until(|script| script.get_status(PROPOSER).catalog_version > start_version + 1);
+    assert!(duration < 1500 * MILLISECOND, "{duration}");
 }
