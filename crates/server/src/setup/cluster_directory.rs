@@ -223,7 +223,11 @@ impl ClusterDirectory {
     pub fn record_members(&self, members: &Topology) -> Result<(), ServerError> {
         let members = Topology { limits: Limits::default(), settings: Settings::default(), ..members.clone() };
         let text = toml::to_string(&members).map_err(ServerError::wrap_system("format the members"))?;
-        files::replace_file(&self.path, MEMBERS_FILE, text.as_bytes())
+        files::replace_file(&self.path, MEMBERS_FILE, text.as_bytes())?;
+        // A replica on a new disk starts from its directory here, and announces the addresses of that copy.
+        let directories = members.replicas.iter().map(|replica| self.get_replica_directory(&replica.name));
+        (directories.filter(|directory| directory.join(SHARD_MEMBERS_FILE).exists()))
+            .try_for_each(|directory| files::replace_file(&directory, SHARD_MEMBERS_FILE, text.as_bytes()))
     }
 
     /// Writes a certificate for the addresses of `replica`, and returns its directory, or `None` without TLS.
