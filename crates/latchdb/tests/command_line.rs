@@ -45,6 +45,22 @@ fn is_listening(address: SocketAddr) -> bool {
 }
 
 #[tokio::test]
+async fn resumes_a_restored_cluster_only_with_its_own_backup() {
+    let _slot = acquire_test_slot().await;
+    let directory = WorkingDirectory::create();
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.3.0");
+    let start_from = |name: &str| {
+        let backup_file = fixtures.join(name).join("cluster.backup");
+        directory.run_cluster_command(&format!("start --regions eu --restore {}", backup_file.display()))
+    };
+    for _ in 0..2 {
+        start_from("restored").unwrap();
+        directory.run_cluster_command("stop").unwrap();
+    }
+    assert_contains(&start_from("original").unwrap_err(), "whose restore cannot be changed");
+}
+
+#[tokio::test]
 async fn manages_a_cluster_through_faults_and_a_full_restart() {
     let _slot = acquire_test_slot().await;
     let directory = WorkingDirectory::create();

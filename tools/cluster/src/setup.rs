@@ -5,10 +5,13 @@
 //! deployment/   the output of `latchdb init`, with each replica's configuration and data
 //! ```
 
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use latchdb_command::shards::validate_shard_count;
 use latchdb_server::{Backup, ClusterDirectory, Config, InitOptions, Topology, initialize_cluster};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{ClusterError, Context, Result};
 use crate::manifest::FormatVersion;
@@ -17,6 +20,9 @@ use crate::{LinkConditions, LocalReplica, Manifest, Partition};
 
 const FAILURE_GROUPS: [&str; 3] = ["a", "b", "c"];
 const MAX_REPLICA_COUNT: usize = 4096;
+
+/// Identifies the backup from which the cluster in a directory was restored.
+const BACKUP_CHECKSUM_FILE: &str = "backup.checksum";
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -177,6 +183,10 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
     };
     let deployment = initialize_cluster(&get_deployment_path(directory), init_options)?;
     assign_paths(&mut replicas, &deployment);
+    if let Some(path) = &options.backup_file {
+        std::fs::write(directory.join(BACKUP_CHECKSUM_FILE), compute_checksum(path)?)
+            .with_operation("record the checksum of the backup")?;
+    }
 
     let shards = deployment.get_genesis().shard.iter().flat_map(|shard| shard.map.get_shards());
     let manifest = Manifest {
@@ -193,6 +203,17 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
     Ok(ports)
 }
 
+fn compute_checksum(backup_file: &Path) -> Result<String> {
+    let mut hasher = Xxh3::new();
+    let mut reader = BufReader::new(File::open(backup_file).with_operation("open the backup")?);
+    while let bytes @ [_, ..] = reader.fill_buf().with_operation("read the backup")? {
+        hasher.update(bytes);
+        let byte_count = bytes.len();
+        reader.consume(byte_count);
+    }
+    Ok(format!("{:032x}", hasher.digest128()))
+}
+
 /// Prepares the stopped cluster in `directory` to start again. Fails unless `options` describe that same cluster.
 pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<()> {
     let shards = ClusterDirectory::open_shards(&get_deployment_path(directory))?;
@@ -202,6 +223,8 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
     let has_overrides = |replica: &LocalReplica| {
         Config::load(&replica.config_file).is_ok_and(|config| config.limits == limits && config.settings == settings)
     };
+    let backup_checksum = options.backup_file.as_deref().map(compute_checksum).transpose()?;
+    let restored_checksum = std::fs::read_to_string(directory.join(BACKUP_CHECKSUM_FILE)).ok();
     Manifest::update(directory, |manifest| {
         let first_port = manifest.replicas.first().map(|replica| replica.resp_address.port());
         let comparisons = [
@@ -211,11 +234,11 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
                 "regions or replicas_per_region",
                 genesis.members.iter().map(|replica| &replica.name).eq(placements.iter().map(|replica| &replica.name)),
             ),
-            ("schema", genesis.get_schema_text() == options.schema),
+            ("restore", backup_checksum.is_none() || backup_checksum == restored_checksum),
+            ("schema", backup_checksum.is_some() || genesis.get_schema_text() == options.schema),
             ("base_port", options.base_port.is_none() || options.base_port == first_port),
             ("tls", manifest.ca_file.is_some() == options.is_secure),
             ("no_proxy", manifest.replicas.iter().all(|replica| replica.is_proxied() == options.has_proxy)),
-            ("restore", options.backup_file.is_none()),
             ("set", options.config_overrides.is_empty() || manifest.replicas.first().is_some_and(has_overrides)),
         ];
         if let Some((parameter, _)) = comparisons.iter().find(|(_, is_equal)| !is_equal) {
