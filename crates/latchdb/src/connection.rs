@@ -133,7 +133,12 @@ impl Connection {
 
     pub fn get_status(&self) -> anyhow::Result<Status> {
         match self.retry_request(&AdminRequest::GetStatus { include_digest: false })? {
-            AdminResponse::Status(status) => Ok(*status),
+            AdminResponse::Status(mut status) => {
+                // Release 0.4.0 reports a restore only by its alarm.
+                status.is_restore_unaccepted |= status.newest_wire_version < SHARD_REQUESTS_WIRE_VERSION
+                    && status.alarms.iter().any(|alarm| alarm.starts_with("this cluster was restored"));
+                Ok(*status)
+            }
             response => Err(build_response_error(&response)),
         }
     }
