@@ -25,6 +25,7 @@ mod output_file;
 mod replay_order;
 mod replica;
 mod restore;
+mod retired_keyspaces;
 mod rotation;
 mod row;
 mod s3_object;

@@ -9,6 +9,7 @@ use latchdb_command::admin::{AdminRequest, AdminResponse, FeedStatus};
 use latchdb_command::{CommandError, ErrorCode};
 
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
+use crate::retired_keyspaces::RetiredKeyspaces;
 use crate::shard_option::check_shard_option;
 use crate::shard_schemas::{ShardSchema, check_missing_moves, extract_keyspace, fetch_shard_schemas};
 use crate::shards::Shards;
@@ -34,6 +35,14 @@ struct ShardRequests<'a> {
 impl ShardRequests<'_> {
     fn get_request(&self, index: usize) -> &AdminRequest {
         self.resolved.get(&index).unwrap_or(self.original)
+    }
+
+    fn omit_keyspaces(mut self, retired: &RetiredKeyspaces) -> anyhow::Result<Self> {
+        for index in retired.iter_shard_indexes() {
+            let request = retired.adapt_request(index, self.get_request(index))?;
+            self.resolved.insert(index, request);
+        }
+        Ok(self)
     }
 }
 
@@ -70,13 +79,16 @@ pub fn change_schema(
             }
         }
         let ordinary_indexes = list_ordinary_shards(shards, &schemas.values);
+        let retired = RetiredKeyspaces::find(shards, &schemas.values, request);
         if let Some(index) = shards.arguments.shard {
-            check_shard_option(shards, &schemas.values, index, request).context("nothing was changed")?;
+            let arbiter_request = retired.adapt_request(ARBITER_INDEX, request)?;
+            check_shard_option(shards, &schemas.values, index, &arbiter_request).context("nothing was changed")?;
         }
         if let AdminRequest::ApplySchema { schema, .. } | AdminRequest::PlanSchema { schema, .. } = request {
             check_missing_moves(&schemas.values, &pending, schema).context("nothing was changed")?;
         }
         requests.resolved = resolve_survival(shards, &schemas.values, &ordinary_indexes, request)?;
+        requests = requests.omit_keyspaces(&retired)?;
         // A shard that `--shard` excludes may still know a reason against the change.
         let reachable_indexes = schemas.values.iter().map(|&(index, _)| index);
         let mut checks = shards.run_on_shards(
@@ -127,7 +139,7 @@ pub fn change_schema(
             }
             results.values = first.require_success().context("the request was sent to no other shard")?;
             if !is_move {
-                requests = follow_arbiter()?;
+                requests = follow_arbiter()?.omit_keyspaces(&retired)?;
             }
         }
     }
@@ -156,8 +168,7 @@ pub fn copy_missing_keyspace(
     is_dry_run: bool,
     print_report: impl Fn(&ChangeReport) + Sync,
 ) -> anyhow::Result<usize> {
-    let lacking = schemas.iter().filter(|(_, schema)| !schema.has_name(name)).map(|&(index, _)| index);
-    let pending = Vec::from_iter(lacking.filter(|index| shards.list_selected().contains(index)));
+    let pending = list_lacking_shards(shards, schemas, name);
     if pending.is_empty() || schemas.iter().any(|(_, schema)| schema.retired_names.contains(name)) {
         return Ok(0);
     }
@@ -165,6 +176,32 @@ pub fn copy_missing_keyspace(
         return Ok(0);
     };
     change_schema(shards, pending, &build_addition(extract_keyspace(&holder.text, name)?, is_dry_run), print_report)
+}
+
+/// Gives the selected shards of `schemas` that lack the keyspace `name` its definition in the file `text`, if another has retired
+/// it. The caller then retires it there too, so that its keys get `RETIRED` instead of `ERR`. Returns the number of changes.
+pub fn add_retired_keyspace(
+    shards: &Shards<'_>,
+    schemas: &[(usize, ShardSchema)],
+    (name, text): (&str, &str),
+    is_dry_run: bool,
+    print_report: impl Fn(&ChangeReport) + Sync,
+) -> anyhow::Result<usize> {
+    let pending = list_lacking_shards(shards, schemas, name);
+    if pending.is_empty() || !schemas.iter().any(|(_, schema)| schema.retired_names.contains(name)) {
+        return Ok(0);
+    }
+    let request = build_addition(extract_keyspace(text, name)?, is_dry_run);
+    let results = shards.run_on_shards(pending, |_, connection| {
+        send_change(connection, &request).inspect(&print_report).map(|report| report.changes.len())
+    });
+    Ok(results.require_success()?.iter().map(|(_, change_count)| change_count).sum())
+}
+
+/// Returns the selected shards of `schemas` that have never created the keyspace `name`.
+fn list_lacking_shards(shards: &Shards<'_>, schemas: &[(usize, ShardSchema)], name: &str) -> Vec<usize> {
+    let lacking = schemas.iter().filter(|(_, schema)| !schema.has_name(name)).map(|&(index, _)| index);
+    lacking.filter(|index| shards.list_selected().contains(index)).collect()
 }
 
 /// Succeeds once none of the shards `indexes` accepts updates to `source`, and each can finish the move of `requests`. If one

@@ -115,9 +115,14 @@ pub fn check_missing_moves(schemas: &[(usize, ShardSchema)], indexes: &[usize], 
 
 /// Returns the schema file `text` without the keyspaces other than `name`.
 pub fn extract_keyspace(text: &str, name: &str) -> anyhow::Result<String> {
+    filter_keyspaces(text, |other| other == name)
+}
+
+/// Returns the schema file `text` with only the keyspaces whose name `is_kept`.
+pub fn filter_keyspaces(text: &str, is_kept: impl Fn(&str) -> bool) -> anyhow::Result<String> {
     let mut file: toml::Table = text.parse()?;
     if let Some(tables) = file.get_mut("keyspaces").and_then(toml::Value::as_table_mut) {
-        tables.retain(|key, _| key == name);
+        tables.retain(|name, _| is_kept(name));
     }
     Ok(toml::to_string(&file)?)
 }

@@ -18,7 +18,9 @@ use self::inventory::{PLACEHOLDER, list_missed_periods, list_periods, parse_name
 use self::period::{PeriodLength, YEARS};
 use crate::connection::{Connection, ConnectionArguments, retry_until_timeout};
 use crate::schema::read_schema_file;
-use crate::schema_change::{ARBITER_INDEX, ChangeReport, build_addition, change_schema, copy_missing_keyspace};
+use crate::schema_change::{
+    ARBITER_INDEX, ChangeReport, add_retired_keyspace, build_addition, change_schema, copy_missing_keyspace,
+};
 use crate::shard_schemas::{ShardSchema, fetch_shard_schemas};
 use crate::shards::Shards;
 
@@ -111,8 +113,12 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     // A shard without a schema here gets no period, even if it answers the later requests.
     record_result(fetch_results.require_success().map(|_| 0).context("cannot read the schema"));
     // A period that exists keeps its definitions, so an edit of the file applies to the periods that are created later.
-    for name in periods.keys() {
-        let result = copy_missing_keyspace(&shards, &schemas, name, dry_run, print_report);
+    for (name, &start_date) in &periods {
+        let mut result = copy_missing_keyspace(&shards, &schemas, name, dry_run, print_report);
+        if is_expired(start_date) && matches!(result, Ok(0)) {
+            let period_text = text.replace(PLACEHOLDER, &period.format_label(start_date));
+            result = add_retired_keyspace(&shards, &schemas, (name, &period_text), dry_run, print_report);
+        }
         record_result(result.with_context(|| format!("cannot give every shard keyspace {name:?}")));
     }
     let indexes = Vec::from_iter(
