@@ -82,6 +82,15 @@ impl Store {
         parts.iter().try_for_each(|part| self.install_chunk(part, RegionSet::ALL))
     }
 
+    /// Whether the keyspace `name` has a race without `hash_tag`, and every position of its races is decided. Each shard then has
+    /// the same claims, and no further key can win.
+    pub fn have_untagged_races_ended(&self, name: &str) -> bool {
+        self.keyspaces.iter_resident().find(|keyspace| keyspace.definition.name == name).is_some_and(|keyspace| {
+            keyspace.has_untagged_race()
+                && !keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_undecided(trigger))
+        })
+    }
+
     /// Returns why the snapshot cannot be divided. Call it after `install_races`, with the finality of the snapshot.
     pub fn find_division_obstacle(&self) -> Option<String> {
         if let Some((source, _)) = self.find_unfinished_move() {

@@ -19,7 +19,9 @@ pub(super) fn check_schema_changes(state: &ReplicatedState, changes: &[SchemaCha
         let message = format!("{setting} needs `latchdb replica activate-version {NEW_SETTINGS_WIRE_VERSION}`");
         return Err(CommandError::new_malformed(message));
     }
-    if state.get_catalog().is_sharded() {
+    let is_moving_ended_races = matches!(changes.first(), Some(SchemaChange::BeginMove { source, .. })
+        if state.get_store().have_untagged_races_ended(source));
+    if state.get_catalog().is_sharded() && !is_moving_ended_races {
         state.get_store().get_schema().check_sharded_races(changes).map_err(super::convert_schema_error)?;
     }
     check_home_regions(state, changes)
