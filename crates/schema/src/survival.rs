@@ -56,6 +56,10 @@ impl<'a> HomeRegions<'a> {
                     "survives = \"region\" contradicts home_region {region:?}, which alone would accept its updates"
                 ));
             }
+            // The home of an existing keyspace can have been removed.
+            (_, Some(region)) if existing.is_some_and(|keyspace| keyspace.home_region == table.home_region) => {
+                return Ok(Some(region.clone()));
+            }
             (_, Some(region)) if !self.names.contains(region) => {
                 let regions = Vec::from_iter(self.names.iter().filter(|name| *name != SPANNING_REGION_NAME));
                 return reject(format!("home_region {region:?} is not a region: expected one of {regions:?}"));

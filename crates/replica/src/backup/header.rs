@@ -4,7 +4,7 @@ use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::shards::ShardAssignment;
 use latchdb_command::{ClusterId, Frontier, RegionId, Timestamp};
-use latchdb_schema::SchemaChange;
+use latchdb_schema::{SchemaChange, SealState};
 use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
@@ -194,6 +194,7 @@ impl BackupHeader {
         for keyspace in self.create_store()?.get_schema().get_keyspaces() {
             if let Some(home) = &keyspace.home_region
                 && !keyspace.is_retired
+                && (keyspace.seal_state != SealState::Sealed || keyspace.is_spanning())
                 && members.iter().all(|member| member.region != *home)
             {
                 let name = &keyspace.name;

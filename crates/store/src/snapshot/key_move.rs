@@ -22,7 +22,7 @@ use crate::table::{Entry, EntryId, KeyTable};
 use crate::{Epoch, Store};
 
 /// Limits the entries that one step reads.
-const STEP_ENTRY_COUNT: usize = 4096;
+pub(super) const STEP_ENTRY_COUNT: usize = 4096;
 const STEP_BYTES: usize = 512 << 10;
 const PIECE_BYTES: usize = 16 << 10;
 
@@ -30,8 +30,8 @@ const PIECE_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub struct MoveCursor {
     /// 0 for the keys, and then one for each group.
-    table_index: usize,
-    entry_id: EntryId,
+    pub(super) table_index: usize,
+    pub(super) entry_id: EntryId,
     /// The number of rulings and claims that are copied. They follow the last group.
     proposal_count: usize,
     /// The key in the destination, the close timestamp and the remaining pieces of a value.
@@ -42,7 +42,13 @@ pub struct MoveCursor {
 }
 
 impl MoveCursor {
-    fn poll_cold_key(&mut self, keyspace: &Keyspace, jobs: &Jobs) -> Poll<Option<(Record, Cell)>> {
+    pub(super) fn restart_after_compaction(&mut self, keyspace: &Keyspace) {
+        if std::mem::replace(&mut self.table_generation, keyspace.cold.table_generation) != self.table_generation {
+            self.entry_id = 0;
+        }
+    }
+
+    pub(super) fn poll_cold_key(&mut self, keyspace: &Keyspace, jobs: &Jobs) -> Poll<Option<(Record, Cell)>> {
         let decode_cells = |series: &Series, records: Vec<Record>| {
             records.into_iter().map(|record| series.decode_cell(&record).map(|cell| (record, cell))).collect()
         };
@@ -50,7 +56,7 @@ impl MoveCursor {
         self.cold_keys.get_or_insert_with(|| ColdScan::new([Series::new(keyspace)], 0, decode_cells)).poll_item(jobs)
     }
 
-    fn read_entry<'a>(&mut self, table: &'a KeyTable) -> Option<Entry<'a>> {
+    pub(super) fn read_entry<'a>(&mut self, table: &'a KeyTable) -> Option<Entry<'a>> {
         let mut found = None;
         if table.visit_entries(&mut self.entry_id, 1..Epoch::MAX, &mut 1, |_, entry| {
             found = Some(entry);
@@ -165,9 +171,7 @@ impl Store {
         if is_every_key_convertible {
             return ControlFlow::Break(None);
         }
-        if std::mem::replace(&mut cursor.table_generation, keyspace.cold.table_generation) != cursor.table_generation {
-            cursor.entry_id = 0;
-        }
+        cursor.restart_after_compaction(keyspace);
         let mut first_cold_id = None;
         for _ in 0..STEP_ENTRY_COUNT {
             let entry_id = cursor.entry_id;

@@ -9,3 +9,4 @@ pub(crate) mod key_samples;
 pub(crate) mod parallel_install;
 mod restore;
 pub(crate) mod scan;
+mod unruled_disputes;

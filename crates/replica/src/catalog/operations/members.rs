@@ -1,10 +1,13 @@
 //! Plans the catalog changes that add members, change their addresses or their votes, and drain a region.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
 use latchdb_command::admin::{AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, ErrorCode, SPANNING_REGION_NAME};
+use latchdb_command::{CommandError, ErrorCode, SPANNING_REGION_NAME, quote_bytes};
 use latchdb_replication::VoterChange;
+use latchdb_schema::{Keyspace, SealState};
+use latchdb_store::MoveCursor;
 use latchdb_stream::Scope;
 
 use super::keyspace_seal::is_finality_held;
@@ -190,10 +193,11 @@ impl CatalogOperation {
         if catalog.is_drained(member) {
             return Ok(Step::Done);
         }
-        let mut keyspaces = state.get_store().get_schema().get_keyspaces().iter();
-        if let Some(keyspace) =
-            keyspaces.find(|keyspace| !keyspace.is_retired && keyspace.home_region.as_deref() == Some(name))
-        {
+        let keyspaces = state.get_store().get_schema().get_keyspaces().iter();
+        let keyspaces = Vec::from_iter(
+            keyspaces.filter(|keyspace| !keyspace.is_retired && keyspace.home_region.as_deref() == Some(name)),
+        );
+        if let Some(keyspace) = keyspaces.iter().find(|keyspace| keyspace.seal_state != SealState::Sealed) {
             return Err(CommandError::new_malformed(format!(
                 "region {name:?} is the home_region of keyspace {:?}: first run `schema move` or `schema retire` on it",
                 keyspace.name
@@ -212,10 +216,38 @@ impl CatalogOperation {
             return Ok(Step::Wait(CommandError::new(code, message)));
         }
         if !catalog.is_draining(member) {
+            if let Some(keyspace) = self.find_unchecked_keyspace(state, &keyspaces)? {
+                let message = format!("the rulings and races of the sealed keyspace {keyspace:?} are being checked");
+                return Ok(Step::Wait(CommandError::new(code, message)));
+            }
             return Ok(Step::Propose(CatalogChange::BeginDrain(region), Vec::new()));
         }
         let mut frontier = state.get_table().get_frontier();
         frontier.retain(|stream, _| membership.get_stream_region(stream) == region);
         Ok(Step::Propose(CatalogChange::FinishDrain { region, frontier }, vec![format!("drained region {name}")]))
+    }
+
+    /// Returns the name of the first of the sealed `keyspaces` that may still need its home region. Fails if one does.
+    fn find_unchecked_keyspace<'a>(
+        &mut self,
+        state: &ReplicatedState,
+        keyspaces: &[&'a Keyspace],
+    ) -> Result<Option<&'a str>, CommandError> {
+        for keyspace in keyspaces {
+            let cursor = self.dispute_cursors.entry(keyspace.index).or_insert_with(|| Some(MoveCursor::default()));
+            match cursor.as_mut().map(|cursor| state.get_store().find_unruled_dispute(keyspace, cursor)) {
+                Some(ControlFlow::Continue(())) => return Ok(Some(&keyspace.name)),
+                Some(ControlFlow::Break(Some(key))) => {
+                    self.dispute_cursors.remove(&keyspace.index);
+                    return Err(CommandError::new_malformed(format!(
+                        "key {} is disputed, and only the home_region of keyspace {:?} can decide it: first send its RULE",
+                        quote_bytes(&key),
+                        keyspace.name
+                    )));
+                }
+                _ => *cursor = None,
+            }
+        }
+        Ok(None)
     }
 }

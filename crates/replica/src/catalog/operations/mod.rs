@@ -18,6 +18,8 @@ mod timeout_causes;
 mod undecided_requests;
 mod upgrade;
 
+use std::collections::BTreeMap;
+
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
@@ -81,6 +83,8 @@ struct CatalogOperation {
     move_cursor: MoveCursor,
     /// What the search of `move_cursor` has found and passed.
     inconvertible_key: Option<Vec<u8>>,
+    /// By schema index, the search of `DrainRegion` in each sealed keyspace, or `None` once it has ended.
+    dispute_cursors: BTreeMap<u32, Option<MoveCursor>>,
     version_activation: Option<VersionActivation>,
     /// The key that must become final before `AcceptLoss` succeeds.
     finality_check_key: Option<Vec<u8>>,
@@ -150,6 +154,7 @@ impl Operations {
             collector: None,
             move_cursor: MoveCursor::default(),
             inconvertible_key: None,
+            dispute_cursors: BTreeMap::new(),
             version_activation,
             finality_check_key: None,
             memory_limit_bytes: self.memory_limit_bytes,
@@ -367,7 +372,7 @@ impl CatalogOperation {
                 if !changes.is_empty() {
                     return Ok(propose_schema_changes(changes));
                 }
-                let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
+                let requested = Schema::parse_formatted(text).map_err(convert_schema_error)?;
                 self.awaited_changes = list_activations(schema, &requested);
                 self.awaited_race_keyspaces = list_unconfirmed_race_keyspaces(state, &requested);
                 Ok(self.await_activations(state, outbox))
@@ -377,7 +382,7 @@ impl CatalogOperation {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
                 check_schema_changes(state, &changes)?;
-                changes.extend(list_activations(schema, &Schema::parse(text, regions).map_err(convert_schema_error)?));
+                changes.extend(list_activations(schema, &Schema::parse_formatted(text).map_err(convert_schema_error)?));
                 self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
                 Ok(Step::Done)
             }
