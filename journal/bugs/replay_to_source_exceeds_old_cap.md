@@ -8,4 +8,8 @@ refused for good. An amount above the old `max_amount` gets `ERR`. The same happ
 **Cause.** `docs/backup.md` says "For a later move, send them to the source", and `plan_move` in `crates/replica/src/catalog/operations/key_move.rs`
 refuses a move before `accept-loss`.
 
-**Test.** `backup/replay_to_source_exceeds_old_cap`.
+**Fix.** The move is [repeated during the replay](race_of_moved_keyspace_pays_position_twice.md), and the later updates go to its destination.
+
+**Cost.** None.
+
+**Test.** `backup/replay_to_source_exceeds_old_cap`, which now follows the new steps.

@@ -1,12 +1,11 @@
-//! Refuses a `schema apply` after a restore if it could deliver an event that the lost cluster has skipped or delivered, and
-//! omits from it the keyspaces that a later step must create by a move.
+//! Refuses a `schema apply` after a restore if it could deliver an event that the lost cluster has skipped or delivered, or
+//! if a move must precede it.
 
-use std::collections::BTreeMap;
-
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use latchdb_command::admin::Status;
 use latchdb_schema::Schema;
 
+use crate::shard_schemas::ShardSchema;
 use crate::shards::Shards;
 
 /// Fails if the schema file `text` adds a group to an existing keyspace of a restored cluster that awaits `accept-loss`. Each
@@ -19,8 +18,8 @@ pub fn check_no_replay_is_pending(shards: &Shards<'_>, text: &str) -> anyhow::Re
             let trigger = &requested.get_triggers()[group.trigger_index as usize];
             let keyspace = &requested.get_keyspaces()[trigger.keyspace_index as usize];
             ensure!(
-                current.find_keyspace(keyspace.name.as_bytes()).is_none()
-                    || current.find_group(&trigger.name, &group.name).is_some(),
+                current.find_keyspace(&keyspace.name).is_none()
+                    || current.schema.find_group(&trigger.name, &group.name).is_some(),
                 "nothing was changed: this cluster is restored, and group {:?} of trigger {:?} would receive the events of \
                  all updates that are replayed later. First send those that preceded the group in the lost cluster, and then \
                  repeat this command with --earlier-updates-replayed",
@@ -45,7 +44,7 @@ pub fn check_event_ids_are_kept(shards: &Shards<'_>, text: &str) -> anyhow::Resu
         for trigger in requested.get_triggers() {
             let name = &requested.get_keyspaces()[trigger.keyspace_index as usize].name;
             ensure!(
-                current.find_keyspace(name.as_bytes()).is_some(),
+                current.has_name(name),
                 "nothing was changed: this cluster is restored, and its event IDs depend on the name under which a keyspace was \
                  created. If {name:?} was the destination of a move, trigger {:?} would deliver its events again under other \
                  IDs. Use the file that first created each keyspace, and repeat this command with --original-keyspace-names",
@@ -56,44 +55,35 @@ pub fn check_event_ids_are_kept(shards: &Shards<'_>, text: &str) -> anyhow::Resu
     Ok(())
 }
 
-/// Returns the schema file `text` without each new keyspace that has a trigger of another keyspace of a restored cluster that
-/// awaits `accept-loss`. Only a move can have given it that trigger, and the move is repeated after `accept-loss`.
-pub fn omit_move_destinations(shards: &Shards<'_>, text: String) -> anyhow::Result<String> {
-    let Ok(requested) = Schema::parse_formatted(&text) else { return Ok(text) };
+/// Fails if the schema file `text` has a new keyspace with a trigger of another keyspace of a restored cluster that awaits
+/// `accept-loss`. Only a move can have given it that trigger.
+pub fn check_moves_are_repeated(shards: &Shards<'_>, text: &str) -> anyhow::Result<()> {
+    let Ok(requested) = Schema::parse_formatted(text) else { return Ok(()) };
     if requested.get_triggers().is_empty() {
-        return Ok(text);
+        return Ok(());
     }
-    let mut sources = BTreeMap::new();
     for current in list_schemas(shards, |status| status.is_restore_unaccepted) {
         for trigger in requested.get_triggers() {
             let destination = &requested.get_keyspaces()[trigger.keyspace_index as usize].name;
-            if let Some(existing) = current.find_trigger(&trigger.name)
-                && current.find_keyspace(destination.as_bytes()).is_none()
+            if let Some(existing) = current.schema.find_trigger(&trigger.name)
+                && !current.has_name(destination)
             {
-                sources.insert(destination, current.get_keyspaces()[existing.keyspace_index as usize].name.clone());
+                bail!(
+                    "nothing was changed: this cluster is restored, and trigger {:?} belongs to keyspace {:?}. First repeat \
+                     each `schema move` that has led to {destination:?}",
+                    trigger.name,
+                    current.schema.get_keyspaces()[existing.keyspace_index as usize].name
+                );
             }
         }
     }
-    if sources.is_empty() {
-        return Ok(text);
-    }
-    let mut file: toml::Table = text.parse()?;
-    if let Some(keyspaces) = file.get_mut("keyspaces").and_then(toml::Value::as_table_mut) {
-        for (destination, source) in sources {
-            keyspaces.remove(destination);
-            eprintln!(
-                "warning: skipped keyspace {destination:?}, which has a trigger of {source:?}. Replay its updates to {source:?}. \
-                 After `replica accept-loss`, repeat the `schema move`, and then this command"
-            );
-        }
-    }
-    Ok(toml::to_string(&file)?)
+    Ok(())
 }
 
 /// Returns the schemas of the reachable shards whose status `is_selected`.
-fn list_schemas(shards: &Shards<'_>, is_selected: fn(&Status) -> bool) -> Vec<Schema> {
+fn list_schemas(shards: &Shards<'_>, is_selected: fn(&Status) -> bool) -> Vec<ShardSchema> {
     let schemas = shards.run_on_all(|_, connection| {
-        is_selected(&connection.get_status()?).then(|| connection.fetch_schema()).transpose()
+        is_selected(&connection.get_status()?).then(|| ShardSchema::fetch(connection)).transpose()
     });
     schemas.values.into_iter().filter_map(|(_, schema)| schema).collect()
 }

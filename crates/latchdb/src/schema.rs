@@ -11,7 +11,7 @@ use latchdb_schema::Schema;
 use crate::confirmation::require_confirmation;
 use crate::connection::ConnectionArguments;
 use crate::input_file::InputFile;
-use crate::replay_order::{check_event_ids_are_kept, check_no_replay_is_pending, omit_move_destinations};
+use crate::replay_order::{check_event_ids_are_kept, check_moves_are_repeated, check_no_replay_is_pending};
 use crate::rotation;
 use crate::schema_change::{ChangeReport, change_schema, copy_missing_keyspace};
 use crate::shard_schemas::{ShardSchema, fetch_shard_schemas, require_equal_schemas};
@@ -99,7 +99,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Action::Apply { file, backfill, no_backfill, earlier_updates_replayed, original_keyspace_names, dry_run } => {
             let (schema, backfill) = (read_schema_file(&file)?, (backfill || no_backfill).then_some(backfill));
             let shards = Shards::discover(&arguments.connection)?;
-            let schema = omit_move_destinations(&shards, schema)?;
+            check_moves_are_repeated(&shards, &schema)?;
             if no_backfill && !earlier_updates_replayed {
                 check_no_replay_is_pending(&shards, &schema)?;
             }

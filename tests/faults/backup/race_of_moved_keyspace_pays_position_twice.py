@@ -1,12 +1,11 @@
 """The steps after a restore keep the paid position of a race that was added to the destination of a move.
 
 Steps: after a backup, move `wins` to `wins_v2`, and add a race to it, as docs/operations.md#move-a-keyspace says ("Add new triggers
-and groups after the move"). `paid` takes position 1, and `late` none. Restore the backup, and follow docs/backup.md#restore: leave the
-destination out of step 3, replay to the source, send the `FEEDACK`, run `accept-loss`, and repeat the move. No step adds the race
-again, so repeat its `schema apply` last.
-CONTROL=1 adds the race to the source before the move, so step 3 adds it again.
+and groups after the move"). `paid` takes position 1, and `late` none. Restore the backup, and follow docs/backup.md#restore: repeat both
+commands, replay the finishers in another order, send the `FEEDACK`, and run `accept-loss`.
+CONTROL=1 adds the race to the source before the move.
 Promises: Q18, O15, and docs/backup.md#restore (nobody else wins a prize that has been paid).
-Expected: position 1 is delivered for no other key.
+Expected: every step succeeds, and position 1 is delivered for no other key.
 
 Tags: wrong
 """
@@ -42,15 +41,15 @@ def check_position(cluster: Cluster) -> Verdict:
     require_equal(read_positions(cluster), {"wins_v2:paid": 1}, "positions before the restore")
 
     start_restored_cluster(cluster, "daily.backup", "--regions", "eu")
-    if IS_CONTROL:
-        cluster.run_latchdb(*APPLY, at="eu-1")
-    send_finishers(cluster, "wins", PLAYERS[::-1])
-    reply = cluster.execute_command("eu-1", "FEEDACK", "race", "payer", "wins:paid")
+    for arguments in (APPLY, MOVE) if IS_CONTROL else (MOVE, APPLY):
+        has_succeeded, output = cluster.try_latchdb(*arguments, at="eu-1")
+        if not has_succeeded:
+            return Verdict(False, f"{arguments[:2]} fails before accept-loss: {output}")
+    send_finishers(cluster, "wins_v2", PLAYERS[::-1])
+    reply = cluster.execute_command("eu-1", "FEEDACK", "race", "payer", "wins_v2:paid")
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
-    for arguments in (MOVE,) if IS_CONTROL else (MOVE, APPLY):
-        cluster.run_latchdb(*arguments, at="eu-1")
     positions = read_positions(cluster)
-    return Verdict(set(positions) <= {"wins_v2:paid"}, f"FEEDACK replies {reply}; the feed delivers {positions}")
+    return Verdict(reply == "OK" and not positions, f"FEEDACK replies {reply}; the feed delivers {positions}")
 
 
 run_checks(check_position)

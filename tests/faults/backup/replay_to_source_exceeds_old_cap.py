@@ -1,7 +1,7 @@
 """The steps after a restore keep the updates that followed a move to a keyspace with a higher cap or `max_amount`.
 
 Steps: after a backup, move `wins` to `wins_v2`, which raises that setting, and send updates that need the new value. Restore the backup,
-and follow docs/backup.md#restore: send the updates to the source, run `accept-loss`, and repeat the move.
+and follow docs/backup.md#restore: repeat the move, send the updates to the destination, and run `accept-loss`.
 CONTROL=1 sends only updates that fit the source.
 Promises: O11, O15, and docs/backup.md#restore.
 Expected: every step succeeds, and `wins_v2:ada` has its total from the lost cluster.
@@ -29,10 +29,10 @@ def check_replay(cluster: Cluster, source_settings: str, destination_settings: s
     cluster.require_replies(["eu-1"], query, 1)
 
     start_restored_cluster(cluster, "daily.backup", "--regions", "eu")
-    replay = [("TALLY", "wins:ada", index, amount) for index, amount in enumerate(amounts)]
+    has_moved, output = cluster.try_latchdb(*MOVE, at="eu-1")
+    replay = [("TALLY", "wins_v2:ada", index, amount) for index, amount in enumerate(amounts)]
     replies = list(map(str, cluster.open_session("eu-1").execute_pipeline(replay)))
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
-    has_moved, output = cluster.try_latchdb(*MOVE, at="eu-1")
     answer = cluster.execute_command("eu-1", *query)
     summary = f"the replay gets {replies}; the move succeeded: {has_moved} ({output}); {query[:3]} replies {answer}"
     return Verdict(set(replies) == {"OK"} and has_moved and answer == 1, summary)

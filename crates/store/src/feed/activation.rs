@@ -196,9 +196,4 @@ impl Store {
             || ((trigger.condition.is_outcome() || trigger.winner_count.is_some())
                 && self.observers.decisions.iter_undecided_names(keyspace.index).any(is_unmarked))
     }
-
-    /// Returns the groups that `list_old_events` can prepare for their activation, which are all inactive ones.
-    pub fn list_activatable_groups(&self) -> Vec<u32> {
-        self.list_marking_groups()
-    }
 }

@@ -51,7 +51,7 @@ fn is_substitute(state: &ReplicatedState) -> bool {
             || store.find_unfinished_move().is_some()
             || !(store.list_sealing_keyspaces().is_empty()
                 && store.list_retiring_keyspaces().is_empty()
-                && store.list_activatable_groups().is_empty()
+                && store.list_marking_groups().is_empty()
                 && catalog.get_unconfirmed_race_keyspaces().is_empty())
     };
     find_completing_member(state).is_some_and(|member| {
@@ -94,10 +94,7 @@ impl Completion<'_> {
         if self.state.get_catalog().is_rekeying_undecided() {
             return self.plan_rekeying();
         }
-        let group_indexes = self.state.get_store().list_activatable_groups();
-        if group_indexes.is_empty() && !self.state.get_store().list_marking_groups().is_empty() {
-            return None;
-        }
+        let group_indexes = self.state.get_store().list_marking_groups();
         if group_indexes.is_empty() {
             self.plan_requested_seal()
                 .or_else(|| self.plan_seals())
