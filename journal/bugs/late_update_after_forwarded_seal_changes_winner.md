@@ -10,7 +10,9 @@ later won.
 **Fix.** A sub-request for which later finishers or a confirmation wait is forwarded as `RequestKind::WithoutFinalityWait`. Its receiver replies `NOT_FINAL` to a late update at once.
 The sender then forwards that update again, in a sub-request that holds nobody, so the client gets the same reply as before.
 
-**Cost.** While a race is undecided, such a late update takes one more forward. It needs wire version 7. A forwarded `RULE` in the same request as a race's updates still holds later
-finishers while it waits, because it is logged before its wait, and a refusal of its repetition would be false.
+A forwarded `RULE` held later finishers in the same way, because its key is final, and so did not count as closed. It is logged before its wait, and must not be sent twice, so the
+sender forwards it with the late updates from the start.
 
-**Test.** `races/late_update_after_forwarded_seal_changes_winner`.
+**Cost.** While a race is undecided, such a late update takes one more forward. It needs wire version 7.
+
+**Tests.** `races/late_update_after_forwarded_seal_changes_winner`, `races/forwarded_ruling_changes_winner`.

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{CommandError, NOT_FINAL, Operation, ReplicaId};
+use latchdb_command::{CommandError, NOT_FINAL, Operation, ReplicaId, get_keyspace};
 
 use super::UpdatePipeline;
 use crate::outbox::Outbox;
@@ -51,14 +51,20 @@ pub(super) fn take_late_updates(
     Some(open.begin_finality_wait(late))
 }
 
-/// Returns the keys of `sub_request` that await finality, except those with a `FEEDACK`, whose replay can rank its key.
+/// Returns the keys of `sub_request` that await finality or have a `RULE`, except those with a `FEEDACK`, whose replay can rank its key.
 fn list_late_keys<'a>(state: &ReplicatedState, sub_request: &'a SubRequest) -> BTreeSet<&'a [u8]> {
     let store = state.get_store();
     if !is_of_client(sub_request) || !store.has_undecided_races() {
         return BTreeSet::new();
     }
-    let keys = sub_request.updates.iter().map(|update| update.key);
-    let mut late_keys = BTreeSet::from_iter(keys.filter(|key| store.is_key_awaiting_finality(key)));
+    let is_round = |key| {
+        store.get_schema().find_keyspace(get_keyspace(key)).is_some_and(|keyspace| keyspace.get_slot_count().is_some())
+    };
+    let late_updates = sub_request.updates.iter().filter(|update| {
+        store.is_key_awaiting_finality(update.key)
+            || matches!(update.operation, Operation::Rule(_)) && is_round(update.key)
+    });
+    let mut late_keys = BTreeSet::from_iter(late_updates.map(|update| update.key));
     if !late_keys.is_empty() {
         for update in sub_request.updates.iter().filter(|update| matches!(update.operation, Operation::FeedAck { .. }))
         {

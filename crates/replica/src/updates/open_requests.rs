@@ -110,6 +110,20 @@ fn find_failed_replays<'a>(state: &ReplicatedState, request: &'a OpenRequest) ->
     first_indexes
 }
 
+/// Returns the offsets of the replayed `FEEDACK`s of `sub_request` that would take the position of a failed one.
+fn list_overtaking_replays(state: &ReplicatedState, request: &OpenRequest, sub_request: &SubRequest) -> Vec<u32> {
+    let failed_indexes = find_failed_replays(state, request);
+    if failed_indexes.is_empty() {
+        return Vec::new();
+    }
+    let overtaking_updates = sub_request.updates.iter().zip(0..).filter(|(update, offset)| {
+        matches!(update.operation, Operation::FeedAck { trigger, .. }
+            if failed_indexes.get(trigger).is_some_and(|&index| index < sub_request.get_index(*offset)))
+            && state.get_store().may_replay_position(update)
+    });
+    overtaking_updates.map(|(_, offset)| offset).collect()
+}
+
 /// Updates of one request that share their fate.
 pub(crate) struct SubRequest {
     request: u64,
@@ -470,18 +484,20 @@ impl OpenRequests {
             sub_request.exclude_updates(failed_offsets);
             return self.unblocked_sub_requests.push(sub_request);
         }
-        let is_baseline = sub_request.kind == RequestKind::Baseline;
+        let replay_offsets = list_overtaking_replays(state, request, &sub_request);
+        if !replay_offsets.is_empty() {
+            let Some(remaining) = self.refuse_blocked_updates(state, outbox, sub_request, replay_offsets) else {
+                return;
+            };
+            sub_request = remaining;
+        }
+        let (request, is_baseline) = (self.get_request(&sub_request), sub_request.kind == RequestKind::Baseline);
         let barriers = RetryBarriers::from_failures(&request.updates, &request.failures, is_baseline);
-        let failed_replays = find_failed_replays(state, request);
-        if barriers.is_empty() && failed_replays.is_empty() {
+        if barriers.is_empty() {
             return self.unblocked_sub_requests.push(sub_request);
         }
         let blocked_offsets = RetryBarrier::list_blocked_offsets(sub_request.updates.iter(), |offset, update| {
-            let index = sub_request.get_index(offset);
-            let takes_earlier_position = matches!(update.operation, Operation::FeedAck { trigger, .. }
-                if failed_replays.get(trigger).is_some_and(|&failed_index| failed_index < index))
-                && state.get_store().may_replay_position(update);
-            barriers.find_barrier(update.key, index).max(takes_earlier_position.then_some(RetryBarrier::AllUpdates))
+            barriers.find_barrier(update.key, sub_request.get_index(offset))
         });
         let remaining = self.refuse_blocked_updates(state, outbox, sub_request, blocked_offsets);
         self.unblocked_sub_requests.extend(remaining);
