@@ -1,12 +1,12 @@
 //! Names the losses that an operator has seen, so that `replica accept-loss` gives up no other.
 //!
 //! Two lost disks end several streams, which close one after the other. So the IDs name not only the streams that the alarm
-//! concerns, but also the pairs of logs that have held them, and the removed members.
+//! concerns, but also the pairs of processes that have held them, and the removed members.
 
 use std::ops::Range;
 
 use latchdb_command::{CommandError, ReplicaId, StreamId};
-use latchdb_stream::{Descriptor, Holder, LogId};
+use latchdb_stream::{Descriptor, Holder};
 
 use crate::recovery::disk_losses::is_removed_writer_record;
 use crate::recovery::loss_alarm::{list_lost_streams, list_members_blocking_close, list_origin_names};
@@ -18,14 +18,17 @@ fn format_stream_id(stream: StreamId) -> String {
     format!("stream-{:x}", stream.0)
 }
 
-/// Returns an ID for each two logs of `descriptor`. If the stream is lost, so is at least one log of each pair.
-fn list_log_pair_ids(descriptor: &Descriptor) -> Vec<String> {
-    let format_log = |holder: Holder| {
-        format!("{}.{:x}", holder.replica.0, LogId::from_incarnation(holder.incarnation).create_incarnation(0))
-    };
-    let logs = Vec::from_iter(descriptor.list_known_holders().map(format_log));
-    let pairs = logs.iter().flat_map(|first| logs.iter().map(move |second| (first, second)));
-    pairs.filter(|(first, second)| first < second).map(|(first, second)| format!("logs-{first}-{second}")).collect()
+/// Returns an ID for each two processes of `descriptor`. If the stream is lost, at least one of each pair has ended, so no later
+/// stream has that pair. A log would not do, since it keeps its ID in a rollback. A record of late updates names no process.
+fn list_process_pair_ids(descriptor: &Descriptor) -> Vec<String> {
+    let format_process = |holder: Holder| format!("{}.{:x}", holder.replica.0, holder.incarnation);
+    let holders = descriptor.list_known_holders().filter(|_| !is_removed_writer_record(descriptor));
+    let processes = Vec::from_iter(holders.map(format_process));
+    let pairs = processes.iter().flat_map(|first| processes.iter().map(move |second| (first, second)));
+    pairs
+        .filter(|(first, second)| first < second)
+        .map(|(first, second)| format!("processes-{first}-{second}"))
+        .collect()
 }
 
 /// Returns `Status::loss_ids`. They omit a stream whose `Close` waits for a member, since no closed key has accepted its replay.
@@ -39,7 +42,7 @@ pub(crate) fn list_loss_ids(state: &ReplicatedState) -> Vec<String> {
     let unclosed = state.list_unclosed_losses().filter_map(|stream| state.get_table().get_stream(stream));
     let descriptors = (state.list_unaccepted_losses().chain(state.get_replicator().list_unclosed_losses()))
         .chain(unclosed.map(|stream| stream.descriptor));
-    ids.extend(descriptors.flat_map(|descriptor| list_log_pair_ids(&descriptor)));
+    ids.extend(descriptors.flat_map(|descriptor| list_process_pair_ids(&descriptor)));
     ids.sort_unstable();
     ids.dedup();
     ids
@@ -61,7 +64,7 @@ fn is_loss_named(descriptor: &Descriptor, loss_ids: &[String], removed: &[Replic
     let holders = descriptor.list_replicas();
     let removed_count = holders.iter().filter(|holder| removed.contains(holder)).count();
     loss_ids.contains(&format_stream_id(descriptor.stream))
-        || list_log_pair_ids(descriptor).iter().any(|id| loss_ids.contains(id))
+        || list_process_pair_ids(descriptor).iter().any(|id| loss_ids.contains(id))
         || removed_count >= holders.len().min(2) && !is_removed_writer_record(descriptor)
 }
 
@@ -84,6 +87,8 @@ pub(crate) fn check_named_losses(state: &ReplicatedState, loss_ids: &[String]) -
 
 #[cfg(test)]
 mod tests {
+    use latchdb_stream::LogId;
+
     use super::*;
 
     /// Each holder is a replica and the random bits of its log.
@@ -98,9 +103,17 @@ mod tests {
     #[test]
     fn names_other_streams_of_the_same_logs_and_none_of_later_logs() {
         let [first, second, third, later] = [1 << 60, 2 << 60, 3 << 60, 4 << 60];
-        let loss_ids = list_log_pair_ids(&build_descriptor([(0, first), (1, second), (2, third)]));
+        let loss_ids = list_process_pair_ids(&build_descriptor([(0, first), (1, second), (2, third)]));
         assert!(is_loss_named(&build_descriptor([(1, second), (3, later), (0, first)]), &loss_ids, &[]));
         assert!(!is_loss_named(&build_descriptor([(2, third), (0, later), (1, later)]), &loss_ids, &[]));
+    }
+
+    #[test]
+    fn names_no_stream_of_later_processes_of_the_same_logs() {
+        let mut descriptor = build_descriptor([(0, 1 << 60), (1, 2 << 60), (2, 3 << 60)]);
+        let loss_ids = list_process_pair_ids(&descriptor);
+        descriptor.holders[..2].iter_mut().for_each(|holder| holder.incarnation += 1);
+        assert!(!is_loss_named(&descriptor, &loss_ids, &[]));
     }
 
     #[test]

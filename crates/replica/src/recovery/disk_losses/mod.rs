@@ -24,7 +24,7 @@ use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_store::ColdJob;
 use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[cfg(test)]
 pub(crate) use self::file_version::PeerLogsVersion;
@@ -104,12 +104,33 @@ pub(crate) struct DiskLossTracker {
     lost_peers: Vec<ReplicaId>,
 }
 
-/// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
-fn build_loss_record(mut logs: [PeerLog; 2]) -> Descriptor {
+/// Returns a stream without batches whose holders had `logs`. Every replica builds the same one. Two removed replicas can lose
+/// updates again and again, so they get the first of a sequence that is not accepted, here or in the cluster of a backup.
+fn build_loss_record(state: &ReplicatedState, mut logs: [PeerLog; 2]) -> Descriptor {
     logs.sort_by_key(|&(replica, _)| replica);
     let [origin, mirror] = logs.map(|(replica, log_id)| Holder { replica, incarnation: log_id.create_incarnation(0) });
-    let stream = StreamId::new(origin.replica, xxh3_64(&encode_value(&logs)) | 1);
+    let stream = (0..)
+        .map(|seed| StreamId::new(origin.replica, xxh3_64_with_seed(&encode_value(&logs), seed) | 1))
+        .find(|&stream| !are_removed_writers(state, &logs) || state.find_acceptance_timestamp(stream).is_none())
+        .expect("the store has finitely many keys");
     Descriptor { stream, generation: 1, holders: [origin, mirror, Holder { incarnation: 0, ..mirror }] }
+}
+
+/// Whether `logs` stand for what two removed replicas have committed since their removal.
+fn are_removed_writers(state: &ReplicatedState, logs: &[PeerLog; 2]) -> bool {
+    logs.iter().all(|&(replica, log_id)| {
+        log_id == LogId::from_random_bits(REMOVED_WRITER_LOG_BITS) && !state.get_membership().is_member(replica)
+    })
+}
+
+/// Whether the late updates of the region of `removed` have a loss record, and still accept their replay.
+fn has_unaccepted_writer_record(state: &ReplicatedState, removed: ReplicaId) -> bool {
+    let membership = state.get_membership();
+    state.list_unaccepted_losses().any(|record| {
+        is_removed_writer_record(&record)
+            && membership.get_stream_region(record.stream) == membership.get_region(removed)
+            && state.find_acceptance_timestamp(record.stream).is_none()
+    })
 }
 
 /// Whether `descriptor` is a loss record of `DiskLossTracker::record_lost_pair`.
@@ -197,7 +218,7 @@ impl DiskLossTracker {
         self.registration.run_timers(state, outbox);
         let find_process = |log| self.processes.find_last_process(log);
         state.set_pair_status(PairStatus {
-            loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(logs).stream),
+            loss_record: self.lost_pairs.first().map(|&logs| build_loss_record(state, logs).stream),
             outages: self.outages.map_peers(find_process),
             exposed_pairs: self.exposed_pairs.keys().map(|logs| logs.map(find_process)).collect(),
             unfilled_version_key: self.file_version.find_unfilled_key(state),
@@ -378,10 +399,11 @@ impl DiskLossTracker {
                 && log_id != LogId::from_random_bits(REMOVED_WRITER_LOG_BITS)
         };
         self.lost_pairs.retain(|logs| {
-            is_needed
-                && !logs.iter().all(is_accepted)
-                && !logs.iter().all(is_reported)
-                && !table.is_closed(build_loss_record(*logs).stream)
+            let is_covered = match are_removed_writers(state, logs) {
+                true => has_unaccepted_writer_record(state, logs[0].0),
+                false => logs.iter().all(is_accepted) || logs.iter().all(is_reported),
+            };
+            is_needed && !is_covered && !table.is_closed(build_loss_record(state, *logs).stream)
         });
         let Some(&logs) = self.lost_pairs.first() else { return };
         let Some(is_copied) = self.processes.poll_copies(state, outbox, logs) else { return };
@@ -394,7 +416,7 @@ impl DiskLossTracker {
             })
         {
             self.next_close_request_at = state.get_time() + REQUEST_INTERVAL;
-            state.request_close(build_loss_record(logs));
+            state.request_close(build_loss_record(state, logs));
         }
     }
 
