@@ -218,6 +218,28 @@ fn replicas_that_find_damage_together_keep_their_files() {
     });
 }
 
+/// The end of the move deletes the damaged files. The replica that is slower at that may start its repair instead.
+#[test]
+fn move_finishes_although_the_first_member_and_another_have_damaged_files() {
+    run_scripts(&[3], &build_settings(), |script| {
+        commit_round(script, 0);
+        wait_for_eviction(script);
+        script.cut(&[0], &[1, 2]);
+        script.cut(&[1], &[2]);
+        script.run_for(3 * SECOND);
+        (0..2).for_each(|node| damage_cold_files(script, node));
+        script.heal(&[0], &[1, 2]);
+        script.heal(&[1], &[2]);
+        let [source, destination, schema] = ["rounds", "moved", "keyspaces.moved.type = 'slots(1)'"].map(str::to_owned);
+        let request = AdminRequest::MoveKeyspace { source, destination, schema };
+        assert!((0..5).any(|_| script.run_admin_request(2, request.clone()).is_ok()), "the move does not finish");
+        script.wait_until(|script| {
+            (0..2).all(|node| !has_alarm(script, node, "is damaged") || has_discarded_file(script, node))
+        });
+        assert!((0..2).any(|node| !has_discarded_file(script, node)));
+    });
+}
+
 #[test]
 fn failed_discard_is_repeated_although_the_file_has_become_readable() {
     run_scripts(&[3], &build_settings(), |script| {

@@ -39,7 +39,7 @@ pub(super) fn is_completing_member(state: &ReplicatedState) -> bool {
     find_completing_member(state) == Some(state.get_id())
 }
 
-fn find_completing_member(state: &ReplicatedState) -> Option<ReplicaId> {
+pub(super) fn find_completing_member(state: &ReplicatedState) -> Option<ReplicaId> {
     state.get_membership().list_members().find(|&member| !state.get_catalog().is_draining(member))
 }
 

@@ -11,6 +11,8 @@
 //! `FinishMove`, or the `Void` that release 0.4.0 proposes before it. Any later one follows a barrier, which shows that loss to the
 //! member. It then waits for the acceptance, and copies again.
 
+mod takeover;
+
 use std::ops::ControlFlow;
 
 use latchdb_command::admin::AdminRequest;
@@ -22,6 +24,7 @@ use latchdb_schema::{Keyspace, SchemaChange};
 use latchdb_store::{CATALOG_KEYSPACE, MoveCursor};
 use rand_chacha::ChaCha8Rng;
 
+use self::takeover::Takeover;
 use super::checkpoint_barrier::CheckpointBarrier;
 use super::completion::should_complete_changes;
 use super::keyspace_seal::has_open_stream_of_removed_origin;
@@ -243,11 +246,12 @@ struct CopyProgress {
 pub(super) struct KeyMover {
     pub task: Task,
     progress: CopyProgress,
+    takeover: Takeover,
 }
 
 impl KeyMover {
     pub fn new(random: &mut ChaCha8Rng) -> KeyMover {
-        KeyMover { task: Task::new(random), progress: CopyProgress::default() }
+        KeyMover { task: Task::new(random), progress: CopyProgress::default(), takeover: Takeover::default() }
     }
 
     pub fn handle_checkpoint_report(&mut self, source: ReplicaId, barrier_id: u64) {
@@ -262,11 +266,18 @@ impl KeyMover {
         outbox: &mut Outbox,
         updates: &mut UpdatePipeline,
     ) -> Result<(), CommandError> {
-        if !self.task.poll_ready(state, outbox, updates)? || !should_complete_changes(state) {
+        if !self.task.poll_ready(state, outbox, updates)? {
             return Ok(());
         }
         let (store, progress) = (state.get_store(), &mut self.progress);
-        let Some((source, destination)) = store.find_unfinished_move() else { return Ok(()) };
+        let Some((source, destination)) = store.find_unfinished_move() else {
+            // The cursors of an unfinished copy would keep the files of the source.
+            *progress = CopyProgress::default();
+            return Ok(());
+        };
+        if !(should_complete_changes(state) || self.takeover.poll_takeover(state, destination.index)) {
+            return Ok(());
+        }
         if state.list_unaccepted_losses().next().is_some() {
             *progress = CopyProgress::default();
             self.permit_replays(state);

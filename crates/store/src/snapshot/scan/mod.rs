@@ -394,6 +394,11 @@ impl Store {
         self.observers.scans.digests.push_mut(scan).id
     }
 
+    /// Returns what the changes to the values of the keyspace with `schema_index` have added to `get_version`.
+    pub fn get_change_count(&self, schema_index: u32) -> u64 {
+        self.keyspaces[Keyspaces::convert_schema_index(schema_index)].change_count
+    }
+
     /// Returns the index of each keyspace in memory, and what the changes to its values have added to `get_version`.
     pub fn list_change_counts(&self) -> Vec<(u32, u64)> {
         self.keyspaces.iter_resident().map(|keyspace| (keyspace.index, keyspace.change_count)).collect()
