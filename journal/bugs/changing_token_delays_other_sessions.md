@@ -8,7 +8,6 @@
 
 **Fix.** A token whose catalog version is overdue is treated like any other: only its finishers wait.
 
-**Limit.** A request still waits as a whole. A real finisher with an invented stream, or a token with a lower future version than
-any before, delays its request by 2 s.
+**Limit.** A request still waits as a whole: see [invented_token_delays_shared_request](invented_token_delays_shared_request.md).
 
 **Tests.** `clients/changing_token_delays_other_sessions`.

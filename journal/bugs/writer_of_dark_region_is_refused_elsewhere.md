@@ -1,6 +1,6 @@
 # No other region can settle the increment of a writer that was issued as the cut began
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
+**Found by** an independent tester (a model), in release 0.4.0.
 
 **Symptom.** A RESP client sends `WRITER` and `INCRBY` to eu-1 just after eu is cut off, for a counter with `survives = "region"`. The increment gets `UNKNOWN`. Every retry at us-1, for the 20 s of the script, gets
 `REFUSED the writer_id is not known here yet: retry this increment in the region that issued it`, and eu refuses such updates too. The client cannot take a new writer for it, since the first attempt may count.
@@ -14,7 +14,14 @@
 **Cause.** `WriterIssuer::answer_requests` returns a writer once its own region has its registration. A spanning member that lacks it gets `WriterOwner::Unknown`, and `route_increments`
 (crates/replica/src/updates/writer_routing.rs) can only ask the dark region. By reading, the reply becomes `EXPIRED` once that region is declared destroyed, so the outcome is never known.
 
-**Same mistake.** None in the libraries' own dots, which come from `create_spanning_writer`. Python's `create_writer` has it.
+**Fix.** A replica in the writer's site neither forwards nor logs an increment of such a keyspace until the spanning region has the writer's alias, or
+gossip from another site covers the writer's registration. It asks its peers in other sites for that gossip, and replies `REFUSED` after 2 s. So `UNKNOWN`
+implies that another site has the writer. Delaying `WRITER` instead would stall ordinary counters at the start of each cut. Accepting an unknown writer
+would count a forgotten one twice.
 
-**Fix (a guess).** Refuse, instead of forward, an increment for the spanning region until another region is known to have its writer, so that `UNKNOWN` implies a registration there. Or forward the registration with the increment, and
-accept an unknown writer of an unreachable region. Or limit the promise to writers from a spanning member.
+**Cost.** The first increment of a new ordinary writer in such a keyspace takes one or two more round trips between regions. The libraries' own dots,
+which come from spanning members, are not affected.
+
+**What remains.** A client that loses its connection before it reads that `REFUSED` still cannot settle the increment elsewhere until the region returns.
+
+**Tests.** `regions/writer_of_dark_region_is_refused_elsewhere`.

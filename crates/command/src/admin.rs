@@ -7,9 +7,9 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::CommandError;
 use crate::explanation::Explanation;
 use crate::shards::{ShardAssignment, ShardListing};
+use crate::{CommandError, ErrorCode};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "snake_case", deny_unknown_fields)]
@@ -112,10 +112,31 @@ pub enum AdminRequest {
     CheckPeerSyncs,
     /// Runs `inner`, if this replica belongs to the shard at index `shard`. See `needs_shard_index`.
     InShard { shard: usize, inner: Box<AdminRequest> },
+    /// Returns `ConfirmedSchema`, with every change that was final anywhere before the request, or fails with `LAGGING`.
+    GetConfirmedSchema,
+    /// Commits packed updates that were prepared for the `ConfirmedSchema` with `group_count`. They fail with
+    /// `IMPORT_SCHEMA_CHANGED` if one of their keyspaces has a later group at their origin. Returns `Imported`.
+    ImportWithSchema { updates: Binary, mode: ImportMode, group_count: u32 },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportMode {
+    /// Ordinary updates other than increments, which need only their own rights.
+    Client,
+    /// As in `AdminRequest::ImportUpdates`.
+    Admin,
+    /// As in `AdminRequest::ImportBaseline`.
+    Baseline,
+}
+
+pub const IMPORT_SCHEMA_CHANGED: CommandError = CommandError::new_static(
+    ErrorCode::Malformed,
+    "a trigger or a group has been added to the keyspace since the import began",
+);
+
 /// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `PlanMoveCancellation`,
-/// `CancelNamedMove`, `AcceptNamedLosses` and `InShard`.
+/// `CancelNamedMove`, `AcceptNamedLosses`, `InShard`, `GetConfirmedSchema` and `ImportWithSchema`.
 pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
 /// The first wire version with `CheckPeerSyncs`.
 pub const SYNC_CHECK_WIRE_VERSION: u16 = 7;
@@ -154,6 +175,11 @@ pub enum AdminResponse {
     Shards(ShardListing),
     /// The current schema as TOML.
     Schema(String),
+    ConfirmedSchema {
+        text: String,
+        /// The number of consumer groups ever added.
+        group_count: u32,
+    },
     /// One line for each change that took effect.
     Done(Vec<String>),
     JoinCatalog {

@@ -30,6 +30,7 @@ use crate::monitoring::alarms::Alarms;
 use crate::monitoring::memory::check_memory;
 use crate::monitoring::overload_alarm::OverloadAlarm;
 use crate::monitoring::replication_alarms::check_replication;
+use crate::monitoring::schema_confirmations::SchemaConfirmations;
 use crate::monitoring::status::{ArrivalTimes, build_status, explain_key};
 use crate::monitoring::sync_checks::SyncChecks;
 use crate::monitoring::unknown_explanations::UnknownExplanations;
@@ -81,6 +82,7 @@ pub struct Replica {
     queries: QueryPipeline,
     operations: Operations,
     unknown_explanations: UnknownExplanations,
+    schema_confirmations: SchemaConfirmations,
     sync_checks: SyncChecks,
     removals: Removals,
     tie_pledges: TiePledges,
@@ -131,6 +133,7 @@ impl Replica {
             updates: UpdatePipeline::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             queries: QueryPipeline::new(options.settings.max_waiting_requests),
             unknown_explanations: UnknownExplanations::default(),
+            schema_confirmations: SchemaConfirmations::default(),
             operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
             removals: Removals::new(
                 DiskLossTracker::load(directory.clone(), &mut state)?,
@@ -444,6 +447,7 @@ impl Replica {
                 Ok(AdminResponse::Origins(origins.map(|origin| state.get_member_name(origin).to_owned()).collect()))
             }
             AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
+            AdminRequest::GetConfirmedSchema => return self.schema_confirmations.submit_request(state, outbox, id),
             AdminRequest::StartRegion => start_region(state),
             AdminRequest::GetJoinCatalog => describe_join(state),
             AdminRequest::RemoveReplica { name } => {
@@ -473,6 +477,10 @@ impl Replica {
             },
             AdminRequest::ImportUpdates { updates } => match PackedUpdates::parse(updates.0) {
                 Ok(updates) => return self.updates.submit_request(state, outbox, Requester::Import(id), updates),
+                Err(error) => Err(error),
+            },
+            AdminRequest::ImportWithSchema { updates, mode, group_count } => match PackedUpdates::parse(updates.0) {
+                Ok(updates) => return self.updates.submit_import(state, outbox, id, updates, mode, group_count),
                 Err(error) => Err(error),
             },
             AdminRequest::CheckPeerSyncs => return self.sync_checks.begin_check(state, outbox, id),
@@ -817,6 +825,7 @@ impl Replica {
         self.queries.check_lagging_requests(state, outbox);
         self.operations.run_timers(state, outbox, &mut self.updates);
         self.unknown_explanations.run_timers(state, outbox);
+        self.schema_confirmations.run_timers(state, outbox);
         self.sync_checks.run_timers(state, outbox);
         self.removals.run_timers(state, outbox);
         self.tie_pledges.run_timers(state, outbox);

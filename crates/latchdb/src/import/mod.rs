@@ -1,5 +1,6 @@
 //! `latchdb import`: validates a whole file, and then writes its rows as idempotent updates.
 
+mod confirmed_schema;
 mod convert;
 mod csv_records;
 mod csv_rows;
@@ -21,8 +22,9 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use latchdb_command::Update;
-use latchdb_schema::Schema;
+use latchdb_command::admin::ImportMode;
 
+use self::confirmed_schema::ConfirmedSchema;
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
 use self::input::Input;
@@ -30,7 +32,7 @@ use self::joint_events::{JOINT_EVENT_WIRE_VERSION, JointEvents};
 use self::mapping::Mapping;
 use self::routing::ShardedUpload;
 use self::rulings::Rulings;
-use self::upload::{Upload, UploadMode};
+use self::upload::Upload;
 use crate::connection::ConnectionArguments;
 use crate::row::{Format, RULING_STATE};
 use crate::shard_schemas::require_compatible_schemas;
@@ -81,17 +83,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let shards = Shards::discover(&arguments.connection)?;
     let mut schemas = shards.run_on_all(|_, connection| {
         ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
-        connection.fetch_schema_text()
+        ConfirmedSchema::fetch(connection)
     });
     let is_failure_deferred = !schemas.values.is_empty() && !arguments.dry_run;
     let mut shard_errors = BTreeMap::from_iter(schemas.errors.extract_if(.., |_| is_failure_deferred));
     let schemas = schemas.require_success()?;
-    require_compatible_schemas(&schemas)?;
-    let (connection, schema) = (shards.get_connection(schemas[0].0)?, Schema::parse_formatted(&schemas[0].1)?);
+    require_compatible_schemas(&Vec::from_iter(schemas.iter().map(|(index, shard)| (*index, shard.text.clone()))))?;
+    let (connection, schema) = (shards.get_connection(schemas[0].0)?, &schemas[0].1.schema);
 
-    let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
+    let (mut converter, mut disputes) = (Converter::new(schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
-    let (mut joint_events, mut lacks_line_end) = (JointEvents::new(&schema), false);
+    let (mut joint_events, mut lacks_line_end) = (JointEvents::new(schema), false);
     let repeated_header_count = input
         .visit_rows(mapping, |line_number, row| {
             read_count += 1;
@@ -108,7 +110,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
         })
         .and_then(|count| joint_events.validate_acknowledgements().map(|()| count))
-        .and_then(|count| rulings.validate_updates(&schema).map(|()| count))
+        .and_then(|count| rulings.validate_updates(schema).map(|()| count))
         .with_context(|| format!("nothing was imported from {input_file:?}"))?;
     ensure!(read_count > 0, "{input_file:?} has no rows");
     ensure!(
@@ -141,17 +143,27 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let style = ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} rows, {eta} left")?;
     let progress = ProgressBar::new(row_count).with_style(style);
     let mode = match (interpretation.acknowledge_events, converter.large_amount_count) {
-        (true, _) => UploadMode::Baseline,
-        (false, 1..) => UploadMode::Admin,
-        (false, 0) => UploadMode::Client,
+        (true, _) => ImportMode::Baseline,
+        (false, 1..) => ImportMode::Admin,
+        (false, 0) => ImportMode::Client,
+    };
+    let find_group_count = |index| {
+        let (_, shard) = schemas.iter().find(|(found_index, _)| *found_index == index)?;
+        shard.group_count.filter(|_| !interpretation.deliver_events)
     };
     let create_upload = |index| match shard_errors.remove(&index) {
         Some(error) => Err(error),
-        None => Ok(Upload::new(shards.get_connection(index)?, mode, &joint_events, progress.clone())),
+        None => Ok(Upload::new(
+            shards.get_connection(index)?,
+            mode,
+            find_group_count(index),
+            &joint_events,
+            progress.clone(),
+        )),
     };
     let mut upload =
         ShardedUpload { shards: &shards, uploads: shards.list_selected().into_iter().map(create_upload).collect() };
-    converter = Converter::new(&schema, interpretation);
+    converter = Converter::new(schema, interpretation);
     let rejected_count = input
         .visit_rows(mapping, |line_number, row| {
             let is_ruling = row.state.as_deref() == Some(RULING_STATE);
@@ -162,7 +174,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
         })
         .and_then(|_| disputes.visit_batches(|rows| upload.push_inseparable_rows(rows)))
-        .and_then(|()| rulings.visit_updates(&schema, |line_number, update| upload.push_row(line_number, update)))
+        .and_then(|()| rulings.visit_updates(schema, |line_number, update| upload.push_row(line_number, update)))
         .and_then(|()| upload.finish_upload())
         .context("the import is incomplete, and is safe to repeat")?;
     ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use anyhow::Context;
 use indicatif::ProgressBar;
 use latchdb_client::{CommandError, PackedUpdates, UpdateBatch};
-use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, IMPORT_SCHEMA_CHANGED, ImportMode};
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS};
 use latchdb_command::{Dot, ErrorCode, Operation, Path, Update, UpdatePacker};
 
@@ -53,19 +53,11 @@ fn is_batch_full(packer: &UpdatePacker) -> bool {
     packer.get_count() as usize >= BATCH_ROW_COUNT || packer.get_byte_count() >= BATCH_BYTES
 }
 
-#[derive(Clone, Copy)]
-pub enum UploadMode {
-    /// Ordinary updates, which need only the write right.
-    Client,
-    /// `AdminRequest::ImportUpdates`.
-    Admin,
-    /// `AdminRequest::ImportBaseline`.
-    Baseline,
-}
-
 pub struct Upload<'a> {
     connection: &'a Connection,
-    mode: UploadMode,
+    mode: ImportMode,
+    /// If set, the upload stops once one of its keyspaces has a later group. See `AdminRequest::ImportWithSchema`.
+    group_count: Option<u32>,
     joint_events: &'a JointEvents<'a>,
     batch: RowBatch,
     /// The keys whose `joint_events` are acknowledged in `batch`.
@@ -81,7 +73,8 @@ pub struct Upload<'a> {
 impl<'a> Upload<'a> {
     pub fn new(
         connection: &'a Connection,
-        mode: UploadMode,
+        mode: ImportMode,
+        group_count: Option<u32>,
         joint_events: &'a JointEvents<'a>,
         progress: ProgressBar,
     ) -> Upload<'a> {
@@ -89,6 +82,7 @@ impl<'a> Upload<'a> {
         Upload {
             connection,
             mode,
+            group_count,
             joint_events,
             batch,
             acknowledged_keys,
@@ -153,7 +147,7 @@ impl<'a> Upload<'a> {
                 packer.push(&Update { key, path: Path::ROOT, operation })?;
             }
             if index + 1 == keys.len() || is_batch_full(&packer) {
-                self.retry_updates(&UploadMode::Admin, &packer.finish()).with_context(|| {
+                self.retry_updates(&ImportMode::Admin, &packer.finish()).with_context(|| {
                     format!("cannot acknowledge the event of line {line_number}, or an earlier one")
                 })?;
             }
@@ -164,12 +158,12 @@ impl<'a> Upload<'a> {
     /// Returns the updates that are rejected for good.
     fn retry_updates(
         &self,
-        mode: &UploadMode,
+        mode: &ImportMode,
         updates: &PackedUpdates,
     ) -> Result<Vec<(u32, CommandError)>, CommandError> {
         retry_until_timeout(self.connection.get_timeout(), || {
             let failures = self.send_updates(mode, updates)?;
-            match failures.iter().find(|failure| failure.1.code.is_transient()) {
+            match failures.iter().find(|failure| failure.1.code.is_transient() || failure.1 == IMPORT_SCHEMA_CHANGED) {
                 Some((_, error)) => Err(error.clone()),
                 None => Ok(failures),
             }
@@ -207,13 +201,15 @@ impl<'a> Upload<'a> {
     /// Returns the updates that are not acknowledged.
     fn send_updates(
         &self,
-        mode: &UploadMode,
+        mode: &ImportMode,
         updates: &PackedUpdates,
     ) -> Result<Vec<(u32, CommandError)>, CommandError> {
-        let request = match mode {
-            UploadMode::Client => return self.submit_client_updates(updates),
-            UploadMode::Admin => AdminRequest::ImportUpdates { updates: Binary(updates.as_bytes().clone()) },
-            UploadMode::Baseline => AdminRequest::ImportBaseline { updates: Binary(updates.as_bytes().clone()) },
+        let bytes = Binary(updates.as_bytes().clone());
+        let request = match (*mode, self.group_count) {
+            (mode, Some(group_count)) => AdminRequest::ImportWithSchema { updates: bytes, mode, group_count },
+            (ImportMode::Client, None) => return self.submit_client_updates(updates),
+            (ImportMode::Admin, None) => AdminRequest::ImportUpdates { updates: bytes },
+            (ImportMode::Baseline, None) => AdminRequest::ImportBaseline { updates: bytes },
         };
         match self.connection.send_request(request)? {
             AdminResponse::Imported { failures } => Ok(failures),

@@ -5,6 +5,7 @@ pub(crate) mod memory;
 mod outage;
 pub(crate) mod overload_alarm;
 pub(crate) mod replication_alarms;
+pub(crate) mod schema_confirmations;
 pub(crate) mod status;
 pub mod sync_checks;
 pub mod unknown_explanations;

@@ -93,6 +93,10 @@ impl StreamSuccession for AppliedStreams<'_> {
             && !self.bulk.has_sections_of_region(region)
     }
 
+    fn is_batch_in_two_sites(&self, origin: latchdb_command::ReplicaId, timestamp: Timestamp) -> bool {
+        self.replicator.is_batch_in_two_sites(origin, timestamp)
+    }
+
     fn is_restored(&self) -> bool {
         self.is_restored
     }

@@ -95,6 +95,14 @@ impl ReplicatedState {
         self.replicator.request_entries(stream, sequence);
     }
 
+    pub fn query_site_copies(&mut self, origin: ReplicaId, timestamp: latchdb_command::Timestamp) -> bool {
+        self.replicator.query_site_copies(origin, timestamp)
+    }
+
+    pub fn request_own_positions(&mut self, origin: ReplicaId, time: Micros) {
+        self.replicator.request_own_positions(origin, time);
+    }
+
     pub fn write_probe_record(&mut self) -> latchdb_replication::SyncTicket {
         self.replicator.write_probe_record()
     }

@@ -9,6 +9,7 @@ pub(crate) mod deadlines;
 mod deferred;
 mod finisher_ranks;
 mod forward;
+mod imports;
 mod late_forwards;
 mod loading;
 pub(crate) mod open_requests;
@@ -133,7 +134,11 @@ fn compute_retry_version(state: &ReplicatedState) -> u64 {
     let members = state.get_membership().get_region_members(state.get_region()).iter();
     let unreachable_count =
         members.filter(|&&member| state.get_replicator().is_reachable(member) == Some(false)).count();
-    state.get_table().get_version() + state.get_store().get_load_count() + polling_time + unreachable_count as u64
+    state.get_replicator().get_site_copy_version()
+        + state.get_table().get_version()
+        + state.get_store().get_load_count()
+        + polling_time
+        + unreachable_count as u64
 }
 
 /// Divides the sorted `offsets` of `sub_request` by whether their keyspace has a home region, whose finality is
@@ -470,6 +475,7 @@ impl UpdatePipeline {
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
         let mut byte_count = 0;
+        self.fail_imports_of_other_schema(state, outbox);
         let sub_request_count = self.limit_next_batch(state, outbox);
         let is_busy = state.get_replicator().has_applicable_entries();
         let max_bytes = if is_busy { MAX_BUSY_BATCH_BYTES } else { MAX_BATCH_BYTES };

@@ -19,6 +19,7 @@ use crate::updates::open_requests::SubRequest;
 pub(crate) const TOKEN_TIMEOUT: Micros = 2 * SECOND;
 /// A batch that a request has waited this long for is no longer on its way by broadcast.
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
+const POSITION_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 /// Clients choose the streams of their tokens.
 const MAX_OVERDUE_STREAM_COUNT: usize = 1024;
 /// Bounds the positions that all waiting requests await together, since a turn can check all of them.
@@ -77,6 +78,22 @@ impl<'a> ObservedPositions<'a> {
     }
 }
 
+/// Whether the origin of the missing `position` had not reached it after `time`. Returns `None` until that origin reports.
+/// The catalog must be confirmed since `time`. A wrong `true` only causes a refusal.
+fn is_position_invented(state: &ReplicatedState, (id, sequence): Position, time: Micros) -> Option<bool> {
+    let (origin, replicator, table) = (id.get_origin(), state.get_replicator(), state.get_table());
+    if !state.get_membership().is_member(origin) {
+        // The last batches of a removed member can still arrive.
+        return Some(!state.get_membership().is_known(origin));
+    }
+    if origin == state.get_id() {
+        return Some(!replicator.has_applicable_entries());
+    }
+    let positions = replicator.find_own_positions_since(origin, time)?;
+    let stream = table.resolve_stream(id).map_or(id, |stream| stream.descriptor.stream);
+    Some([stream, get_urgent_alias(stream)].iter().all(|&stream| positions.get_sequence(stream) < sequence))
+}
+
 /// A request waits as a whole, which keeps the order of its keys and leaves one gap in each writer's window.
 struct WaitingSubRequest {
     sub_request: SubRequest,
@@ -94,10 +111,12 @@ pub(super) struct TokenWaits {
     position_count: usize,
     /// The version of the state plus that of the catalog at the last check of all sub-requests.
     checked_version: u64,
-    /// By stream, the lowest missing sequence for which a wait has timed out.
+    /// By stream, the lowest missing sequence that is invented, or for which a wait has timed out.
     overdue_sequences: BTreeMap<StreamId, u64>,
-    /// The lowest missing catalog version for which a wait has timed out.
+    /// The lowest missing catalog version that is invented, or for which a wait has timed out.
     overdue_catalog_version: Option<u32>,
+    /// When origins may next be asked for their positions.
+    next_request_at: Micros,
 }
 
 impl TokenWaits {
@@ -211,15 +230,42 @@ impl TokenWaits {
         self.release_sub_requests(ready)
     }
 
+    /// Returns the awaited positions and catalog versions that no replica has reached, and asks about the other positions. A
+    /// request waits as a whole, so the token of one session would otherwise delay the updates of others until its timeout.
+    fn find_invented_requirements(&mut self, state: &mut ReplicatedState) -> (Vec<Position>, Vec<u32>) {
+        let (mut positions, mut catalog_versions, mut requests) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let now = state.get_time();
+        for waiting in self.sub_requests.iter().filter(|waiting| now >= waiting.started_at + FETCH_DELAY) {
+            if !state.poll_schema_confirmation(waiting.started_at) {
+                continue;
+            }
+            catalog_versions
+                .extend(Some(waiting.catalog_version).filter(|&version| version > state.get_catalog().get_version()));
+            for &position in waiting.missing_positions.get_positions() {
+                match is_position_invented(state, position, waiting.started_at) {
+                    Some(is_invented) => positions.extend(is_invented.then_some(position)),
+                    None => _ = requests.entry(position.0.get_origin()).or_insert(waiting.started_at),
+                }
+            }
+        }
+        if !requests.is_empty() && now >= self.next_request_at {
+            self.next_request_at = now + POSITION_REQUEST_INTERVAL;
+            requests.into_iter().for_each(|(origin, time)| state.request_own_positions(origin, time));
+        }
+        (positions, catalog_versions)
+    }
+
     /// Removes the sub-requests that stop waiting without their tokens, and fetches what the others lack.
     pub fn take_expired_sub_requests(&mut self, state: &mut ReplicatedState) -> Vec<SubRequest> {
+        let (invented_positions, invented_versions) = self.find_invented_requirements(state);
         let (now, observed) = (state.get_time(), state.get_observed_positions());
         self.overdue_sequences.retain(|&stream, &mut sequence| observed.is_missing((stream, sequence)));
         let has_timed_out = |waiting: &&WaitingSubRequest| {
             now >= waiting.sub_request.token_deadline.max(waiting.started_at + TOKEN_TIMEOUT / 2)
         };
+        let timed_out = self.sub_requests.iter().filter(has_timed_out);
         for &(stream, sequence) in
-            self.sub_requests.iter().filter(has_timed_out).flat_map(|waiting| waiting.missing_positions.get_positions())
+            timed_out.flat_map(|waiting| waiting.missing_positions.get_positions()).chain(&invented_positions)
         {
             if self.overdue_sequences.len() >= MAX_OVERDUE_STREAM_COUNT {
                 self.overdue_sequences.clear();
@@ -228,13 +274,15 @@ impl TokenWaits {
             *overdue = sequence.min(*overdue);
         }
         let timed_out_versions = self.sub_requests.iter().filter(has_timed_out).map(|waiting| waiting.catalog_version);
-        let overdue_versions = timed_out_versions.chain(self.overdue_catalog_version);
+        let overdue_versions =
+            timed_out_versions.chain(self.overdue_catalog_version).chain(invented_versions.iter().copied());
         self.overdue_catalog_version =
             overdue_versions.filter(|&version| version > state.get_catalog().get_version()).min();
         let expired;
         (expired, self.sub_requests) = std::mem::take(&mut self.sub_requests).into_iter().partition(|waiting| {
             let positions = waiting.missing_positions.get_positions();
             now >= waiting.sub_request.token_deadline
+                || positions.is_empty() && invented_versions.contains(&waiting.catalog_version)
                 || !positions.is_empty() && positions.iter().all(|&position| self.is_unavailable(state, position))
         });
         let delayed = self.sub_requests.iter().filter(|waiting| now >= waiting.started_at + FETCH_DELAY);

@@ -1,6 +1,6 @@
 //! Routes the increments whose dots this replica cannot decide about: only the origin that owns a writer can.
 
-use latchdb_command::{CommandError, ErrorCode, ReasonCode, ReplicaId, StreamId};
+use latchdb_command::{CommandError, ErrorCode, ReasonCode, ReplicaId, StreamId, Timestamp};
 use latchdb_replication::Micros;
 use latchdb_store::WriterOwner;
 
@@ -21,8 +21,16 @@ pub(crate) enum IncrementRoute {
     Fail(CommandError),
 }
 
+fn await_writer_replication(state: &mut ReplicatedState, issuer: ReplicaId, issued_at: Timestamp) -> IncrementRoute {
+    // Libraries of release 0.3.0 replace their writer after a refusal without this prefix.
+    let message = "keyspace option survives = \"region\" needs a writer_id that another region knows, and none has \
+                   confirmed this one yet: retry this increment";
+    let error = CommandError::new_refused(ReasonCode::HomeRegionUnreachable, message);
+    if state.query_site_copies(issuer, issued_at) { IncrementRoute::Wait(error) } else { IncrementRoute::Fail(error) }
+}
+
 pub(crate) fn route_increments(
-    state: &ReplicatedState,
+    state: &mut ReplicatedState,
     owner: WriterOwner,
     open: &OpenRequests,
     sub_request: &SubRequest,
@@ -33,6 +41,7 @@ pub(crate) fn route_increments(
             let message = "an increment with this dot has not reached two disks yet; retry the same update";
             return IncrementRoute::Wait(CommandError::new(ErrorCode::Unknown, message));
         }
+        WriterOwner::Unreplicated { issuer, issued_at } => return await_writer_replication(state, issuer, issued_at),
         WriterOwner::Stream(stream) => stream.get_origin(),
         // An increment that is forwarded to its home region can overtake the registration of its writer by any time.
         // Only the region of the writer can tell that it does not exist, and does so before it forwards an increment.

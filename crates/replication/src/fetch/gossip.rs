@@ -1,10 +1,13 @@
 //! Tells peers what this replica has applied, and remembers what they have.
 
+pub(crate) mod site_copies;
+
 use std::collections::BTreeMap;
 
-use latchdb_command::{RegionId, RegionSet, ReplicaId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use rand::seq::IndexedRandom;
 
+use self::site_copies::SiteCopies;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::message::{Gossip, Message};
 use crate::outbox::Outbox;
@@ -20,6 +23,10 @@ const MAX_ADVERTISED_STREAM_COUNT: usize = 512;
 pub struct PeerProgress {
     pub peer: ReplicaId,
     pub region_bytes: Vec<u64>,
+    /// The positions of the peer's own streams.
+    pub own_positions: Frontier,
+    /// A lower bound on the time at which the peer sent it, from the probe reply that preceded it.
+    pub sent_after: Micros,
     received_at: Micros,
 }
 
@@ -34,6 +41,7 @@ pub(crate) struct Gossiper {
     progress: BTreeMap<ReplicaId, PeerProgress>,
     next_gossip_at: Micros,
     gossip_count: u64,
+    pub site_copies: SiteCopies,
 }
 
 pub(crate) fn build_gossip(view: &ClusterView) -> Box<Gossip> {
@@ -45,6 +53,15 @@ pub(crate) fn build_gossip(view: &ClusterView) -> Box<Gossip> {
         reply_request: None,
         reply_to: None,
     })
+}
+
+/// Makes each of `peers` gossip to this replica.
+pub(crate) fn request_gossip(view: &ClusterView, outbox: &mut Outbox, peers: Vec<ReplicaId>) {
+    if !peers.is_empty() {
+        let mut gossip = build_gossip(view);
+        gossip.is_blocked = true;
+        outbox.multicast_message(peers, Message::Gossip(gossip));
+    }
 }
 
 /// Answers `request` with a frontier that also names the oldest retired streams that the requester lacks. Found only
@@ -74,6 +91,7 @@ impl Gossiper {
         is_blocked: bool,
     ) {
         self.progress.retain(|_, peer| view.now < peer.received_at + PROGRESS_LIFETIME);
+        request_gossip(view, outbox, self.site_copies.poll_destinations(view, probed_peers));
         if view.now < self.next_gossip_at {
             return;
         }
@@ -98,8 +116,19 @@ impl Gossiper {
         outbox.multicast_message(destinations, Message::Gossip(gossip));
     }
 
-    pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>) {
-        self.progress.insert(peer, PeerProgress { peer, region_bytes, received_at: now });
+    pub fn record_progress(
+        &mut self,
+        view: &ClusterView,
+        peer: ReplicaId,
+        frontier: &Frontier,
+        region_bytes: Vec<u64>,
+    ) {
+        self.site_copies.record_frontier(view, peer, frontier);
+        let own_positions =
+            frontier.get_positions().iter().copied().filter(|(stream, _)| stream.get_origin() == peer).collect();
+        let sent_after = view.detector.get_status_time(peer);
+        self.progress
+            .insert(peer, PeerProgress { peer, region_bytes, own_positions, sent_after, received_at: view.now });
     }
 
     pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {

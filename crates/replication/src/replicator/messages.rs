@@ -263,7 +263,7 @@ impl Replicator {
             return;
         }
         self.handle_frontier(source, &gossip.frontier);
-        self.gossiper.record_progress(self.view.now, source, gossip.region_bytes);
+        self.gossiper.record_progress(&self.view, source, &gossip.frontier, gossip.region_bytes);
         if gossip.reply_to == Some(self.view.status.incarnation) {
             self.catch_up.record_frontier(&self.view, source, gossip.frontier);
         }

@@ -14,6 +14,7 @@ mod losses;
 mod merging;
 mod messages;
 mod minority;
+mod peer_frontiers;
 mod probing;
 mod provenance;
 mod registration;

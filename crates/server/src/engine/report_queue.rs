@@ -13,8 +13,11 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whether `request` has no effect, and goes through `ReportQueue`.
 pub(crate) fn is_report(request: &AdminRequest) -> bool {
-    use AdminRequest::{Explain, GetJoinCatalog, GetSchema, GetStatus, PlanSchema};
-    matches!(request, GetStatus { .. } | GetSchema | Explain { .. } | GetJoinCatalog | PlanSchema { .. })
+    use AdminRequest::{Explain, GetConfirmedSchema, GetJoinCatalog, GetSchema, GetStatus, PlanSchema};
+    matches!(
+        request,
+        GetStatus { .. } | GetSchema | GetConfirmedSchema | Explain { .. } | GetJoinCatalog | PlanSchema { .. }
+    )
 }
 
 /// Reports get at most half of the engine's time.

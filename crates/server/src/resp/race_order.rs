@@ -40,6 +40,7 @@ impl RaceOrder {
         self.schema = ConnectionSchema {
             keyspace_count: triggers.keyspace_names.len() as u32,
             trigger_count: triggers.trigger_count,
+            import_group_count: None,
         };
         self.triggers = Some(triggers.clone());
     }
@@ -120,7 +121,8 @@ mod tests {
             assert_eq!(order.find_connection_schema(), None);
             order.close_group(Some(1));
             open_group(&mut order, has_new_race, key);
-            let schema = ConnectionSchema { keyspace_count: 1, trigger_count: has_new_race.into() };
+            let schema =
+                ConnectionSchema { keyspace_count: 1, trigger_count: has_new_race.into(), import_group_count: None };
             assert_eq!((order.is_group_held(), order.find_connection_schema()), (is_held, Some(schema)));
             order.complete_request(1);
             assert_eq!((order.is_group_held(), order.find_connection_schema()), (false, None));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use latchdb_command::admin::AdminRequest;
+use latchdb_command::admin::{AdminRequest, ImportMode};
 use latchdb_command::{
     CommandError, CreatorId, ErrorCode, Operation, PackedUpdates, Query, Update, get_keyspace, quote_bytes,
 };
@@ -120,6 +120,7 @@ impl Rights {
         match request {
             AdminRequest::GetStatus { include_digest: false }
             | AdminRequest::GetSchema
+            | AdminRequest::GetConfirmedSchema
             | AdminRequest::ListOrigins
             | AdminRequest::CheckPeerSyncs
             | AdminRequest::ListShards => Ok(()),
@@ -130,6 +131,13 @@ impl Rights {
             AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter if self.can_write_some_keyspace() => Ok(()),
             AdminRequest::CreateWriter | AdminRequest::CreateSpanningWriter => {
                 self.require_right(Right::Write, ALL_KEYSPACES.as_bytes())
+            }
+            AdminRequest::ImportWithSchema { updates, mode: ImportMode::Client, .. } => {
+                PackedUpdates::parse(updates.0.clone())?.iter().try_for_each(|update| match update.operation {
+                    // An admin request has no `denied_creators`.
+                    Operation::Increment { .. } => Err(CommandError::new_malformed("an import cannot have increments")),
+                    _ => self.authorize_update(&update),
+                })
             }
             AdminRequest::InShard { inner, .. } => self.authorize_admin(inner),
             AdminRequest::RetireKeyspace { keyspace, .. }
@@ -192,6 +200,26 @@ mod tests {
             let denied = Rights::from_entry(entry, &entries).denied_creators.unwrap_or_default();
             let expected = Vec::from_iter(indexes.iter().map(|&index| compute_creator_id(&entries[index])));
             assert_eq!(*denied, expected, "{}", entry.name);
+        }
+    }
+
+    #[test]
+    fn import_needs_the_admin_right_or_the_rights_of_its_updates() {
+        let (entry, _) = TokenEntry::generate("game", [("best".to_owned(), vec![Right::Write])].into());
+        let dot = latchdb_command::Dot { writer_id: latchdb_command::WriterId(1), sequence: 1 };
+        for (key, operation, mode, expected) in [
+            ("best:ada", Operation::Max(1), ImportMode::Client, true),
+            ("best:ada", Operation::Max(1), ImportMode::Admin, false),
+            ("best:ada", Operation::Max(1), ImportMode::Baseline, false),
+            ("best:ada", Operation::Seal, ImportMode::Client, false),
+            ("best:ada", Operation::Increment { amount: 1, dot }, ImportMode::Client, false),
+            ("other:ada", Operation::Max(1), ImportMode::Client, false),
+        ] {
+            let mut packer = latchdb_command::UpdatePacker::default();
+            packer.push(&Update { key: key.as_bytes(), path: latchdb_command::Path::ROOT, operation }).unwrap();
+            let updates = latchdb_command::admin::Binary(packer.finish().as_bytes().clone());
+            let request = AdminRequest::ImportWithSchema { updates, mode, group_count: 0 };
+            assert_eq!(Rights::from_entry(&entry, &[]).authorize_admin(&request).is_ok(), expected, "{request:?}");
         }
     }
 

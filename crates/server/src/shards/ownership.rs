@@ -72,7 +72,9 @@ impl<'a> OwnershipCheck<'a> {
     pub fn check_admin(&mut self, request: &AdminRequest) -> Result<(), CommandError> {
         match request {
             AdminRequest::Explain { key } => self.check_key(key),
-            AdminRequest::ImportBaseline { updates } | AdminRequest::ImportUpdates { updates } => {
+            AdminRequest::ImportBaseline { updates }
+            | AdminRequest::ImportUpdates { updates }
+            | AdminRequest::ImportWithSchema { updates, .. } => {
                 PackedUpdates::parse(updates.0.clone())?.iter().try_for_each(|update| self.check_key(update.key))
             }
             _ => Ok(()),

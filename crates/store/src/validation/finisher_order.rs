@@ -35,6 +35,8 @@ const RANKED_BY_OTHER_ATTEMPT: CommandError = CommandError::new_static(
 pub struct ConnectionSchema {
     pub keyspace_count: u32,
     pub trigger_count: u32,
+    /// Set for an import, whose acknowledgements cover only this many groups. The other fields are then 0.
+    pub import_group_count: Option<u32>,
 }
 
 /// What an origin needs to order the finishers of one request.

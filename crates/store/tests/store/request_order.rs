@@ -207,7 +207,7 @@ fn finisher_is_refused_if_its_connection_knew_its_keyspace_without_the_race() {
         (keyspace_count, trigger_count - 1, 2, Some(ErrorCode::Refused)),
         (keyspace_count, trigger_count - 1, 1, None),
     ] {
-        let connection_schema = Some(ConnectionSchema { keyspace_count, trigger_count });
+        let connection_schema = Some(ConnectionSchema { keyspace_count, trigger_count, import_group_count: None });
         let race_context = RaceContext { connection_schema, ..RaceContext::default() };
         let updates = [create_update("kills:ada", create_increment(0, 1, amount))];
         let code =

@@ -36,6 +36,10 @@ pub trait StreamSuccession {
     fn is_region_closed(&self, _region: RegionId) -> bool {
         false
     }
+    /// Whether the applied batch of `origin` with `timestamp` is known to survive the loss of this site.
+    fn is_batch_in_two_sites(&self, _origin: ReplicaId, _timestamp: Timestamp) -> bool {
+        true
+    }
     /// Whether the cluster was restored, so that the issuer of an unknown writer may be a replica of another topology.
     fn is_restored(&self) -> bool {
         false
@@ -67,6 +71,8 @@ pub enum WriterOwner {
     /// The writer is not known here. Either this replica has not applied the batch in which `issuer` issued it, or
     /// the writer is invented or forgotten.
     Unknown { issuer: ReplicaId },
+    /// The spanning region, once another site is known to have the batch in which `issuer` issued the writer.
+    Unreplicated { issuer: ReplicaId, issued_at: Timestamp },
 }
 
 /// Consecutive dots that are being added to the batch, and the unused ones that may follow them.
@@ -225,6 +231,7 @@ impl<'a> DotValidator<'a> {
                 if !table.is_complete_since(logged_dot.writer_id, issued_at) {
                     return Err(reject_forgotten_dot(dot));
                 }
+                self.check_replication(dot, issued_at, keyspace)?;
                 if let Some(alias_stream) = self.find_open_alias_stream(foreign_writer) {
                     self.check_ownership(dot, alias_stream, &Cell::default())?;
                 } else {
@@ -299,6 +306,9 @@ impl<'a> DotValidator<'a> {
         if writers.map(|writer| writer.window.find_dot(dot.sequence)).any(is_reused) {
             return Err(reject_reused_dot(dot));
         }
+        if let Some(writer) = own_table.find_writer(dot.writer_id) {
+            self.check_replication(dot, writer.issued_at, keyspace)?;
+        }
         let issuer = dot.writer_id.get_issuer();
         let is_in_region = |region| self.has_writer_or_alias(region, dot.writer_id);
         let is_unknown = self.context.replica_regions.get(usize::from(issuer.0)) == Some(&self.context.region)
@@ -306,6 +316,20 @@ impl<'a> DotValidator<'a> {
             && !RegionSet::ALL.iter().any(is_in_region)
             && !self.writers.has_legacy_dot(dot);
         if is_unknown { Err(ValidationOutcome::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
+    }
+
+    /// An increment of a spanning keyspace starts only if another site knows its writer. Otherwise no replica could settle it
+    /// during an outage of this site.
+    fn check_replication(&self, dot: Dot, issued_at: Timestamp, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
+        let issuer = dot.writer_id.get_issuer();
+        let is_replicated = !keyspace.definition.is_spanning()
+            || self.context.streams.is_batch_in_two_sites(issuer, issued_at)
+            || keyspace.home_region.is_some_and(|home| self.has_writer_or_alias(home, dot.writer_id));
+        if is_replicated {
+            Ok(())
+        } else {
+            Err(ValidationOutcome::Undecided(WriterOwner::Unreplicated { issuer, issued_at }))
+        }
     }
 
     /// Succeeds if the origin's stream is `stream` or has succeeded it. `cache` receives the stream that has.
