@@ -1,7 +1,7 @@
 //! Refuses a `schema apply` after a restore if it could deliver an event that the lost cluster has skipped or delivered, or
 //! if a move must precede it.
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use latchdb_command::admin::Status;
 use latchdb_schema::Schema;
 
@@ -13,7 +13,7 @@ use crate::shards::Shards;
 pub fn check_no_replay_is_pending(shards: &Shards<'_>, text: &str) -> anyhow::Result<()> {
     // The change itself reports an invalid file and an unreachable shard.
     let Ok(requested) = Schema::parse_formatted(text) else { return Ok(()) };
-    for current in list_schemas(shards, |status| status.is_restore_unaccepted) {
+    for current in list_schemas(shards, |status| status.is_restore_unaccepted)? {
         for group in requested.get_groups() {
             let trigger = &requested.get_triggers()[group.trigger_index as usize];
             let keyspace = &requested.get_keyspaces()[trigger.keyspace_index as usize];
@@ -40,7 +40,7 @@ pub fn check_event_ids_are_kept(shards: &Shards<'_>, text: &str) -> anyhow::Resu
     {
         return Ok(());
     }
-    for current in list_schemas(shards, |status| status.is_restore_unaccepted && !status.has_trigger_event_ids) {
+    for current in list_schemas(shards, |status| status.is_restore_unaccepted && !status.has_trigger_event_ids)? {
         for trigger in requested.get_triggers() {
             let name = &requested.get_keyspaces()[trigger.keyspace_index as usize].name;
             ensure!(
@@ -62,7 +62,7 @@ pub fn check_moves_are_repeated(shards: &Shards<'_>, text: &str) -> anyhow::Resu
     if requested.get_triggers().is_empty() {
         return Ok(());
     }
-    for current in list_schemas(shards, |status| status.is_restore_unaccepted) {
+    for current in list_schemas(shards, |status| status.is_restore_unaccepted)? {
         for trigger in requested.get_triggers() {
             let destination = &requested.get_keyspaces()[trigger.keyspace_index as usize].name;
             if let Some(existing) = current.schema.find_trigger(&trigger.name)
@@ -80,10 +80,10 @@ pub fn check_moves_are_repeated(shards: &Shards<'_>, text: &str) -> anyhow::Resu
     Ok(())
 }
 
-/// Returns the schemas of the reachable shards whose status `is_selected`.
-fn list_schemas(shards: &Shards<'_>, is_selected: fn(&Status) -> bool) -> Vec<ShardSchema> {
-    let schemas = shards.run_on_all(|_, connection| {
-        is_selected(&connection.get_status()?).then(|| ShardSchema::fetch(connection)).transpose()
-    });
-    schemas.values.into_iter().filter_map(|(_, schema)| schema).collect()
+/// Returns the confirmed schemas of the reachable shards whose status `is_selected`.
+fn list_schemas(shards: &Shards<'_>, is_selected: fn(&Status) -> bool) -> anyhow::Result<Vec<ShardSchema>> {
+    let statuses = shards.run_on_all(|_, connection| connection.get_status()).values;
+    let indexes = statuses.iter().filter(|(_, status)| is_selected(status)).map(|&(index, _)| index);
+    let schemas = shards.run_on_shards(indexes, |_, connection| ShardSchema::fetch_confirmed(connection));
+    Ok(schemas.require_success().context("nothing was changed")?.into_iter().map(|(_, schema)| schema).collect())
 }

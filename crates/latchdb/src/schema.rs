@@ -169,9 +169,7 @@ fn select_pending_shards(shards: &Shards<'_>, request: &AdminRequest) -> anyhow:
             let schemas = fetch_shard_schemas(shards).values;
             if schemas.iter().any(|(_, schema)| schema.has_name(keyspace)) {
                 let is_unknown = |index| {
-                    let schema = shards
-                        .get_connection(index)
-                        .and_then(|connection| ShardSchema::fetch_confirmed(connection, keyspace));
+                    let schema = shards.get_connection(index).and_then(ShardSchema::fetch_confirmed);
                     schema.is_ok_and(|schema| !schema.has_name(keyspace))
                 };
                 let lacking = schemas.iter().filter(|(index, schema)| !schema.has_name(keyspace) && is_unknown(*index));

@@ -23,9 +23,12 @@ pub fn check_shard_option(
         AdminRequest::MoveKeyspace { source, destination, schema } => {
             let deciding_indexes = if index == ARBITER_INDEX { shards.list_indexes() } else { 0..ARBITER_INDEX + 1 };
             for other_index in deciding_indexes.filter(|&other_index| other_index != index) {
-                let other = schemas.iter().find(|(found_index, _)| *found_index == other_index);
+                let is_reachable = schemas.iter().any(|(found_index, _)| *found_index == other_index);
+                let fetch_schema = || ShardSchema::fetch_confirmed(shards.get_connection(other_index)?);
+                let other =
+                    is_reachable.then(fetch_schema).transpose().with_context(|| format!("shard {other_index}"))?;
                 ensure!(
-                    other.is_some_and(|(_, other)| {
+                    other.is_some_and(|other| {
                         other.find_keyspace(source).is_none() && !other.destination_names.contains(source)
                     }),
                     "shard {other_index} has not finished a move of keyspace {source:?}: run the command without --shard"
@@ -41,7 +44,7 @@ pub fn check_shard_option(
             }
         }
         AdminRequest::CancelMove { source } if index != ARBITER_INDEX => {
-            let arbiter = ShardSchema::fetch_confirmed(shards.get_connection(ARBITER_INDEX)?, source)?;
+            let arbiter = ShardSchema::fetch_confirmed(shards.get_connection(ARBITER_INDEX)?)?;
             for name in ShardSchema::fetch(shards.get_connection(index)?)?.destination_names {
                 ensure!(
                     !arbiter.destination_names.contains(&name),

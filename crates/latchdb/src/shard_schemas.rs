@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use latchdb_command::SPANNING_REGION_NAME;
-use latchdb_command::admin::AdminRequest;
+use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_schema::{Keyspace, KeyspaceDefinition, Schema, SchemaChange};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, build_response_error};
 use crate::shards::{ShardResults, Shards, format_shards};
 
 const RETIRED_PREFIX: &str = "# retired: ";
@@ -19,6 +19,8 @@ pub struct ShardSchema {
     pub text: String,
     /// It omits `retired_names` and `destination_names`.
     pub schema: Schema,
+    /// See `AdminResponse::ConfirmedSchema`. `None` if the schema is not confirmed.
+    pub group_count: Option<u32>,
     pub retired_names: BTreeSet<String>,
     /// The destinations of unfinished moves.
     pub destination_names: BTreeSet<String>,
@@ -28,7 +30,10 @@ pub struct ShardSchema {
 
 impl ShardSchema {
     pub fn fetch(connection: &Connection) -> anyhow::Result<ShardSchema> {
-        let text = connection.fetch_schema_text()?;
+        ShardSchema::parse_text(connection.fetch_schema_text()?, None)
+    }
+
+    fn parse_text(text: String, group_count: Option<u32>) -> anyhow::Result<ShardSchema> {
         let [retired_names, destination_names] = [RETIRED_PREFIX, DESTINATION_PREFIX]
             .map(|prefix| text.lines().filter_map(|line| line.strip_prefix(prefix)).map(str::to_owned).collect());
         let moves = text.lines().filter_map(|line| line.strip_prefix(MOVE_PREFIX)?.split_once(" to "));
@@ -36,23 +41,23 @@ impl ShardSchema {
         Ok(ShardSchema {
             schema: Schema::parse_formatted(&text)?,
             text,
+            group_count,
             retired_names,
             destination_names,
             move_sources,
         })
     }
 
-    /// Like `fetch`, but the result has the keyspace `name` and its unfinished move, if the shard had them before the call.
-    pub fn fetch_confirmed(connection: &Connection, name: &str) -> anyhow::Result<ShardSchema> {
-        // A replica confirms its catalog before it denies a keyspace or a move.
-        if connection.supports_shard_requests()?
-            && let Err(error) =
-                connection.retry_request(&AdminRequest::PlanMoveCancellation { source: name.to_owned() })
-            && error.code.is_transient()
-        {
-            return Err(error.into());
+    /// Like `fetch`, but the result has every change that the shard had made before the call. A replica of release 0.4.0
+    /// cannot confirm that.
+    pub fn fetch_confirmed(connection: &Connection) -> anyhow::Result<ShardSchema> {
+        if !connection.supports_shard_requests()? {
+            return ShardSchema::fetch(connection);
         }
-        ShardSchema::fetch(connection)
+        match connection.retry_request(&AdminRequest::GetConfirmedSchema)? {
+            AdminResponse::ConfirmedSchema { text, group_count } => ShardSchema::parse_text(text, Some(group_count)),
+            response => Err(build_response_error(&response)),
+        }
     }
 
     /// Finds neither a retired keyspace nor the destination of an unfinished move.

@@ -1,6 +1,5 @@
 //! `latchdb import`: validates a whole file, and then writes its rows as idempotent updates.
 
-mod confirmed_schema;
 mod convert;
 mod csv_records;
 mod csv_rows;
@@ -24,7 +23,6 @@ use indicatif::{ProgressBar, ProgressStyle};
 use latchdb_command::Update;
 use latchdb_command::admin::ImportMode;
 
-use self::confirmed_schema::ConfirmedSchema;
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
 use self::input::Input;
@@ -35,7 +33,7 @@ use self::rulings::Rulings;
 use self::upload::Upload;
 use crate::connection::ConnectionArguments;
 use crate::row::{Format, RULING_STATE};
-use crate::shard_schemas::require_compatible_schemas;
+use crate::shard_schemas::{ShardSchema, require_compatible_schemas};
 use crate::shards::Shards;
 
 #[derive(clap::Args)]
@@ -83,7 +81,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let shards = Shards::discover(&arguments.connection)?;
     let mut schemas = shards.run_on_all(|_, connection| {
         ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
-        ConfirmedSchema::fetch(connection)
+        ShardSchema::fetch_confirmed(connection)
     });
     let is_failure_deferred = !schemas.values.is_empty() && !arguments.dry_run;
     let mut shard_errors = BTreeMap::from_iter(schemas.errors.extract_if(.., |_| is_failure_deferred));
