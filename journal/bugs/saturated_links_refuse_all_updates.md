@@ -1,13 +1,23 @@
-# Saturated links make a region refuse nearly every update
+# Saturated links made a region refuse nearly every update
 
-**Found by** an independent tester (a model), in release 0.4.0. It is open, and no fix has been attempted. The script of this name shows it.
+**Found by** an independent tester (a model), in release 0.4.0.
 
-- **Symptom:** Links that carry 70,000 updates in 15 s carry 400 to 8,800 (once 44,000) under a heavier load. About 20,000 get `UNKNOWN`, most get `no_mirror`,
-  and one round seals instead of over 100.
-- **Promise:** B10, R13, R17. The journal's note on network overload is not stale.
-- **Trigger:** 24 connections with pipelines of 1 MB, and peer links of 4 MiB/s. Such links are unusual within a region. The proxy is the project's.
-- **Runs:** In 8 of 8 runs, at most three rounds sealed. With `CONTROL=1`, whose smaller pipelines fill the links too, 0 of 3.
-- **Cause:** By reading: probes share `Lane::Control` with batches (replication/src/message/mod.rs), of which 8 MiB may be uncommitted
-  (`MAX_UNCOMMITTED_BYTES`). That is 2 s of such a link, so the peers exceed the failure timeout. Shedding watches only the joins and the queue.
-- **Other places:** Spanning members mirror across regions, where slow links are likelier (not run).
-- **Fix (a guess):** Give probes their own lane, and limit the uncommitted bytes by the measured commit rate.
+**Symptom.** Links of 4 MiB/s that carry 70,000 updates in 15 s carried 400 to 16,000 under pipelines of 1 MB. About 20,000 got `UNKNOWN`, most got `no_mirror`,
+and one round was sealed.
+
+**Cause.** Probes share a connection with an origin's batches, of which 4 MiB could be uncommitted. The origin also sent all of them again every 200 ms.
+The probes then exceeded the failure timeout, and working mirrors seemed failed.
+
+**Fix.** The uncommitted bytes are limited to what was committed within the last 100 ms plus twice the latency without a queue, which is the origin's own sync and
+the distance to its mirror. The limit assumes at least 2 MB/s. The excess waits in the update queue, which sheds it. A region with forwarders keeps its
+send window instead, and was not tested on such links. A retransmission waits 2 µs longer for each
+uncommitted byte, up to 1 s. The same load then had 67,000 `OK`, 312 `UNKNOWN` and no `no_mirror`, and sealed 33 rounds.
+
+**Rejected.** A lane for probes needs a new wire version, and would leave seals behind seconds of batches.
+
+**Cost.** After a pause, a burst starts with about 200 KB, and doubles with each commit. Large batches that a broken connection has lost are sent again up to 1 s later,
+unless the other mirror has them. The peak throughput was not measured.
+
+**Limit.** A batch still takes a whole request, so one `BATCH` or HTTP request of megabytes occupies a slow link for its duration.
+
+**Test.** `limits/saturated_links_refuse_all_updates`.

@@ -4,3 +4,4 @@ mod demotion;
 pub(crate) mod mirrors;
 pub(crate) mod origin;
 pub(crate) mod role;
+mod window;

@@ -14,6 +14,7 @@ use crate::broadcast::MAX_DUPLICATED_BATCH_BYTES;
 use crate::clock::{HybridClock, MILLISECOND, Micros, SECOND};
 use crate::commit::demotion::DebouncedFlag;
 use crate::commit::mirrors::{can_mirror, has_nearer_mirrors, rate_mirrors, select_mirrors};
+use crate::commit::window::{CommitWindow, compute_max_transfer_time};
 use crate::failure_detection::health::{RECOVERY_PERIOD, RESPONSE_TIMEOUT, SLOW_COMMIT, SLOW_ROUND_TRIP};
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -47,6 +48,7 @@ struct Sender {
     /// A moving average of the time from append to commit.
     commit_latency: Micros,
     retransmit_at: Micros,
+    commit_window: CommitWindow,
 }
 
 impl Sender {
@@ -76,12 +78,16 @@ impl Sender {
         self.stream.get_descriptor().holders[1..].iter().any(|&mirror| view.is_running(mirror))
     }
 
+    fn count_uncommitted_bytes(&self) -> usize {
+        self.stream.get_uncommitted_batches().iter().map(|batch| batch.payload.len()).sum()
+    }
+
     fn is_window_full(&self, view: &ClusterView) -> bool {
         let uncommitted = self.stream.get_uncommitted_batches();
         uncommitted.len() >= MAX_UNCOMMITTED_BATCH_COUNT
             && (uncommitted.len() >= self.window_size
                 || !self.has_mirror(view)
-                || uncommitted.iter().map(|batch| batch.payload.len()).sum::<usize>() >= MAX_UNCOMMITTED_BYTES)
+                || self.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES)
     }
 
     fn schedule_retransmission(&mut self, view: &ClusterView, timeout: Micros) {
@@ -250,6 +256,7 @@ impl Origin {
             hedged: 0,
             commit_latency: FAST_COMMIT,
             retransmit_at: 0,
+            commit_window: CommitWindow::default(),
         });
         descriptor
     }
@@ -346,6 +353,13 @@ impl Origin {
         (!self.current.as_ref()?.is_window_full(view)).then(|| self.appended_at + view.get_batch_interval())
     }
 
+    /// Returns how many more bytes may be uncommitted.
+    pub fn get_window_bytes(&self, now: Micros) -> usize {
+        self.current.as_ref().map_or(usize::MAX, |sender| {
+            sender.commit_window.get_max_bytes(now).saturating_sub(sender.count_uncommitted_bytes())
+        })
+    }
+
     /// Returns when an empty batch is due. Once every stream has shown a watermark past the newest update, none is.
     pub fn get_heartbeat_time(&self, view: &ClusterView) -> Option<Micros> {
         let own = self.get_stream()?;
@@ -417,6 +431,14 @@ impl Origin {
         let sent_sequence = sender.stream.get_sendable_sequence();
         let Some(index) = sender.stream.record_sync(source, sequence) else { return Vec::new() };
         let committed = sender.stream.get_committed_sequence();
+        if index == 0
+            && let Some(offset) = sequence.checked_sub(committed + 1)
+            && let Some(appended_at) = sender.append_times.get(offset as usize)
+        {
+            sender
+                .commit_window
+                .record_sync(view.now - appended_at, view.get_holder_distance(&sender.stream.get_descriptor()));
+        }
         if !sender.stream.is_spanning()
             && index == sender.get_secondary_index()
             && sequence > sender.stream.get_synced_sequence(sender.primary_index).max(committed)
@@ -437,6 +459,7 @@ impl Origin {
         let first_append_time = sender.append_times.drain(..batches.len()).next();
         if let Some(appended_at) = first_append_time {
             sender.schedule_retransmission(view, RESPONSE_TIMEOUT / 2);
+            sender.commit_window.record_commit(view.now, batches.iter().map(|batch| batch.payload.len()).sum());
             sender.commit_latency = (7 * sender.commit_latency + (view.now - appended_at).min(SLOW_COMMIT)) / 8;
         }
         batches
@@ -463,7 +486,10 @@ impl Origin {
 
     pub fn retransmit_batches(&mut self, view: &ClusterView, outbox: &mut Outbox) {
         if self.has_mirror(view)
-            && let Some(sender) = self.current.as_mut().filter(|sender| view.now >= sender.retransmit_at)
+            && let Some(sender) = self.current.as_mut().filter(|sender| {
+                view.now
+                    >= sender.retransmit_at + compute_max_transfer_time(sender.count_uncommitted_bytes()).min(SECOND)
+            })
         {
             sender.schedule_retransmission(view, RESPONSE_TIMEOUT);
             sender.send_batches_after(outbox, 0, &[0, 1, 2]);

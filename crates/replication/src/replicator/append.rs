@@ -227,7 +227,11 @@ impl Replicator {
 
     /// Returns the size beyond which the next batch takes no further request.
     pub fn get_window_bytes(&self) -> usize {
-        self.broadcaster.get_window_bytes(&self.view, self.is_replaying())
+        // The send window of a large region already shrinks on a saturated network.
+        match self.view.get_grid().has_forwarders() {
+            true => self.broadcaster.get_window_bytes(&self.view, self.is_replaying()),
+            false => self.origin.get_window_bytes(self.view.now),
+        }
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the
