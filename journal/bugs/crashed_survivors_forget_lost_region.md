@@ -1,4 +1,4 @@
-# Survivors that crashed soon after the loss of a region forgot its last updates (K5, K49; partly open)
+# Survivors that crashed soon after the loss of a region forgot its last updates (K5, K49)
 
 **Found by** the project itself, as what the fix of [survivor_forgets_yes_of_lost_region](survivor_forgets_yes_of_lost_region.md) left.
 
@@ -13,10 +13,8 @@ A start applies them again, and a checkpoint deletes them. They are apart from t
 replica, against 1% without the change (one run each). That machine was too noisy to compare latencies. By extrapolation, each writes 15 MB/s at peak load, and checkpoints about every 70 s, at 1 GiB.
 A start applies up to that much. None of this was measured at 200 machines. A cluster of one region writes nothing.
 
-**Open.** An answer does not wait for that write, so the last batches are lost if both writers of every region crash first, or their disks stall. After a writer has installed a state delta, its files are
-of no use for that region until its next checkpoint. Making answers wait would put a sync and a hop into every remote threshold and seal, whose latency targets are already missed, and would make
-them depend on two replicas. That was not built.
+**Later.** An answer did not wait for that write, so the last batches could still be lost. Every replica now [syncs them first](survivors_with_slow_disks_forget_lost_region.md).
 
 **Tests.** `recovery/crashed_survivors_forget_lost_region`, `survivors_keep_the_updates_of_a_region_that_is_lost_together_with_their_power`.
-`recovery/survivors_with_slow_disks_forget_lost_region` is expected to fail. `recovery/power_loss_contradicts_no_answer` shows that such survivors raise `logs_lost`,
+`recovery/power_loss_contradicts_no_answer` shows that survivors whose disks skip syncs raise `logs_lost`,
 answer no `NEVER` before `accept-loss`, and accept the replay.

@@ -13,8 +13,5 @@
   finality has not passed, as checkpoints already did. The survivors converge in 2.5 and 2.8 s (two runs). The default cache is larger than that, unless a
   machine has under 2.5 GiB, so only those and small explicit settings were exposed to this sequence. A size of 0 still disables the cache.
 - **Rejected:** answering the fetches from the `remote-N` files, which each checkpoint deletes.
-- **Limit:** two survivors that each lack more than a cache of a different stream, without a minority, still differ until the region returns or is declared destroyed.
-  This is open. It needs a second partition and the freeze while one survivor still fetches the first stream. With a low `state_delta_threshold_bytes`,
-  that survivor had both streams before the freeze in three runs of three.
-- **Tests:** `repair/survivors_keep_different_parts_of_dark_region`. `repair/survivors_lack_different_streams_of_dark_region` is expected to fail, and did in
-  four runs of six. In the other two, the fetch ended before the freeze.
+- **Limit:** two survivors could still each lack more than a cache of a different stream, without a minority. That has [its own fix](survivors_lack_different_streams_of_dark_region.md).
+- **Test:** `repair/survivors_keep_different_parts_of_dark_region`.

@@ -591,12 +591,18 @@ impl Replica {
             }
             PeerMessage::RequestCatalog => send_catalog(state, outbox, source, header.catalog_version),
             PeerMessage::Replication(message) => state.handle_message(source, message),
-            PeerMessage::Delta(message) => {
-                self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
-            }
+            PeerMessage::Delta(message) => self.deltas.handle_message(
+                &mut RepairHost { state, outbox, remote_log: &mut self.remote_log },
+                source,
+                message,
+            ),
             PeerMessage::DeltaWithTimestamp { message, max_timestamp } => {
                 state.observe_delta_timestamp(max_timestamp);
-                self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
+                self.deltas.handle_message(
+                    &mut RepairHost { state, outbox, remote_log: &mut self.remote_log },
+                    source,
+                    message,
+                )
             }
             PeerMessage::Forward(request) => {
                 let tokens = (UpdateTokens::default(), TOKEN_TIMEOUT / 2);
@@ -793,18 +799,20 @@ impl Replica {
     /// Runs timers and about a millisecond of queued work at most.
     pub fn run_turn(&mut self, now: Micros) {
         self.state.set_time(now);
+        self.remote_log.report_synced_entries(&mut self.state, &mut self.outbox);
         self.state.apply_entries(self.deltas.has_urgent_scan(self.state.get_time()));
         self.next_timer_at = self.next_timer_at.min(self.state.get_time() + self.get_replicator().get_timer_interval());
         if self.state.get_time() >= self.next_timer_at {
             self.run_timers();
         }
         let Replica { state, outbox, .. } = self;
-        self.deltas.run_turn(&mut RepairHost { state, outbox });
+        self.deltas.run_turn(&mut RepairHost { state, outbox, remote_log: &mut self.remote_log });
         self.has_store_maintenance = state.run_maintenance();
         self.updates.run_turn(state, outbox);
         state.record_update_queue_delay(self.updates.get_queue_delay(state.get_time()));
         self.queries.run_turn(state, outbox);
         state.run_timers();
+        self.remote_log.write_entries(state, outbox);
         self.checkpointer.run_turn(state, outbox);
         self.backups.run_turn(state, outbox);
         self.partial_digest_checker.run_turn(state);
@@ -838,7 +846,7 @@ impl Replica {
         self.cold_monitor.run_timers(state, alarms, &self.settings);
         self.quarantine_cleaner.run_timers(state, self.checkpointer.get_checkpoint_count() > 0);
         check_region_start(state, alarms);
-        self.deltas.run_timers(&mut RepairHost { state, outbox });
+        self.deltas.run_timers(&mut RepairHost { state, outbox, remote_log: &mut self.remote_log });
         self.digest_checker.run_timers(state, outbox, self.deltas.is_idle());
         self.sample_checker.run_timers(state, outbox, alarms, &mut self.digest_checker.divergence);
         let divergence = &mut self.digest_checker.divergence;
@@ -854,7 +862,7 @@ impl Replica {
         if self.genesis_confirmation.is_confirmed() {
             self.checkpointer.run_timers(state, outbox, &self.deltas);
         }
-        self.remote_log.run_timers(state, outbox, &mut self.checkpointer);
+        self.remote_log.run_timers(state, &mut self.checkpointer);
         self.loss_reporter.run_timers(state, outbox);
         check_lost_logs(state, alarms);
         check_rollback(state, alarms);

@@ -140,9 +140,14 @@ impl ClusterView {
         peers.map(|peer| self.detector.get_status_time(peer)).max().unwrap_or(0)
     }
 
+    pub fn is_region_reachable(&self, region: RegionId) -> bool {
+        self.membership.get_region_members(region).iter().any(|&member| self.is_live(member))
+    }
+
     pub fn has_unreachable_region(&self) -> bool {
-        let mut regions = self.membership.list_regions().map(|region| self.membership.get_region_members(region));
-        regions.any(|members| !members.is_empty() && !members.iter().any(|&member| self.is_live(member)))
+        let mut regions = self.membership.list_regions();
+        regions
+            .any(|region| !self.membership.get_region_members(region).is_empty() && !self.is_region_reachable(region))
     }
 
     /// Whether the process `holder` is reachable and has a working log.

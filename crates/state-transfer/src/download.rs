@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{Frontier, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::SnapshotSection;
 
+use crate::arrival_timer::ArrivalTimer;
 use crate::base::is_base_wasteful;
 use crate::host::Host;
 use crate::installation::InstallQueue;
 use crate::message::{ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, ShardAssignment};
+use crate::position::SnapshotPosition;
+use crate::saving::{DeltaSaver, SaveState};
 use crate::snapshot_shard::{GROUP_BYTES, get_buffer_length};
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -33,6 +36,8 @@ const MIN_INDEX_RANGE: usize = 4;
 /// A receiver that installs nothing for this long lets its snapshot shards expire, because a scan keeps its source from
 /// evicting.
 const MAX_KEEPALIVE_DURATION: Micros = 60 * SECOND;
+/// Sources and owners release a snapshot shard after `REPAIR_PERIOD` without a request.
+const KEEPALIVE_INTERVAL: Micros = REPAIR_PERIOD / 4;
 
 /// The indexes to request, by supplier and snapshot shard.
 pub(crate) type ChunkRequests = BTreeMap<(ReplicaId, DeltaId), Vec<u32>>;
@@ -46,6 +51,11 @@ struct SnapshotShardProgress {
     replacement_number: usize,
     progressed_at: Micros,
     stall_count: usize,
+    arrival_timer: ArrivalTimer,
+    /// When the groups were first requested, or when the installation last had no room for them.
+    awaited_since: Micros,
+    /// When the window was last refilled or requested again.
+    requested_at: Micros,
     /// The outstanding indexes that a supplier has discarded, with that supplier.
     discarded: BTreeSet<(u32, ReplicaId)>,
     /// The indexes to request again, with their new suppliers.
@@ -91,8 +101,14 @@ impl SnapshotShardProgress {
         self.has_last_group && self.received_count == self.produced_count
     }
 
-    fn is_stalled(&self, now: Micros) -> bool {
-        !self.is_complete() && now >= self.progressed_at + RESPONSE_TIMEOUT
+    fn record_arrival(&mut self, time: Micros, byte_count: usize) {
+        if self.next_index > 0 && self.arrival_timer.record_group(time, self.awaited_since, byte_count) {
+            self.progressed_at = self.progressed_at.max(time);
+        }
+    }
+
+    fn is_stalled(&self, now: Micros, timeout: Micros) -> bool {
+        !self.is_complete() && now >= self.progressed_at + timeout
     }
 
     fn record_end(&mut self, chunk_count: u32, owners: &[ReplicaId]) {
@@ -119,6 +135,8 @@ pub(crate) struct Download {
     /// The size of the chunks that have arrived.
     pub byte_count: u64,
     pub install_queue: InstallQueue,
+    /// Exists if the source is in another region.
+    pub saver: Option<DeltaSaver>,
     /// The owners of stripes in this region. There are none if the source is in it.
     owners: Vec<ReplicaId>,
     snapshot_shards: BTreeMap<DeltaId, SnapshotShardProgress>,
@@ -140,8 +158,10 @@ pub(crate) struct Download {
 
 impl Download {
     /// `failure_count` is the number of consecutive downloads that have failed.
-    pub fn new(host: &impl Host, offer: DeltaOffer, failure_count: u32) -> Download {
-        let (is_remote, members) = (!host.is_local(offer.id.source), host.get_local_members());
+    pub fn new(host: &mut impl Host, offer: DeltaOffer, failure_count: u32) -> Download {
+        let is_remote = !host.is_local(offer.id.source);
+        let saver = is_remote.then(|| DeltaSaver::new(host));
+        let members = host.get_local_members();
         let mut owners = Vec::from_iter(offer.owners.iter().copied().filter(|owner| members.contains(owner)));
         if owners.is_empty() && is_remote {
             owners.push(host.get_id());
@@ -156,6 +176,7 @@ impl Download {
         Download {
             byte_count: 0,
             install_queue: InstallQueue::default(),
+            saver,
             owners,
             snapshot_shards: snapshot_shards.collect(),
             offer,
@@ -187,9 +208,33 @@ impl Download {
     }
 
     fn restart_stall_timers(&mut self, now: Micros) {
-        self.snapshot_shards
-            .values_mut()
-            .for_each(|snapshot_shard| snapshot_shard.progressed_at = snapshot_shard.progressed_at.max(now));
+        for snapshot_shard in self.snapshot_shards.values_mut() {
+            (snapshot_shard.progressed_at, snapshot_shard.awaited_since) = (snapshot_shard.progressed_at.max(now), now);
+        }
+    }
+
+    /// Postpones the stall of each snapshot shard of `source`, whose groups may be queued behind the message that has
+    /// arrived. That includes a duplicate, and a group of another snapshot shard or of an abandoned delta.
+    pub fn record_arrival(&mut self, now: Micros, source: ReplicaId, byte_count: usize) {
+        for (_, snapshot_shard) in self.snapshot_shards.iter_mut().filter(|(id, _)| id.source == source) {
+            snapshot_shard.record_arrival(now, byte_count);
+        }
+    }
+
+    /// The groups may also be queued behind the replies to a fetch that preceded this delta.
+    fn record_fetch_arrivals(&mut self, host: &impl Host) {
+        for (id, snapshot_shard) in &mut self.snapshot_shards {
+            let arrived_at = host.get_replicator().get_fetch_arrival_time(id.source);
+            if let Some(time) = arrived_at.filter(|&time| time > snapshot_shard.arrival_timer.get_arrival_time()) {
+                snapshot_shard.record_arrival(time, GROUP_BYTES);
+            }
+        }
+    }
+
+    /// The sources may share one slow link, so the longest timeout applies to all of them.
+    fn get_stall_timeout(&self) -> Micros {
+        let timeouts = self.snapshot_shards.values().map(|snapshot_shard| snapshot_shard.arrival_timer.get_timeout());
+        timeouts.max().unwrap_or(RESPONSE_TIMEOUT)
     }
 
     pub fn get_failure_reason(&self) -> Option<&'static str> {
@@ -250,13 +295,52 @@ impl Download {
             };
             snapshot_shard.stall_count + 1 >= max_count
         };
-        let stalled =
-            self.snapshot_shards.iter().filter(|(_, snapshot_shard)| snapshot_shard.is_stalled(host.get_time()));
+        let timeout = self.get_stall_timeout();
+        let stalled = self
+            .snapshot_shards
+            .iter()
+            .filter(|(_, snapshot_shard)| snapshot_shard.is_stalled(host.get_time(), timeout));
         for id in
             Vec::from_iter(stalled.filter(|(id, snapshot_shard)| is_expired(**id, snapshot_shard)).map(|(id, _)| *id))
         {
             self.fail_snapshot_shard(host, id, "timeout");
         }
+    }
+
+    /// Whether further chunks fit neither into memory nor into the spool.
+    pub fn is_out_of_space(&self, host: &impl Host) -> bool {
+        self.install_queue.is_full(host) && self.install_queue.has_spool_failed()
+    }
+
+    /// Returns a frontier that covers the source's snapshot and the chunks that have arrived.
+    pub fn get_visible_frontier(&self) -> Frontier {
+        let mut visible = self.offer.position.visible.clone();
+        visible.join(self.install_queue.get_uncovered_positions());
+        visible
+    }
+
+    /// Abandons a delta of another region that cannot be saved, or cannot wait for that. It would adopt `regions`.
+    pub fn check_saver(&mut self, host: &impl Host, regions: RegionSet) {
+        let is_stuck = !self.is_complete() && self.is_out_of_space(host);
+        let Some(saver) = &mut self.saver else { return };
+        let reason = saver.find_failure_reason(host, &self.offer.position, regions);
+        self.failure_reason = self.failure_reason.or(reason).or(is_stuck.then_some("it cannot be spooled"));
+    }
+
+    /// Commits the file of a complete delta of another region. Returns whether chunks may be installed.
+    pub fn poll_commit(&mut self, host: &mut impl Host, regions: RegionSet) -> bool {
+        let Some(saver) = &self.saver else { return true };
+        let file_number = saver.file_number;
+        if !saver.is_commit_requested && self.is_complete() {
+            let streams = self.offer.position.streams.clone();
+            host.commit_delta_file(
+                file_number,
+                SnapshotPosition { streams, visible: self.get_visible_frontier() },
+                regions,
+            );
+            self.saver.iter_mut().for_each(|saver| saver.is_commit_requested = true);
+        }
+        self.failure_reason.is_none() && host.get_save_state(file_number) == SaveState::Durable
     }
 
     pub fn is_complete(&self) -> bool {
@@ -271,7 +355,7 @@ impl Download {
         })
     }
 
-    /// Keeps the snapshot shards from expiring while the installation leaves no room for chunks.
+    /// Keeps the snapshot shards from expiring while a full installation queue or a slow link delays the next request.
     fn plan_keepalives(&mut self, now: Micros, requests: &mut ChunkRequests) {
         // A source that needs room for another snapshot releases one that has been idle for two round trips.
         if now < self.source_keepalive_at + ROUND_TRIP || now >= self.unblocked_at + MAX_KEEPALIVE_DURATION {
@@ -279,7 +363,7 @@ impl Download {
         }
         self.source_keepalive_at = now;
         let mut owners: &[ReplicaId] = &[];
-        if now >= self.owner_keepalive_at + REPAIR_PERIOD / 4 {
+        if now >= self.owner_keepalive_at + KEEPALIVE_INTERVAL {
             (self.owner_keepalive_at, owners) = (now, &self.owners);
         }
         for (&id, _) in self.snapshot_shards.iter().filter(|(_, snapshot_shard)| !snapshot_shard.is_complete()) {
@@ -308,7 +392,9 @@ impl Download {
     pub fn plan_requests(&mut self, host: &mut impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
         let now = host.get_time();
         let queue = &self.install_queue;
-        if queue.is_full(host) && (queue.has_early_chunk() || !queue.has_spool_failed()) {
+        if queue.is_full(host) && (queue.has_early_chunk() || !queue.has_spool_failed())
+            || self.saver.as_ref().is_some_and(|saver| saver.is_queue_full(host))
+        {
             self.restart_stall_timers(now);
             return self.plan_keepalives(now, requests);
         }
@@ -318,16 +404,19 @@ impl Download {
         ) {
             self.fail_snapshot_shard(host, id, "a snapshot shard was scanned twice");
         }
+        self.record_fetch_arrivals(host);
         self.fail_stalled_snapshot_shards(host);
+        let timeout = self.get_stall_timeout();
         if self.failure_reason.is_some() {
             return;
         }
         let is_hedge_due = self.poll_hedge(now);
         let (window, index_range) = self.get_request_limits(host, transfer_count);
         for (&id, snapshot_shard) in &mut self.snapshot_shards {
-            let is_stalled = snapshot_shard.is_stalled(now);
+            let is_stalled = snapshot_shard.is_stalled(now, timeout);
             if is_stalled {
                 (snapshot_shard.progressed_at, snapshot_shard.stall_count) = (now, snapshot_shard.stall_count + 1);
+                snapshot_shard.requested_at = now;
             }
             let may_lack_assignment =
                 snapshot_shard.next_index == 0 || (is_stalled && snapshot_shard.scan_id.is_none());
@@ -340,7 +429,12 @@ impl Download {
             let is_hedging = is_hedge_due && !is_stalled;
             let mut request_chunk = |index, supplier| requests.entry((supplier, id)).or_default().push(index);
             snapshot_shard.retries.drain(..).for_each(|(index, supplier)| request_chunk(index, supplier));
-            for &index in snapshot_shard.outstanding.keys().take_while(|_| is_stalled || is_hedging) {
+            // Before the first group, a slow link cannot be told from a lost request. Without owners, a repetition uses
+            // the same connection, so it asks for one group instead of the whole window.
+            let repeat_count =
+                if self.owners.is_empty() && snapshot_shard.received_count == 0 { 1 } else { usize::MAX };
+            for &index in snapshot_shard.outstanding.keys().take(repeat_count).take_while(|_| is_stalled || is_hedging)
+            {
                 // A chunk goes through another owner, unless the source may just not have produced it yet.
                 let is_produced = index <= snapshot_shard.chunk_count.unwrap_or(snapshot_shard.produced_count);
                 let attempt = if is_produced { snapshot_shard.stall_count + usize::from(is_hedging) } else { 0 };
@@ -348,6 +442,10 @@ impl Download {
             }
             if let count @ 1.. = snapshot_shard.count_new_requests(window, index_range) {
                 let (first, end) = (snapshot_shard.next_index, snapshot_shard.next_index + count);
+                snapshot_shard.requested_at = now;
+                if first == 0 {
+                    snapshot_shard.awaited_since = now;
+                }
                 snapshot_shard.next_index = end.min(snapshot_shard.chunk_count.unwrap_or(end));
                 for index in first..snapshot_shard.next_index {
                     let supplier = select_supplier(host, &self.owners, id, index, 0);
@@ -362,6 +460,12 @@ impl Download {
                 let unqueried = self.owners.iter().filter(|&&owner| snapshot_shard.queried_owners.insert(owner));
                 unqueried.for_each(|&owner| request_chunk(chunk_count, owner));
             }
+        }
+        let may_expire = |snapshot_shard: &SnapshotShardProgress| {
+            !snapshot_shard.is_complete() && now >= snapshot_shard.requested_at + KEEPALIVE_INTERVAL
+        };
+        if self.snapshot_shards.values().any(may_expire) {
+            self.plan_keepalives(now, requests);
         }
     }
 
@@ -385,26 +489,34 @@ impl Download {
     }
 
     /// Returns the size of `group`, or 0 if it is a duplicate.
-    pub fn handle_data(&mut self, now: Micros, id: DeltaId, index: u32, group: ChunkGroup) -> u64 {
+    pub fn handle_data(&mut self, host: &mut impl Host, id: DeltaId, index: u32, group: ChunkGroup) -> u64 {
         let Some(snapshot_shard) = self.snapshot_shards.get_mut(&id) else { return 0 };
         if !snapshot_shard.accept_group(index, &group) {
             return 0;
         }
         let byte_count = group.get_size() as u64;
         (self.byte_count, snapshot_shard.progressed_at, snapshot_shard.stall_count) =
-            (self.byte_count + byte_count, now, 0);
+            (self.byte_count + byte_count, host.get_time(), 0);
         self.max_group_bytes = (self.max_group_bytes / 8 * 7).max(byte_count as usize).max(EXPECTED_GROUP_BYTES);
         if group.is_last {
             snapshot_shard.record_end(index + 1, &self.owners);
         }
+        let mut push_group = |group: ChunkGroup| {
+            if let Some(saver) = &self.saver {
+                for (_, chunk) in &group.chunks {
+                    host.append_delta_chunk(saver.file_number, group.section, chunk.clone());
+                }
+            }
+            self.install_queue.push_group(group);
+        };
         if group.section == SnapshotSection::Acknowledgements {
             snapshot_shard.acknowledgement_count += 1;
-            self.install_queue.push_group(group);
+            push_group(group);
         } else {
             snapshot_shard.withheld_groups.push(group);
         }
         let is_ready = |group: &mut ChunkGroup| snapshot_shard.acknowledgement_count >= group.acknowledgement_count;
-        snapshot_shard.withheld_groups.extract_if(.., is_ready).for_each(|group| self.install_queue.push_group(group));
+        snapshot_shard.withheld_groups.extract_if(.., is_ready).for_each(push_group);
         byte_count
     }
 

@@ -1,5 +1,6 @@
 //! What state deltas need from their replica.
 
+use bytes::Bytes;
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
 use latchdb_store::{DecodeError, Epoch, ParallelInstall, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
@@ -7,6 +8,7 @@ use latchdb_stream::{Membership, StreamTable};
 
 use crate::message::DeltaMessage;
 use crate::position::SnapshotPosition;
+use crate::saving::SaveState;
 
 /// The replica that runs a `DeltaExchange`. It keeps its stream table and its store consistent with each other.
 pub trait Host {
@@ -44,8 +46,19 @@ pub trait Host {
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
     /// See `Store::install_in_parallel`.
     fn install_in_parallel(&mut self, work: &ParallelInstall<'_>, adopted: RegionSet) -> Result<(), DecodeError>;
-    /// Adopts the stream positions of the regions `adopted`.
-    fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet);
+    /// Adopts the stream positions of the regions `adopted`. `file_number` names the file of a saved delta.
+    fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet, file_number: Option<u64>);
+
+    /// Whether this replica's disk works, and has every applied entry of `regions`, which a saved delta would continue.
+    fn can_save_delta(&self, regions: RegionSet) -> bool;
+    /// Returns the number of a new file.
+    fn create_delta_file(&mut self) -> u64;
+    fn append_delta_chunk(&mut self, file_number: u64, section: SnapshotSection, chunk: Bytes);
+    /// Call it after the last chunk, while `adopted` are paused.
+    fn commit_delta_file(&mut self, file_number: u64, position: SnapshotPosition, adopted: RegionSet);
+    fn discard_delta_file(&mut self, file_number: u64);
+    fn get_save_state(&self, file_number: u64) -> SaveState;
+
     /// `destinations` may be empty.
     fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: DeltaMessage);
 

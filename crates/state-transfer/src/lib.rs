@@ -2,7 +2,8 @@
 //!
 //! The receiver pauses the regions in which it is far behind and asks a source for a snapshot of the keys that changed
 //! since its frontier. It adopts counter columns, dots and stream positions for the regions in which the snapshot
-//! dominates, once it has every chunk. Keys without counters can be joined at any time, so it installs those meanwhile.
+//! dominates, once it has every chunk. Keys without counters can be joined at any time, so it installs those meanwhile,
+//! unless the source is in another region: such a delta is written to disk first.
 //!
 //! For the same reason, the source scans only the counters. Each of its secondary sources scans a shard of the other
 //! keys, from a state that dominates the source's. What one replica scans is its snapshot shard.
@@ -12,6 +13,7 @@
 //! A source offers its snapshot to the whole region of a remote requester, so the first replica that notices a heal
 //! starts the download for all. Each chunk crosses to the region once, through the replica that owns its stripe.
 
+mod arrival_timer;
 mod base;
 mod download;
 mod exchange;
@@ -25,6 +27,7 @@ mod message;
 mod overflow;
 mod position;
 mod receiver;
+mod saving;
 mod selection;
 mod snapshot_shard;
 mod source;
@@ -37,3 +40,4 @@ pub use host::Host;
 pub use message::DeltaMessage;
 pub use position::SnapshotPosition;
 pub use receiver::DeltaCounters;
+pub use saving::SaveState;

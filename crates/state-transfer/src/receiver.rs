@@ -231,8 +231,10 @@ impl DeltaReceiver {
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
         match select_source(host, &mut self.random, region, failure_count, &self.failed_sources) {
-            Some(sources) => self.send_request(host, sources, lagging, region, host.get_table().get_full_frontier()),
-            None => self.update_attempts(lagging, now, |_| failure_count + 1),
+            Some(sources) if host.is_local(sources.0) || host.can_save_delta(lagging) => {
+                self.send_request(host, sources, lagging, region, host.get_table().get_full_frontier())
+            }
+            _ => self.update_attempts(lagging, now, |_| failure_count + 1),
         }
     }
 
@@ -280,6 +282,7 @@ impl DeltaReceiver {
             let had_offer = !matches!(phase, Phase::Requested { .. });
             if let Phase::Downloading(mut download) = phase {
                 download.install_queue.release_overflow(host);
+                download.saver.iter().for_each(|saver| host.discard_delta_file(saver.file_number));
                 self.failed_download_count += 1;
                 self.failed_sources.extend(download.failed_sources);
             }
@@ -330,6 +333,9 @@ impl DeltaReceiver {
         if lagging.is_empty() || (!downloading.is_empty() && !host.get_replicator().is_serving()) {
             return;
         }
+        if !host.is_local(offer.id.source) && !host.can_save_delta(lagging) {
+            return self.abort_request(host, addressee, "it cannot be written to disk");
+        }
         let now = host.get_time();
         if is_base_wasteful(host, &offer.base, &offer.position)
             && now < *self.first_rejected_at.get_or_insert(now) + EVENT_SPREAD
@@ -379,6 +385,13 @@ impl DeltaReceiver {
         index: u32,
         content: ChunkContent,
     ) {
+        if let ChunkContent::Data(group) = &content {
+            for transfer in &mut self.transfers {
+                if let Phase::Downloading(download) = &mut transfer.phase {
+                    download.record_arrival(host.get_time(), id.source, group.get_size());
+                }
+            }
+        }
         let is_addressed = |phase: &Phase| matches!(phase, Phase::Downloading(download) if download.is_waiting_for(id));
         let Some(position) = self.transfers.iter().position(|transfer| is_addressed(&transfer.phase)) else { return };
         let transfer = &mut self.transfers[position];
@@ -393,9 +406,7 @@ impl DeltaReceiver {
             ChunkContent::Data(group) if download.is_snapshot_shard_wasteful(host, id, &group) => {
                 return download.fail_snapshot_shard(host, id, "a snapshot shard repeats most of the state");
             }
-            ChunkContent::Data(group) => {
-                self.counters.downloaded_bytes += download.handle_data(host.get_time(), id, index, group)
-            }
+            ChunkContent::Data(group) => self.counters.downloaded_bytes += download.handle_data(host, id, index, group),
         }
         self.advance_transfer(host, position);
     }
@@ -407,15 +418,14 @@ impl DeltaReceiver {
         let source = download.offer.id.source;
         // A replica that does not serve has no sessions, and will reach a local source's frontier before it has.
         let is_starting = !host.get_replicator().is_serving() && (host.is_local(source) || transfer.is_in_region());
-        let has_no_room = download.install_queue.is_full(host) && download.install_queue.has_spool_failed();
-        if transfer.may_install || is_starting || has_no_room {
+        // The rest of a delta from this region needs no other one, so a part of it may be installed to make room.
+        let is_due = download.saver.as_ref().map_or(download.is_out_of_space(host), |saver| saver.is_commit_requested);
+        if transfer.may_install || is_starting || is_due {
             return GateState::Open;
         } else if !transfer.is_in_region() {
             return GateState::Waiting;
         }
-        let mut visible = download.offer.position.visible.clone();
-        visible.join(download.install_queue.get_uncovered_positions());
-        let missing_count = count_missing_entries(host, &visible, |region| {
+        let missing_count = count_missing_entries(host, &download.get_visible_frontier(), |region| {
             let adopting = self.transfers.iter().find(|other| other.regions.contains(region) && other.is_in_region());
             Some(&adopting?.get_offer()?.position)
         });
@@ -424,13 +434,14 @@ impl DeltaReceiver {
     }
 
     /// Permits the installation of the transfer at `position`, and ends its download, as soon as each is due.
-    fn advance_transfer(&mut self, host: &impl Host, position: usize) {
+    fn advance_transfer(&mut self, host: &mut impl Host, position: usize) {
         let gate_state = self.poll_gate(host, position);
         let transfer = &mut self.transfers[position];
         let Phase::Downloading(download) = &mut transfer.phase else { return };
+        download.check_saver(host, transfer.regions);
         match gate_state {
-            GateState::Open => {}
-            GateState::Waiting => return,
+            GateState::Open if download.poll_commit(host, transfer.regions) => {}
+            GateState::Open | GateState::Waiting => return,
             GateState::Expired => return download.set_failure_reason("it has keys of entries that cannot be fetched"),
         }
         let is_complete = download.is_complete();
@@ -469,7 +480,8 @@ impl DeltaReceiver {
             return false;
         }
         download.install_queue.release_overflow(host);
-        host.finish_install(&download.offer.position, transfer.regions);
+        let file_number = download.saver.as_ref().map(|saver| saver.file_number);
+        host.finish_install(&download.offer.position, transfer.regions, file_number);
         self.counters.installed_count += 1;
         self.last_installation = Some((host.get_time(), download.byte_count));
         transfer.log_phase(host, "installed a state delta");

@@ -18,6 +18,9 @@ use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Each message costs every member a wakeup and a partly filled packet.
 pub(crate) const GROUP_BYTES: usize = 256 << 10;
+/// The size limit doubles with each of this many first groups. A receiver thus measures a slow link before its timeout.
+const SMALL_GROUP_COUNT: u32 = 3;
+pub(crate) const FIRST_GROUP_BYTES: usize = GROUP_BYTES >> SMALL_GROUP_COUNT;
 /// About two milliseconds of scanning, by which a turn delays requests.
 const STEPS_PER_TURN: usize = 12;
 const MAX_PACED_STEPS_PER_TURN: usize = 4;
@@ -148,7 +151,7 @@ impl SnapshotShardScan {
                 scan.open_chunks.push((keyspace_index, chunk.into()));
                 // Chunks that compress well must not delay their group for long.
                 scan.open_chunks.iter().map(|(_, chunk)| chunk.len().max(GROUP_BYTES / 16)).sum::<usize>()
-                    >= GROUP_BYTES
+                    >= FIRST_GROUP_BYTES << self.produced_count.min(SMALL_GROUP_COUNT)
             }
             SnapshotStep::Finished => {
                 scan.sections.pop_front();

@@ -1,7 +1,7 @@
 """Survivors that lose power together with another region contradict no answer before `accept-loss`, and raise the alarm.
 
-Steps: block the syncs of region eu. us acknowledges the score 900, on which eu answers yes. Destroy us, kill eu, and
-discard what eu has written to its `remote-N` files since its last sync, as a power loss would. Start eu, seal the key,
+Steps: make eu skip its syncs. us acknowledges the score 900, on which eu answers yes. Destroy us, kill eu, and
+discard what eu has written to its `remote-N` files since its last real sync, as a power loss would. Start eu, seal the key,
 declare us destroyed, replay the score, and accept the loss. CONTROL=1 discards nothing.
 Promises: G3, G17.
 Expected: no answer is `NEVER`, every survivor raises `logs_lost`, and the final value is 900.
@@ -42,7 +42,7 @@ def check_answers(cluster: Cluster) -> Verdict:
     cluster.write_updates("eu-1", ("MAX", "best:ada", 10))
     time.sleep(2)
     for name in EU_NAMES:
-        cluster.set_sync_faults(name, is_blocked=True)
+        cluster.set_sync_faults(name, is_skipped=True)
     synced_sizes = {path: path.stat().st_size for path in list_remote_files(cluster)}
     retry_update(cluster, "us-1", *LOST_UPDATE)
     cluster.require_replies(EU_NAMES, QUERY, 1)

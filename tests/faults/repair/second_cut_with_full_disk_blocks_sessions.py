@@ -4,7 +4,6 @@ Steps: with `inbox_bytes` of 4 MiB, cut eu from us, and write 100 MiB in us. Lim
 Once eu-1 has installed a part of the delta, cut eu off again. At eu-1, start a new session, write a key, and query it.
 Promise: G14. While a region is cut off, updates and thresholds continue.
 Expected: within 8 s, eu-1 answers the threshold of a new session.
-Cause: without room for the whole delta, eu-1 installs a part, and its tokens cover positions that it cannot reach.
 With CONTROL=1, the files have no limit.
 
 Tags: hang

@@ -3,7 +3,7 @@
 Steps: cut us off, and write at ap-1. Cut eu off instead, and write at ap-2. Freeze ap as soon as us has those updates,
 before it has repaired the earlier ones with a round trip of 600 ms. Heal the partition. With CONTROL=1, ap-2 writes nothing.
 Promises: G2, G13. Expected: within 10 s, eu and us have equal digests.
-Cause: journal/bugs/survivors_keep_different_parts_of_dark_region.md.
+Cause: journal/bugs/survivors_lack_different_streams_of_dark_region.md.
 
 Tags: promise
 """

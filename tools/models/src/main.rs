@@ -12,6 +12,7 @@ mod keyspace_seal;
 mod loss_hold;
 mod mirror_commit;
 mod new_race;
+mod remote_entries;
 mod removal_fence;
 mod repetitions;
 mod rulings;
@@ -50,6 +51,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("catalog_home", catalog_home::list_scenarios()),
         ("new_race", new_race::list_scenarios()),
         ("shard_move", shard_move::list_scenarios()),
+        ("remote_entries", remote_entries::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios

@@ -206,6 +206,12 @@ impl Checkpointer {
         self.due_at = Some(self.due_at.map_or(deadline, |due_at| due_at.min(deadline)));
     }
 
+    /// Like `request_checkpoint`, but also if the last checkpoint has the current state.
+    pub fn force_checkpoint(&mut self, now: Micros) {
+        self.checkpointed_version = 0;
+        self.request_checkpoint(now);
+    }
+
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
         if deltas.has_priority(state.get_time()) {
             return self.cancel_for_state_delta(state);

@@ -1,42 +1,46 @@
-//! Writes the applied entries of other regions to disk, until a checkpoint has them.
+//! Writes the entries of other regions to disk before they are applied, and keeps them until a checkpoint has them.
 //!
-//! No log of this region has those entries, so they would be lost if their region were destroyed and this one crashed. Two
-//! members of each region write them behind their answers. No commit, vote or audit relies on these files, so whatever is
-//! missing or corrupt in them is skipped.
+//! No log of this region has those entries, so they would be lost if their region were destroyed and this one crashed. A
+//! replica whose files are slow or have a gap applies what the members of its region have applied. No commit, vote or audit
+//! relies on these files, so whatever is missing or corrupt in them is skipped.
 
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use latchdb_command::ClusterId;
+use latchdb_command::{Frontier, RegionSet};
 use latchdb_disk::{DataDirectory, File, FileSystem};
-use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_state_transfer::{SaveState, SnapshotPosition};
 use latchdb_store::{ColdJob, ColdLane};
-use latchdb_stream::Entry;
+use latchdb_stream::{Entry, StreamState};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::delta_log::{DELTA_FILE_PREFIX, DeltaCommit, DeltaLog};
+use super::delta_replay::SavedDelta;
+use super::remote_record::{encode_record, format_file_name, parse_file_numbers};
+use super::remote_replay::Replay;
+use super::resumed_replay::ResumedReplay;
 use crate::outbox::Outbox;
 use crate::persistence::checkpoint::Checkpointer;
 use crate::state::ReplicatedState;
-use crate::wire::encoding::encode_value;
 
-const FILE_PREFIX: &str = "remote-";
-/// The number of failure groups in which one member writes the entries.
-const WRITER_COUNT: usize = 2;
-/// The length and the checksum of a record.
-const HEADER_BYTES: usize = 16;
-/// Each sync delays those of the log, and only a power loss needs it.
-const SYNC_INTERVAL: Micros = 100 * MILLISECOND;
+pub(super) const FILE_PREFIX: &str = "remote-";
 /// A file of this size makes a checkpoint due, and all together do not grow beyond twice this size.
 const CHECKPOINT_BYTES: u64 = 1 << 30;
-/// Entries beyond this size are dropped while a write is running.
+/// Applied entries beyond this size are dropped while a write is running.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RemoteRecord {
     catalog_version: u32,
     history_ids: Vec<u8>,
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
+}
+
+impl RemoteRecord {
+    /// Whether `state` has the catalog version and the histories of this record. It may thereby select the latter.
+    pub(super) fn is_usable(&self, state: &mut ReplicatedState) -> bool {
+        self.catalog_version <= state.get_catalog().get_version() && state.bind_histories(&self.history_ids).is_ok()
+    }
 }
 
 /// What the jobs share. One runs at a time.
@@ -48,71 +52,40 @@ struct Writer {
 
 impl Writer {
     fn append_record(&mut self, directory: &DataDirectory, number: u64, encoded: &[u8]) -> io::Result<()> {
-        if let Some((previous, ..)) = self.file.take_if(|(_, open_number, _)| *open_number != number) {
-            previous.sync_data()?;
-        }
+        self.file.take_if(|(_, open_number, _)| *open_number != number);
         let is_new = self.file.is_none();
         let (file, _, size) = match &mut self.file {
             Some(open) => open,
-            none => none.insert((directory.create_file(&format_file_name(number))?, number, 0)),
+            none => none.insert((directory.create_file(&format_file_name(FILE_PREFIX, number))?, number, 0)),
         };
         file.write_all_at(encoded, *size)?;
+        file.sync_data()?;
         *size += encoded.len() as u64;
         if is_new { directory.sync_directory() } else { Ok(()) }
     }
 }
 
-fn format_file_name(number: u64) -> String {
-    format!("{FILE_PREFIX}{number:012}")
-}
-
-fn list_file_numbers(directory: &DataDirectory) -> io::Result<Vec<u64>> {
-    let parse_name = |name: &String| {
-        name.strip_prefix(FILE_PREFIX)?.parse().ok().filter(|&number| format_file_name(number) == *name)
-    };
-    Ok(directory.list_files()?.iter().filter_map(parse_name).collect())
-}
-
 fn remove_files(directory: &DataDirectory, end_number: u64) -> io::Result<()> {
-    let mut numbers = list_file_numbers(directory)?.into_iter().filter(|&number| number < end_number);
-    numbers.try_for_each(|number| directory.remove_file(&format_file_name(number)))
+    let mut numbers =
+        parse_file_numbers(FILE_PREFIX, &directory.list_files()?).into_iter().filter(|&number| number < end_number);
+    numbers.try_for_each(|number| directory.remove_file(&format_file_name(FILE_PREFIX, number)))
 }
 
-/// The seed rejects the files of another cluster.
-fn encode_record(record: &RemoteRecord, cluster_id: ClusterId) -> Vec<u8> {
-    let payload = encode_value(record);
-    let [length, checksum] = [payload.len() as u64, xxh3_64_with_seed(&payload, cluster_id.0)].map(u64::to_le_bytes);
-    [&length[..], &checksum, &payload].concat()
-}
-
-/// Returns the record at `offset`, and advances that. Returns `None` at the end of the intact records.
-fn read_record(file: &dyn File, offset: &mut u64, cluster_id: ClusterId) -> Option<RemoteRecord> {
-    let mut header = [[0; HEADER_BYTES / 2]; 2];
-    file.read_exact_at(header.as_flattened_mut(), *offset).ok()?;
-    let [length, checksum] = header.map(u64::from_le_bytes);
-    let start = *offset + HEADER_BYTES as u64;
-    let mut payload = (length <= file.get_size().ok()?.saturating_sub(start)).then(|| vec![0; length as usize])?;
-    file.read_exact_at(&mut payload, start).ok()?;
-    *offset = start + length;
-    (xxh3_64_with_seed(&payload, cluster_id.0) == checksum).then(|| postcard::from_bytes(&payload).ok())?
-}
-
-/// Selects the middle voter of a failure group, since the first ones are origins and the last ones broadcast. An added member
-/// has no vote until it runs.
-fn is_writing_member(state: &ReplicatedState) -> bool {
-    let mut groups = state.get_membership().list_failure_groups(state.get_region());
-    if let Some(voters) = state.get_membership().get_voters(state.get_region()) {
-        groups.iter_mut().for_each(|group| group.retain(|member| voters.current.contains(member)));
-        groups.retain(|group| !group.is_empty());
-    }
-    groups.iter().take(WRITER_COUNT).any(|group| group.get(group.len() / 2) == Some(&state.get_id()))
+/// The regions of which this replica has applied entries that its files lack. A replay would stop there.
+struct Gap {
+    regions: RegionSet,
+    /// The number of the first checkpoint that has those entries.
+    checkpoint_number: u64,
 }
 
 pub(crate) struct RemoteLog {
+    pub deltas: DeltaLog,
+    /// While it exists, no file is removed.
+    resumed_replay: Option<ResumedReplay>,
+    /// Whether the log has the current catalog version. A replay ignores what was written under a later one.
+    is_catalog_synced: bool,
     directory: Arc<DataDirectory>,
     writer: Arc<Mutex<Writer>>,
-    /// The result of `is_writing_member`, with the catalog version and the number of removals for which it holds.
-    selection: Option<((u32, usize), bool)>,
     /// Whether the running job has succeeded, once it has ended.
     running: Option<Arc<OnceLock<bool>>>,
     job: Option<ColdJob>,
@@ -124,15 +97,15 @@ pub(crate) struct RemoteLog {
     /// The files before this number are obsolete, and those before `removed_number` are gone.
     obsolete_number: u64,
     removed_number: u64,
-    sync_due_at: Option<Micros>,
     /// The numbers of checkpoints that have begun, and that have been completed.
     checkpoint_counts: (u64, u64),
-    /// Whether this member writes. One that is replaced continues until its next checkpoint begins, to cover its successor's gap.
-    is_selected: bool,
     /// Whether a job has failed since the last checkpoint was completed.
     has_failed: bool,
-    /// Whether entries were skipped. The later ones of their streams are useless until a checkpoint has those.
-    has_gap: bool,
+    gap: Option<Gap>,
+    /// The unapplied entries that the running job writes.
+    running_positions: Frontier,
+    /// The synced entries that are not yet reported.
+    synced_positions: Frontier,
     queued: Vec<Entry>,
     queued_bytes: usize,
 }
@@ -141,7 +114,7 @@ impl RemoteLog {
     /// Applies the entries in the files of earlier processes, with blocking I/O.
     ///
     /// It stops once the store and the inbox are near `memory_limit_bytes`, since keys that wait for finality cannot be
-    /// evicted without a network. The other entries are then fetched from their regions.
+    /// evicted without a network. `ResumedReplay` then queues the other entries.
     pub fn replay(
         directory: Arc<DataDirectory>,
         state: &mut ReplicatedState,
@@ -149,35 +122,26 @@ impl RemoteLog {
     ) -> io::Result<RemoteLog> {
         let max_bytes = memory_limit_bytes
             .map_or(u64::MAX, |limit| (limit - limit / 4).max(state.measure_memory().saturating_add(limit / 16)));
-        let numbers = list_file_numbers(&directory)?;
-        'files: for &number in &numbers {
-            let Ok(Some(file)) = directory.open_file(&format_file_name(number)) else { continue };
-            let mut offset = 0;
-            while let Some(record) = read_record(&*file, &mut offset, state.get_cluster_id())
-                && record.catalog_version <= state.get_catalog().get_version()
-                && state.bind_histories(&record.history_ids).is_ok()
-            {
-                for entry in record.entries {
-                    if state.measure_memory() + state.get_replicator().get_inbox_bytes() as u64 >= max_bytes {
-                        break 'files;
-                    }
-                    state.load_remote_entry(entry);
-                    let mut version = None;
-                    while version.replace(state.get_version()) != version {
-                        state.apply_entries(false);
-                        state.run_maintenance();
-                    }
-                    state.finish_cold_work();
-                }
-            }
-        }
-        let find_size = |&number: &u64| directory.open_file(&format_file_name(number)).ok()??.get_size().ok();
+        let names = directory.list_files()?;
+        let [numbers, delta_numbers] =
+            [FILE_PREFIX, DELTA_FILE_PREFIX].map(|prefix| parse_file_numbers(prefix, &names));
+        let deltas =
+            Vec::from_iter(delta_numbers.iter().filter_map(|&number| SavedDelta::open(&directory, number, state)));
+        let delta_log = DeltaLog::new(&delta_numbers, &Vec::from_iter(deltas.iter().map(|delta| delta.number)));
+        let is_unfinished = Replay::new(&directory, deltas, max_bytes).apply_files(state, &numbers)?;
+        let resumed_replay =
+            memory_limit_bytes.filter(|_| is_unfinished).map(|limit| ResumedReplay::new(state, &numbers, limit));
+        state.restart_write_ahead();
+        let find_size =
+            |&number: &u64| directory.open_file(&format_file_name(FILE_PREFIX, number)).ok()??.get_size().ok();
         let earlier_byte_count = numbers.iter().filter_map(find_size).sum();
         let removed_number = numbers.first().copied().unwrap_or(0);
         Ok(RemoteLog {
+            deltas: delta_log,
+            resumed_replay,
+            is_catalog_synced: false,
             directory,
             writer: Arc::default(),
-            selection: None,
             running: None,
             job: None,
             file_number: numbers.last().map_or(0, |last| last + 1),
@@ -185,57 +149,161 @@ impl RemoteLog {
             earlier_byte_count,
             obsolete_number: removed_number,
             removed_number,
-            sync_due_at: None,
             checkpoint_counts: (0, 0),
-            is_selected: false,
             has_failed: false,
-            has_gap: false,
+            gap: None,
+            running_positions: Frontier::default(),
+            synced_positions: Frontier::default(),
             queued: Vec::new(),
             queued_bytes: 0,
         })
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
-        self.job.take()
+        self.job.take().or_else(|| self.resumed_replay.as_mut()?.take_job())
     }
 
     /// Call it after `Checkpointer::run_timers`, before any entry is applied.
-    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, checkpointer: &mut Checkpointer) {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, checkpointer: &mut Checkpointer) {
+        self.resumed_replay.take_if(|replay| replay.advance_replay(&self.directory, state));
         let counts = (checkpointer.get_started_count(), checkpointer.get_checkpoint_count());
         let (started_count, completed_count) = std::mem::replace(&mut self.checkpoint_counts, counts);
         if completed_count < counts.1 {
             (self.obsolete_number, self.earlier_byte_count, self.has_failed) = (self.file_number, 0, false);
+            self.gap.take_if(|gap| gap.checkpoint_number <= started_count);
+            self.deltas.handle_checkpoint(started_count);
         }
-        if started_count < counts.0 && (self.byte_count > 0 || self.removed_number < self.file_number) {
-            self.file_number += 1;
-            self.earlier_byte_count += std::mem::take(&mut self.byte_count);
+        if started_count < counts.0 {
+            self.restart_write_ahead(state);
+            if self.byte_count > 0 || self.removed_number < self.file_number {
+                self.file_number += 1;
+                self.earlier_byte_count += std::mem::take(&mut self.byte_count);
+            }
         }
-        // The files stay even on a full disk, since they may be the only copy in this region.
-        if self.running.take_if(|is_ok| is_ok.get().is_some()).is_some_and(|is_ok| is_ok.get() == Some(&false)) {
-            (self.has_failed, self.sync_due_at) = (true, None);
-            (self.queued, self.queued_bytes) = (Vec::new(), 0);
-            checkpointer.request_checkpoint(state.get_time());
+        if self.gap.as_ref().is_some_and(|gap| gap.checkpoint_number > counts.0) || self.byte_count >= CHECKPOINT_BYTES
+        {
+            checkpointer.force_checkpoint(state.get_time());
         }
-        if self.byte_count >= CHECKPOINT_BYTES {
-            checkpointer.request_checkpoint(state.get_time());
+    }
+
+    fn restart_write_ahead(&mut self, state: &mut ReplicatedState) {
+        (self.running_positions, self.synced_positions) = Default::default();
+        state.restart_write_ahead();
+    }
+
+    fn get_gap_regions(&self) -> RegionSet {
+        self.gap.as_ref().map_or(RegionSet::EMPTY, |gap| gap.regions)
+    }
+
+    fn record_gap(&mut self, state: &ReplicatedState, regions: RegionSet) {
+        let remote_regions = state.get_membership().list_regions().filter(|&region| region != state.get_region());
+        let regions = regions.intersection(remote_regions.collect());
+        if !regions.is_empty() {
+            let (regions, checkpoint_number) = (regions.union(self.get_gap_regions()), self.checkpoint_counts.0 + 1);
+            self.gap = Some(Gap { regions, checkpoint_number });
         }
-        let membership_version = (state.get_catalog().get_version(), state.get_membership().get_removed_count());
-        self.selection.take_if(|(version, _)| *version != membership_version);
-        let (_, is_selected) = *self.selection.get_or_insert_with(|| (membership_version, is_writing_member(state)));
-        self.is_selected = is_selected || (self.is_selected && started_count == counts.0);
-        let is_enabled =
-            self.is_selected && !self.has_failed && self.earlier_byte_count + self.byte_count < 2 * CHECKPOINT_BYTES;
-        self.has_gap |= !is_enabled;
-        for entry in state.take_remote_entries(is_enabled) {
+    }
+
+    /// See `Host::can_save_delta`.
+    pub fn can_save_delta(&self, state: &ReplicatedState, regions: RegionSet) -> bool {
+        self.get_gap_regions().intersection(regions).is_empty() && !self.deltas.has_recent_failure(state.get_time())
+    }
+
+    /// See `Host::commit_delta_file`.
+    pub fn commit_delta(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        number: u64,
+        position: SnapshotPosition,
+        adopted: RegionSet,
+    ) {
+        self.is_catalog_synced = outbox.sync_catalog(state.get_catalog());
+        let (table, regions) = (state.get_table(), adopted.difference(RegionSet::from_iter([state.get_region()])));
+        // No file has the placeholders that follow a loss of logs.
+        let streams = table
+            .get_streams()
+            .iter()
+            .filter(|stream| regions.contains(stream.region) && !stream.descriptor.is_placeholder());
+        let commit = DeltaCommit {
+            catalog_version: state.get_catalog().get_version(),
+            history_ids: table.get_history_ids().to_vec(),
+            position,
+            regions,
+            base: streams.map(StreamState::get_position).collect(),
+        };
+        self.deltas.append_commit(number, commit);
+    }
+
+    pub fn get_save_state(&self, number: u64) -> SaveState {
+        match self.deltas.get_save_state(number) {
+            SaveState::Durable if !self.is_catalog_synced => SaveState::Writing { queued_bytes: 0 },
+            state => state,
+        }
+    }
+
+    /// Call it before the regions `adopted` take over `position`. `number` names the file of the delta, if it has one.
+    pub fn record_installation(
+        &mut self,
+        state: &ReplicatedState,
+        position: &SnapshotPosition,
+        adopted: RegionSet,
+        number: Option<u64>,
+    ) {
+        // A replay does not repeat the merge of two states.
+        let mut saved_regions = RegionSet::EMPTY;
+        if let Some(number) = number {
+            self.deltas.record_installation(number, self.checkpoint_counts.0 + 1);
+            saved_regions = state.get_table().find_dominating_regions(&position.streams);
+        }
+        self.record_gap(state, adopted.difference(saved_regions));
+    }
+
+    /// Call it in each turn, before entries are applied.
+    pub fn report_synced_entries(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let outcome = self.running.take_if(|is_ok| is_ok.get().is_some()).map(|is_ok| is_ok.get() == Some(&true));
+        if outcome.is_some() {
+            self.deltas.finish_job(state.get_time());
+        }
+        match outcome {
+            Some(true) => self.synced_positions.join(&std::mem::take(&mut self.running_positions)),
+            // The files stay even on a full disk, since they may be the only copy in this region.
+            Some(false) => {
+                (self.has_failed, self.queued, self.queued_bytes) = (true, Vec::new(), 0);
+                self.record_gap(state, RegionSet::ALL);
+                self.restart_write_ahead(state);
+            }
+            None => {}
+        }
+        if !self.synced_positions.is_empty() || self.deltas.has_uninstalled_file() {
+            self.is_catalog_synced = outbox.sync_catalog(state.get_catalog());
+        }
+        if self.is_catalog_synced && !self.synced_positions.is_empty() {
+            let (mut positions, gap_regions) = (self.synced_positions.clone(), self.get_gap_regions());
+            let has_gap = |stream| gap_regions.contains(state.get_membership().get_stream_region(stream));
+            self.synced_positions.retain(|stream, _| has_gap(stream));
+            positions.retain(|stream, _| !has_gap(stream));
+            if !positions.is_empty() {
+                state.handle_remote_sync(&positions);
+            }
+        }
+    }
+
+    /// Call it in each turn, after entries are applied.
+    pub fn write_entries(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let is_enabled = !self.has_failed && self.earlier_byte_count + self.byte_count < 2 * CHECKPOINT_BYTES;
+        for entry in state.take_remote_entries() {
             if is_enabled && self.queued_bytes < MAX_QUEUED_BYTES {
-                if std::mem::take(&mut self.has_gap) {
-                    checkpointer.request_checkpoint(state.get_time());
-                }
                 self.queued_bytes += entry.get_size();
                 self.queued.push(entry);
+            } else {
+                self.record_gap(state, RegionSet::ALL);
             }
         }
         if self.running.is_none() {
+            if is_enabled {
+                self.running_positions = state.collect_write_ahead_entries(&mut self.queued);
+            }
             self.start_job(state, outbox);
         }
     }
@@ -243,38 +311,39 @@ impl RemoteLog {
     fn start_job(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
         let record = (!self.queued.is_empty()).then(|| {
             outbox.sync_catalog(state.get_catalog());
-            self.byte_count += std::mem::take(&mut self.queued_bytes) as u64;
-            self.sync_due_at.get_or_insert(state.get_time() + SYNC_INTERVAL);
+            self.byte_count += self.queued.iter().map(Entry::get_size).sum::<usize>() as u64;
+            self.queued_bytes = 0;
             RemoteRecord {
                 catalog_version: state.get_catalog().get_version(),
                 history_ids: state.get_table().get_history_ids().to_vec(),
                 entries: std::mem::take(&mut self.queued),
             }
         });
-        let is_sync_due = self.sync_due_at.take_if(|due_at| state.get_time() >= *due_at).is_some();
-        let is_removal_due = std::mem::replace(&mut self.removed_number, self.obsolete_number) < self.obsolete_number;
-        if record.is_none() && !is_sync_due && !is_removal_due {
+        let is_removal_due = self.resumed_replay.is_none()
+            && std::mem::replace(&mut self.removed_number, self.obsolete_number) < self.obsolete_number;
+        let delta_job = self.deltas.plan_job();
+        if record.is_none() && !is_removal_due && delta_job.is_none() {
             return;
         }
         let (directory, writer, is_ok) =
             (self.directory.clone(), self.writer.clone(), self.running.insert(Arc::default()).clone());
         let (file_number, obsolete_number, cluster_id) =
             (self.file_number, self.obsolete_number, state.get_cluster_id());
-        let write_files = move || {
+        let write_files = move |directory: &DataDirectory| {
             let mut writer = writer.lock().unwrap();
             if is_removal_due {
                 writer.file.take_if(|(_, number, _)| *number < obsolete_number);
-                remove_files(&directory, obsolete_number)?;
+                remove_files(directory, obsolete_number)?;
             }
-            if let Some(record) = record {
-                writer.append_record(&directory, file_number, &encode_record(&record, cluster_id))?;
-            }
-            writer.file.iter().filter(|_| is_sync_due).try_for_each(|(file, ..)| file.sync_data())
+            record.map_or(Ok(()), |record| {
+                writer.append_record(directory, file_number, &encode_record(&record, cluster_id))
+            })
         };
         // A merge of cold files can occupy the lane for writes for minutes.
         self.job = Some(ColdJob::new(ColdLane::Read, move || {
-            let result =
-                write_files().inspect_err(|error| tracing::warn!(%error, "cannot write the entries of other regions"));
+            let result = write_files(&directory)
+                .inspect_err(|error| tracing::warn!(%error, "cannot write the entries of other regions"));
+            delta_job.into_iter().for_each(|job| job.execute_writes(&directory, cluster_id));
             is_ok.get_or_init(|| result.is_ok());
         }));
     }

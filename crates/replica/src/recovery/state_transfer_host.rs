@@ -1,17 +1,21 @@
 //! Gives the `state-transfer` crate its view of a replica.
 
+use bytes::Bytes;
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
-use latchdb_state_transfer::{DeltaMessage, Host, SnapshotPosition};
+use latchdb_state_transfer::{DeltaMessage, Host, SaveState, SnapshotPosition};
 use latchdb_store::{DecodeError, Epoch, ParallelInstall, ScanId, SnapshotSection, SnapshotShard, SnapshotStep, Store};
 
 use crate::outbox::Outbox;
+use crate::persistence::delta_log::ChunkRecord;
+use crate::persistence::remote_log::RemoteLog;
 use crate::state::ReplicatedState;
 use crate::wire::{PeerMessage, RACE_ORDER_WIRE_VERSION};
 
 pub(crate) struct RepairHost<'a> {
     pub state: &'a mut ReplicatedState,
     pub outbox: &'a mut Outbox,
+    pub remote_log: &'a mut RemoteLog,
 }
 
 impl Host for RepairHost<'_> {
@@ -108,8 +112,33 @@ impl Host for RepairHost<'_> {
         Ok(())
     }
 
-    fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
+    fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet, file_number: Option<u64>) {
+        self.remote_log.record_installation(self.state, position, adopted, file_number);
         self.state.finish_install(position, adopted);
+    }
+
+    fn can_save_delta(&self, regions: RegionSet) -> bool {
+        self.remote_log.can_save_delta(self.state, regions)
+    }
+
+    fn create_delta_file(&mut self) -> u64 {
+        self.remote_log.deltas.create_file()
+    }
+
+    fn append_delta_chunk(&mut self, file_number: u64, section: SnapshotSection, chunk: Bytes) {
+        self.remote_log.deltas.append_chunk(file_number, ChunkRecord { section, chunk });
+    }
+
+    fn commit_delta_file(&mut self, file_number: u64, position: SnapshotPosition, adopted: RegionSet) {
+        self.remote_log.commit_delta(self.state, self.outbox, file_number, position, adopted);
+    }
+
+    fn discard_delta_file(&mut self, file_number: u64) {
+        self.remote_log.deltas.discard_file(file_number);
+    }
+
+    fn get_save_state(&self, file_number: u64) -> SaveState {
+        self.remote_log.get_save_state(file_number)
     }
 
     fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: DeltaMessage) {

@@ -175,8 +175,20 @@ impl ReplicatedState {
         self.replicator.poll_output()
     }
 
-    pub fn take_remote_entries(&mut self, is_enabled: bool) -> Vec<Entry> {
-        self.replicator.take_remote_entries(is_enabled)
+    pub fn restart_write_ahead(&mut self) {
+        self.replicator.restart_write_ahead();
+    }
+
+    pub fn take_remote_entries(&mut self) -> Vec<Entry> {
+        self.replicator.take_remote_entries()
+    }
+
+    pub fn collect_write_ahead_entries(&mut self, entries: &mut Vec<Entry>) -> Frontier {
+        self.replicator.collect_write_ahead_entries(entries)
+    }
+
+    pub fn handle_remote_sync(&mut self, positions: &Frontier) {
+        self.replicator.handle_remote_sync(positions);
     }
 
     pub fn load_remote_entry(&mut self, entry: Entry) {

@@ -6,10 +6,14 @@ use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
 use latchdb_stream::{Batch, Close, Descriptor, Entry, HeldStreams, StreamMap};
 
 use crate::clock::Micros;
+use crate::fetch::early_batches::EarlyBatches;
+use crate::fetch::write_ahead::WriteAheadState;
 use crate::view::ClusterView;
 
 /// An empty queue releases the rest of the capacity that a backlog needed.
 const IDLE_QUEUE_CAPACITY: usize = 16;
+/// One write takes no further entry of a stream once it has this many bytes of it.
+const MAX_STREAM_WRITE_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 struct StreamQueue {
@@ -79,6 +83,13 @@ pub(crate) struct Inbox {
     blocked: BTreeMap<StreamId, StreamId>,
     /// The streams of paused or throttled regions that would otherwise be in `blocked`.
     blocked_in_pause: BTreeSet<StreamId>,
+    /// `None` while the entries of an earlier process are replayed.
+    write_ahead: Option<WriteAheadState>,
+    /// The streams whose next entry is not yet durable in this region.
+    awaiting_sync: BTreeSet<StreamId>,
+    early_batches: EarlyBatches,
+    /// The streams whose next batch waits for entries that its origin had applied.
+    awaiting_watermark: BTreeSet<StreamId>,
     queued_bytes: QueuedBytes,
     pause: Pause,
     /// The regions whose streams wait for eviction.
@@ -128,6 +139,67 @@ impl Inbox {
         self.blocked_in_pause.clear();
         let streams: Vec<StreamId> = self.queues.keys().copied().chain(held.list_streams()).collect();
         streams.into_iter().for_each(|stream| self.schedule_stream(stream));
+    }
+
+    /// From now on, entries of other regions wait until they are durable. Earlier writes no longer count.
+    pub fn restart_write_ahead(&mut self) {
+        self.write_ahead.get_or_insert_default().clear_positions();
+    }
+
+    pub fn record_durable_positions(&mut self, view: &ClusterView, positions: &Frontier) {
+        let Some(write_ahead) = &mut self.write_ahead else { return };
+        write_ahead.record_durable_positions(view, positions);
+        std::mem::take(&mut self.awaiting_sync).into_iter().for_each(|stream| self.schedule_stream(stream));
+    }
+
+    pub fn take_unwritten_entries(&mut self) -> Vec<Entry> {
+        self.write_ahead.as_mut().map(WriteAheadState::take_unwritten_entries).unwrap_or_default()
+    }
+
+    /// Appends to `entries` those of other regions that follow the applied and written ones without a gap. Returns the
+    /// positions of the last ones.
+    pub fn collect_write_ahead_entries(&mut self, view: &ClusterView, entries: &mut Vec<Entry>) -> Frontier {
+        let Some(write_ahead) = &self.write_ahead else { return Frontier::default() };
+        let scheduled = self.scheduled.iter().filter(|stream| !self.awaiting_sync.contains(stream));
+        let remote = scheduled.filter(|&&stream| view.membership.get_stream_region(stream) != view.region);
+        let mut positions = Vec::new();
+        for &stream in self.awaiting_sync.iter().chain(remote) {
+            let (first, mut byte_count) = (write_ahead.get_next_sequence(view, stream), 0);
+            let mut sequence = first;
+            while byte_count < MAX_STREAM_WRITE_BYTES
+                && let Some(entry) = self.get_entry(stream, sequence)
+            {
+                byte_count += entry.get_size();
+                sequence += 1;
+                entries.push(entry.clone());
+            }
+            positions.extend((sequence > first).then_some((stream, sequence - 1)));
+        }
+        let positions = Frontier::from(positions);
+        if let Some(write_ahead) = self.write_ahead.as_mut().filter(|_| !positions.is_empty()) {
+            write_ahead.record_write(view, &positions);
+        }
+        positions
+    }
+
+    /// Call it after the watermarks are refreshed. `gap_streams` are being fetched.
+    pub fn prune_early_batches(&mut self, view: &ClusterView, gap_streams: impl Iterator<Item = StreamId>) {
+        self.early_batches.set_fetched_streams(gap_streams.filter(|stream| !self.awaiting_watermark.contains(stream)));
+        self.early_batches.prune_batches(view);
+        for stream in std::mem::take(&mut self.awaiting_watermark) {
+            let region = view.membership.get_stream_region(stream);
+            match self.get_entry(stream, view.table.get_sequence(stream) + 1) {
+                Some(Entry::Batch(batch)) if self.early_batches.must_wait(view, region, batch) => {
+                    self.awaiting_watermark.insert(stream);
+                }
+                _ => self.schedule_stream(stream),
+            }
+        }
+    }
+
+    /// Returns an applied batch that the cache may have evicted.
+    pub fn get_early_batch(&self, stream: StreamId, sequence: u64) -> Option<&Batch> {
+        self.early_batches.get_batch(stream, sequence)
     }
 
     pub fn has_work(&self) -> bool {
@@ -332,6 +404,22 @@ impl Inbox {
         if let Some(dependency) = dependency {
             self.blocked.insert(stream, dependency);
             return None;
+        }
+        if matches!(entry, Entry::Batch(batch) if self.early_batches.must_wait(view, region, batch)) {
+            self.awaiting_watermark.insert(stream);
+            return None;
+        }
+        if let Some(write_ahead) = &mut self.write_ahead {
+            if logged.is_none() && !write_ahead.may_apply(view, region, entry) {
+                self.awaiting_sync.insert(stream);
+                return None;
+            }
+            if region != view.region {
+                write_ahead.record_applied_entry(entry);
+            }
+        }
+        if let Entry::Batch(batch) = entry {
+            self.early_batches.record_batch(view, region, batch);
         }
         let queued = queue.entries.pop_front_if(|first| first.get_sequence() == sequence);
         if queue.entries.is_empty() {

@@ -1,6 +1,7 @@
 //! Fetches missing entries from whichever replica has them.
 
 pub(crate) mod cache;
+mod early_batches;
 pub(crate) mod gossip;
 pub(crate) mod growth;
 pub(crate) mod inbox;
@@ -9,6 +10,7 @@ mod lookahead;
 mod pace;
 mod range;
 mod tree;
+mod write_ahead;
 
 use std::collections::BTreeMap;
 
@@ -130,6 +132,8 @@ pub(crate) struct Repairer {
     /// The fetches of children in the `ReplayTree`, for entries that this replica is fetching itself.
     deferred: BTreeMap<(StreamId, ReplicaId), FetchRange>,
     next_client_fetch_at: Micros,
+    /// When the last full chunk of each supplier arrived.
+    chunk_arrival_times: BTreeMap<ReplicaId, Micros>,
 }
 
 impl Repairer {
@@ -185,6 +189,10 @@ impl Repairer {
             self.deferred.insert((range.stream, source), range);
         }
         is_deferred
+    }
+
+    pub fn list_gap_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.gaps.keys().copied()
     }
 
     pub fn has_gap(&self, stream: StreamId) -> bool {
@@ -282,6 +290,10 @@ impl Repairer {
         }
     }
 
+    pub fn get_chunk_arrival_time(&self, supplier: ReplicaId) -> Option<Micros> {
+        self.chunk_arrival_times.get(&supplier).copied()
+    }
+
     /// Continues the repair of `stream` after a reply whose entries are already in the inbox.
     pub fn handle_fetched(
         &mut self,
@@ -294,6 +306,7 @@ impl Repairer {
         let max_bytes = self.get_fetch_size();
         if reply.byte_count >= CHUNK_BYTES {
             self.extend_timeouts(view, &reply);
+            self.chunk_arrival_times.insert(reply.source, view.now);
         }
         let Some(gap) = self.gaps.get_mut(&reply.stream) else { return };
         gap.pace.handle_reply(view.now, &reply);
@@ -519,6 +532,9 @@ impl Gap {
         let is_repeated = self.attempt_count > 0 && self.route != Route::Direct;
         let is_repeated = is_repeated || self.has_timed_out && self.route == Route::Direct;
         let max_bytes = if is_repeated { MIN_FETCH_BYTES as u32 } else { max_bytes };
+        // Within a site, the round trip of a further fetch is negligible.
+        let is_paced = self.route == Route::Direct && view.is_same_site(supplier);
+        let max_bytes = if is_paced { max_bytes.min(self.pace.get_max_fetch_bytes()) } else { max_bytes };
         let last = last.min(self.target + MAX_LOST_ENTRY_COUNT);
         let last = if self.route == Route::Import { last.min(self.lookahead.find_part_end(first)) } else { last };
         let range = FetchRange { stream, first, last, committed: self.committed, max_bytes };
@@ -574,8 +590,12 @@ impl Gap {
             Route::Import => true,
             Route::Fallback => false,
         };
-        let may_cross_regions =
-            is_importer || !self.evictions.peers.is_empty() || view.now >= self.progressed_at + RELAY_TIMEOUT;
+        // Updates wait for a spanning member, and the relay of its site has no direct link to an unreachable region either.
+        let is_urgent = view.is_spanning() && !view.is_region_reachable(view.membership.get_stream_region(stream));
+        let may_cross_regions = is_importer
+            || is_urgent
+            || !self.evictions.peers.is_empty()
+            || view.now >= self.progressed_at + RELAY_TIMEOUT;
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
         let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| is_near(peer));
         let holders =

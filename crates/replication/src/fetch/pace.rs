@@ -34,6 +34,13 @@ impl Pace {
         (TIMEOUT_FACTOR * self.chunk_delay).min(MAX_TIMEOUT)
     }
 
+    /// Returns what the link carries in a second, and at least one chunk. A fetch cannot be cancelled, so a larger one would
+    /// delay a state delta that replaces it.
+    pub fn get_max_fetch_bytes(&self) -> u32 {
+        let chunk_count = SECOND.checked_div(self.chunk_delay).unwrap_or(1).max(1);
+        u32::try_from(chunk_count * CHUNK_BYTES as u64).unwrap_or(u32::MAX)
+    }
+
     pub fn record_fetch(&mut self, now: Micros) {
         self.awaited_since = now;
     }
@@ -59,7 +66,7 @@ impl Pace {
         }
         let awaited_since = std::mem::replace(&mut self.awaited_since, now);
         let delay = now - late_fetch.as_ref().map_or(awaited_since, |fetch| fetch.awaited_since);
-        self.chunk_delay = delay.min(MAX_TIMEOUT).max(self.chunk_delay / 4 * 3);
+        self.chunk_delay = delay.clamp(1, MAX_TIMEOUT).max(self.chunk_delay / 4 * 3);
         if let Some(range) = late_fetch.and_then(|fetch| fetch.range.skip_chunk(reply.entry_count, reply.byte_count)) {
             let expected_until = now + self.get_min_timeout();
             self.late_fetches

@@ -1,6 +1,6 @@
 //! Advances the stream table by committed entries.
 
-use latchdb_command::{RegionId, StreamId};
+use latchdb_command::{Frontier, RegionId, StreamId};
 use latchdb_stream::{Batch, Entry, Scope};
 
 use super::Replicator;
@@ -167,23 +167,37 @@ impl Replicator {
                 }
                 Entry::Close(_) => self.counters.closed_streams += 1,
             }
-            if let Some(entries) = self.remote_entries.as_mut().filter(|_| region != self.view.region) {
-                entries.push(entry.clone());
-            }
             byte_count -= visit(region, entry);
         }
         self.view.table.refresh_watermarks();
+        self.inbox.prune_early_batches(&self.view, self.repairer.list_gap_streams());
         self.inbox.update_growth(&self.view, &self.held, BACKLOG_ENTRY_COUNT);
         self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.view.now));
         self.origin.set_behind(!self.inbox.get_paused_regions().is_empty() || self.is_falling_behind());
     }
 
-    /// Returns the entries of other regions that were applied since the last call, if that had `is_enabled`.
-    pub fn take_remote_entries(&mut self, is_enabled: bool) -> Vec<Entry> {
-        std::mem::replace(&mut self.remote_entries, is_enabled.then(Vec::new)).unwrap_or_default()
+    /// Makes entries of other regions wait until they are durable. Call it again when a checkpoint begins, which will replace
+    /// the files with the earlier writes, although it lacks their unapplied entries.
+    pub fn restart_write_ahead(&mut self) {
+        self.inbox.restart_write_ahead();
     }
 
-    /// Queues an entry that an earlier process has applied, unless it is corrupt or follows a gap.
+    /// Returns the entries of other regions that were applied since the last call, without `collect_write_ahead_entries`.
+    pub fn take_remote_entries(&mut self) -> Vec<Entry> {
+        self.inbox.take_unwritten_entries()
+    }
+
+    /// Appends unapplied entries of other regions to `entries`, and returns their last positions for `handle_remote_sync`.
+    pub fn collect_write_ahead_entries(&mut self, entries: &mut Vec<Entry>) -> Frontier {
+        self.inbox.collect_write_ahead_entries(&self.view, entries)
+    }
+
+    /// Reports that a start from this replica's disk would apply the entries up to `positions`.
+    pub fn handle_remote_sync(&mut self, positions: &Frontier) {
+        self.inbox.record_durable_positions(&self.view, positions);
+    }
+
+    /// Queues an entry that an earlier process has written, unless it is corrupt or follows a gap.
     pub fn load_remote_entry(&mut self, entry: Entry) {
         if entry.get_sequence() == self.inbox.get_received_sequence(&self.view, &self.held, entry.get_stream()) + 1
             && self.view.membership.are_valid_entries(std::slice::from_ref(&entry))

@@ -263,6 +263,9 @@ impl Replicator {
             return;
         }
         self.handle_frontier(source, &gossip.frontier);
+        if self.view.is_local(source) {
+            self.inbox.record_durable_positions(&self.view, &gossip.frontier);
+        }
         self.gossiper.record_progress(&self.view, source, &gossip.frontier, gossip.region_bytes);
         if gossip.reply_to == Some(self.view.status.incarnation) {
             self.catch_up.record_frontier(&self.view, source, gossip.frontier);
@@ -292,6 +295,7 @@ impl Replicator {
             let close = state.and_then(|state| state.close.as_ref()).filter(|close| close.length + 1 == sequence);
             (close.map(|close| Entry::Close(Box::new(close.clone()))))
                 .or_else(|| self.cache.get_batch(stream, sequence).cloned().map(Entry::Batch))
+                .or_else(|| self.inbox.get_early_batch(stream, sequence).cloned().map(Entry::Batch))
                 .or_else(|| self.held.get_committed_entry(stream, sequence))
                 .or_else(|| self.inbox.get_entry(stream, sequence).cloned())
                 // The payload may be the corrupt one, and a peer that copied it would vote for it.

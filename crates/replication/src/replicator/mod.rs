@@ -35,7 +35,7 @@ mod witnesses;
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{RegionId, ReplicaId, Timestamp};
-use latchdb_stream::{Descriptor, Entry, HeldStreams, LogId, Membership, StreamTable};
+use latchdb_stream::{Descriptor, HeldStreams, LogId, Membership, StreamTable};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -116,8 +116,6 @@ pub struct Replicator {
     cache: BatchCache,
     minority_copier: MinorityCopier,
     voting: VotingState,
-    /// See `take_remote_entries`.
-    remote_entries: Option<Vec<Entry>>,
     gossiper: Gossiper,
     repairer: Repairer,
     catch_up: CatchUp,
@@ -218,7 +216,6 @@ impl Replicator {
             cache: BatchCache::default(),
             minority_copier: MinorityCopier::default(),
             voting: VotingState::default(),
-            remote_entries: None,
             gossiper: Gossiper::default(),
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),

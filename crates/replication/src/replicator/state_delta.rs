@@ -4,6 +4,7 @@ use latchdb_command::{RegionSet, ReplicaId};
 use latchdb_stream::StreamState;
 
 use super::Replicator;
+use crate::clock::Micros;
 use crate::failure_detection::health::Health;
 use crate::fetch::gossip::PeerProgress;
 use crate::fetch::inbox::Pause;
@@ -42,6 +43,11 @@ impl Replicator {
     /// Returns how much of a state delta may wait in memory: as much as the batches that it replaces.
     pub fn get_delta_buffer_bytes(&self) -> usize {
         self.view.settings.inbox_bytes
+    }
+
+    /// Returns when `supplier` last delivered a full chunk of a fetch. A state delta uses the same connection.
+    pub fn get_fetch_arrival_time(&self, supplier: ReplicaId) -> Option<Micros> {
+        self.repairer.get_chunk_arrival_time(supplier)
     }
 
     pub fn has_unreachable_region(&self) -> bool {

@@ -4,7 +4,7 @@ use latchdb_replica::Lane;
 
 use super::tcp::{TcpConnection, TcpLoss};
 use crate::random::Random;
-use crate::time::{MILLISECOND, Micros};
+use crate::time::{MILLISECOND, Micros, SECOND};
 
 /// The maximum number of nodes in a schedule, including those that join.
 pub const MAX_NODE_COUNT: usize = 64;
@@ -58,6 +58,8 @@ pub struct Network {
     pub conditions: Conditions,
     /// The loss that TCP hides on the links between sites.
     pub wide_area_loss: Option<TcpLoss>,
+    /// The bandwidth of each connection of `Lane::Repair`. `None` is unlimited.
+    pub repair_bytes_per_second: Option<u64>,
 }
 
 impl Network {
@@ -69,7 +71,15 @@ impl Network {
             (0..MAX_SITE_COUNT).map(|a| (0..MAX_SITE_COUNT).map(|b| draw_delay(a == b)).collect()).collect();
         let capacity = initial_node_count.max(MAX_NODE_COUNT);
         let links = vec![LinkState::default(); capacity * capacity];
-        Network { random, capacity, links, region_delays, conditions: Conditions::default(), wide_area_loss: None }
+        Network {
+            random,
+            capacity,
+            links,
+            region_delays,
+            conditions: Conditions::default(),
+            wide_area_loss: None,
+            repair_bytes_per_second: None,
+        }
     }
 
     fn get_link(&mut self, (source, destination): Link) -> &mut LinkState {
@@ -126,6 +136,9 @@ impl Network {
         let mut arrival = now.max(state.stall_end) + delay + jitter;
         if let Some(loss) = self.wide_area_loss.filter(|_| sites.0 != sites.1) {
             arrival += connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip);
+        }
+        if let Some(bytes_per_second) = self.repair_bytes_per_second.filter(|_| lane == Lane::Repair) {
+            arrival = connection.order_arrival(arrival) + byte_count as u64 * SECOND / bytes_per_second;
         }
         connection.sent_at = now;
         if is_reordered {

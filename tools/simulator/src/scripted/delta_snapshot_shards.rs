@@ -44,15 +44,18 @@ fn run_partition(script: &mut Script) {
     script.heal(&SOURCES, &RECEIVERS);
 }
 
-/// Returns a receiver that has installed keys of a delta, and waits for the rest from a peer.
-fn reach_early_installation(script: &mut Script) -> NodeIndex {
-    let initial_count = script.key_count as u64;
+/// Returns a receiver that has downloaded a part of a delta, and waits for the rest from a peer.
+fn reach_partial_download(script: &mut Script) -> NodeIndex {
+    let count_bytes = |script: &Script, node| script.get_status(node).counters.state_delta_bytes;
+    let initial_counts = RECEIVERS.map(|node| (node, count_bytes(script, node)));
     run_partition(script);
     let end = script.cluster.get_time() + SECOND;
     [(3, 4), (4, 5), (5, 3)].into_iter().for_each(|link| script.cluster.network.stall_lane(link, Lane::Repair, end));
     let find_receiver = |script: &Script| {
-        let partial_counts = initial_count + 1..script.key_count as u64;
-        RECEIVERS.into_iter().find(|&node| partial_counts.contains(&script.get_status(node).key_count))
+        let is_partial = |node, initial_bytes| {
+            count_bytes(script, node) > initial_bytes && script.get_status(node).key_count < script.key_count as u64
+        };
+        initial_counts.into_iter().find(|&(node, byte_count)| is_partial(node, byte_count)).map(|(node, _)| node)
     };
     script.wait_until(|script| find_receiver(script).is_some());
     find_receiver(script).unwrap()
@@ -89,6 +92,28 @@ fn reordered_snapshot_shards_of_changing_sources_lose_no_key_and_fire_no_complet
             script.cluster.network.conditions = REORDERING;
             for step in 0..600 {
                 submit_completed_events(script, step % 3, usize::from(step % 4 == 0));
+                script.run_for(2 * MILLISECOND);
+                assert_no_event_is_pending(script);
+            }
+            script.wait_for_keys();
+        }
+    });
+}
+
+/// A replica that does not serve installs a delta of its own region during the download.
+#[test]
+fn starting_replica_installs_no_key_before_its_acknowledgements() {
+    run_scripts(&[3], &build_delta_settings(), |script| {
+        define_prizes(script);
+        for _ in 0..4 {
+            script.cluster.network.conditions = Conditions::default();
+            script.cluster.stop_process(2, StopKind::Kill).unwrap();
+            script.run_for(2 * SECOND);
+            submit_completed_events(script, 0, 2000);
+            script.run_for(SECOND);
+            script.cluster.network.conditions = REORDERING;
+            script.cluster.start_process(2, 0).unwrap();
+            for _ in 0..1000 {
                 script.run_for(2 * MILLISECOND);
                 assert_no_event_is_pending(script);
             }
@@ -136,12 +161,12 @@ fn spooled_acknowledgements_are_installed_before_their_keys() {
 }
 
 #[test]
-fn replicas_converge_after_a_crash_or_a_second_cut_during_an_early_installation() {
+fn replicas_converge_after_a_crash_or_a_second_cut_during_a_download() {
     run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 500, ..build_delta_settings() }, |script| {
         define_prizes(script);
         for fault_index in 0..4 {
-            let node = reach_early_installation(script);
-            assert!(!script.cluster.get_replica(node).unwrap().is_at_frontier(), "tokens do not cover the keys");
+            let node = reach_partial_download(script);
+            assert!(script.cluster.get_replica(node).unwrap().is_at_frontier(), "an unsaved delta is being installed");
             assert_no_event_is_pending(script);
             match fault_index {
                 0 => script.restart_node(node),
@@ -305,4 +330,34 @@ fn both_peers_in_a_region_of_three_send_about_half_of_a_delta() {
             "{sent_bytes:?} of {delta_bytes}"
         );
     });
+}
+
+/// Makes `receivers` miss 2.3 MB, and heals their cut with connections on which one group of 256 KiB takes over 5 s.
+fn check_delta_over_slow_links(region_sizes: &[usize], sources: &[NodeIndex], receivers: &[NodeIndex]) {
+    run_scripts(region_sizes, &build_delta_settings(), |script| {
+        script.cut(sources, receivers);
+        script.run_for(2 * SECOND);
+        for _ in 0..60 {
+            let id = script.submit_scores(0, 2000);
+            script.wait_for_acknowledgement(id);
+        }
+        script.cluster.network.repair_bytes_per_second = Some(48 << 10);
+        script.heal(sources, receivers);
+        let started_at = script.cluster.get_time();
+        while script.list_statuses().any(|status| status.key_count < script.key_count as u64) {
+            assert!(script.cluster.get_time() < started_at + 70 * SECOND, "a replica lacks keys after 70 s");
+            script.run_for(100 * MILLISECOND);
+        }
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn delta_finishes_over_a_slow_link() {
+    check_delta_over_slow_links(&[3], &[0, 1], &[2]);
+}
+
+#[test]
+fn delta_finishes_over_slow_links_between_regions() {
+    check_delta_over_slow_links(&[3, 3], &SOURCES, &RECEIVERS);
 }

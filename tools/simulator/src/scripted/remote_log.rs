@@ -1,17 +1,18 @@
-//! The files in which two members of a region keep the entries of other regions.
+//! The files in which the members of a region keep the entries of other regions.
 
 use std::sync::Arc;
 
 use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
 use latchdb_disk::FileSystem;
-use latchdb_replica::Settings;
+use latchdb_replica::{Lane, Settings};
 
+use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, write_scores};
-use crate::cluster::NodeIndex;
+use crate::cluster::{NodeIndex, StopKind, list_links};
 use crate::scenario::define_member;
-use crate::time::SECOND;
+use crate::time::{MILLISECOND, SECOND};
 
 const SURVIVORS: [NodeIndex; 3] = [0, 1, 2];
 
@@ -40,6 +41,147 @@ fn check_crash_with_region_loss(script: &mut Script, key_count: u64) {
     set_disks_full(script, false);
     start_nodes(script, &SURVIVORS);
     script.wait_until(|script| script.list_statuses().all(|status| status.key_count >= key_count));
+}
+
+/// Cuts the power of the first region while the second is destroyed, and waits until it has every key that it had applied.
+fn check_power_loss_with_region_loss(script: &mut Script) {
+    let key_count = SURVIVORS.into_iter().map(|node| script.get_status(node).key_count).max().unwrap();
+    SURVIVORS.into_iter().for_each(|node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+    script.cluster.suspend_region_checks(1, true);
+    (3..6).for_each(|node| script.destroy_node(node));
+    // The messages in flight have other copies of the last entries.
+    script.run_for(SECOND);
+    set_disks_full(script, false);
+    start_nodes(script, &SURVIVORS);
+    script.wait_until(|script| script.list_statuses().all(|status| status.key_count >= key_count));
+}
+
+#[test]
+fn remote_entry_survives_a_power_loss_as_soon_as_it_is_applied() {
+    run_after_checkpoints(Settings::default(), |script| {
+        let key_count = script.get_status(0).key_count;
+        script.submit_scores(3, 1);
+        let deadline = script.cluster.get_time() + SECOND;
+        while SURVIVORS.into_iter().all(|node| script.get_status(node).key_count == key_count) {
+            assert!(script.cluster.get_time() < deadline, "no survivor has applied the update within 1 s");
+            script.run_for(10);
+        }
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+#[test]
+fn region_with_full_disks_applies_no_entry_that_it_would_forget() {
+    run_after_checkpoints(Settings::default(), |script| {
+        set_disks_full(script, true);
+        (0..3).for_each(|_| write_remote_key(script));
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+#[test]
+fn region_accepts_rounds_after_a_power_loss_right_after_a_remote_seal() {
+    run_after_checkpoints(Settings::default(), |script| {
+        script.time_seal(3);
+        script.cut(&SURVIVORS, &[3, 4, 5]);
+        SURVIVORS.into_iter().for_each(|node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+        script.run_for(SECOND);
+        start_nodes(script, &SURVIVORS);
+        let fill = Operation::Fill { index: 0, value: b"ada" };
+        script.wait_until(|script| script.run_update(0, "rounds:late", fill).is_none());
+    });
+}
+
+#[test]
+fn one_working_disk_lets_its_region_apply_remote_entries() {
+    run_after_checkpoints(Settings::default(), |script| {
+        // Node 0 skips an entry, so its own syncs count only after its next checkpoint.
+        script.cluster.get_node(0).disk.set_full(true);
+        write_remote_key(script);
+        script.wait_for_keys();
+        set_disks_full(script, true);
+        script.cluster.get_node(0).disk.set_full(false);
+        write_remote_key(script);
+        script.wait_for_keys();
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+/// Gives the second region a backlog that needs a state delta, and heals the cut once `prepare_heal` has run.
+fn heal_after_backlog(script: &mut Script, prepare_heal: impl FnOnce(&mut Script)) {
+    write_remote_key(script);
+    script.cut(&SURVIVORS, &[3, 4, 5]);
+    write_backlog(script, &[3]);
+    prepare_heal(script);
+    // Otherwise, a fetch of the backlog can overtake the request for the delta.
+    let end = script.cluster.get_time() + SECOND;
+    for link in list_links(&[3, 4, 5], &SURVIVORS) {
+        script.cluster.network.stall_lane(link, Lane::Repair, end);
+    }
+    script.heal(&SURVIVORS, &[3, 4, 5]);
+}
+
+fn count_deltas(script: &Script, node: NodeIndex) -> u64 {
+    script.get_status(node).counters.state_deltas
+}
+
+#[test]
+fn state_delta_survives_a_power_loss_as_soon_as_it_is_installed() {
+    run_after_checkpoints(build_delta_settings(), |script| {
+        heal_after_backlog(script, |_| {});
+        let is_installed = (0..10_000).any(|_| {
+            script.run_for(MILLISECOND);
+            SURVIVORS.into_iter().any(|node| count_deltas(script, node) > 0)
+        });
+        assert!(is_installed, "no survivor has installed a state delta within 10 s");
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+#[test]
+fn entries_after_a_state_delta_survive_a_power_loss() {
+    run_after_checkpoints(build_delta_settings(), |script| {
+        heal_after_backlog(script, |_| {});
+        script.wait_until(|script| SURVIVORS.into_iter().any(|node| count_deltas(script, node) > 0));
+        write_remote_key(script);
+        script.wait_for_keys();
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+#[test]
+fn region_with_full_disks_installs_no_state_delta_that_it_would_forget() {
+    run_after_checkpoints(build_delta_settings(), |script| {
+        heal_after_backlog(script, |script| set_disks_full(script, true));
+        script.run_for(5 * SECOND);
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+#[test]
+fn replicas_with_full_disks_catch_up_from_the_peer_that_has_saved_a_state_delta() {
+    run_after_checkpoints(build_delta_settings(), |script| {
+        heal_after_backlog(script, |script| {
+            [0, 1].into_iter().for_each(|node| script.cluster.get_node(node).disk.set_full(true))
+        });
+        script.wait_for_keys();
+        assert!(count_deltas(script, 2) > 0);
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+#[test]
+fn checkpoint_removes_the_file_of_a_state_delta() {
+    let count_files = |script: &Script| {
+        let names = SURVIVORS.into_iter().flat_map(|node| script.cluster.get_node(node).disk.list_files().unwrap());
+        names.filter(|name| name.starts_with("remote-delta-")).count()
+    };
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 2_000, ..build_delta_settings() }, |script| {
+        heal_after_backlog(script, |_| {});
+        script.wait_until(|script| count_files(script) > 0);
+        script.wait_for_keys();
+        script.wait_until(|script| count_files(script) == 0);
+    });
 }
 
 #[test]
@@ -108,5 +250,39 @@ fn replay_counts_blocked_entries_toward_the_memory_limit() {
         start_nodes(script, &[0]);
         let inbox_bytes = script.cluster.get_replica(0).unwrap().get_replicator().get_inbox_bytes() as u64;
         assert!((LIMIT_BYTES / 4..LIMIT_BYTES).contains(&inbox_bytes), "the inbox has {inbox_bytes} bytes");
+    });
+}
+
+/// The second region lacks a backlog of node 6 that no cache has, and the first one lacks the later updates of node 7.
+#[test]
+fn survivors_converge_although_each_lacks_a_different_stream_of_a_dark_region() {
+    let mut settings = Settings::default();
+    (settings.replication.cache_bytes_per_region, settings.replication.minority_backlog_bytes) = (50_000, 50_000);
+    run_scripts(&[3, 3, 3], &settings, |script| {
+        let (second, dark) = ([3, 4, 5], [6, 7, 8]);
+        script.cut(&second, &[0, 1, 2, 6, 8]);
+        let end = script.cluster.get_time() + 1_000 * SECOND;
+        second.into_iter().for_each(|node| script.cluster.network.stall_lane((7, node), Lane::Repair, end));
+        (0..20).for_each(|_| write_scores(script, 6, 500));
+        script.run_for(SECOND);
+        script.cut(&SURVIVORS, &dark);
+        script.run_for(SECOND);
+        (0..20).for_each(|_| write_scores(script, 7, 500));
+        script.run_for(SECOND);
+        assert!(script.get_status(3).key_count > 0, "the second region has applied no update of node 7");
+        script.cut(&second, &[7]);
+        script.heal(&second, &SURVIVORS);
+        let count_keys = |script: &Script| Vec::from_iter((0..6).map(|node| script.get_status(node).key_count));
+        script.wait_until(|script| count_keys(script) == [20_000; 6]);
+    });
+}
+
+#[test]
+fn entries_beyond_the_memory_limit_of_a_replay_are_applied_after_the_start() {
+    run_after_checkpoints(Settings::default(), |script| {
+        (0..10).for_each(|_| write_scores(script, 3, 5_000));
+        script.wait_for_keys();
+        script.cluster.settings.memory_limit_bytes = Some(script.get_status(0).memory_bytes / 2);
+        check_power_loss_with_region_loss(script);
     });
 }

@@ -463,9 +463,12 @@ fn check_merge_of_three_states(checkpoint_interval_ms: u64, inject_fault: fn(&mu
             let dot = create_dot(script, pair[0]);
             (1..=increment_count).for_each(|sequence| commit_increment(script, pair[0], Dot { sequence, ..dot }));
         }
-        // Each pair reaches two survivors, which have no cache from which to supply another pair.
+        // Each pair reaches two survivors in succession, so that it passes on nothing of another pair.
+        (0..3).for_each(|node| script.heal(&[node], parts[3 + node]));
+        script.wait_until(|script| [5, 1, 4].into_iter().zip(0..).all(|(total, node)| has_hits(script, node, total)));
         for node in 0..3 {
-            script.heal(&[node], &[parts[3 + node], parts[3 + (node + 1) % 3]].concat());
+            script.cut(&[node], parts[3 + node]);
+            script.heal(&[node], parts[3 + (node + 1) % 3]);
         }
         script.wait_until(|script| (0..3).all(|node| script.get_status(node).key_count > 20));
         script.wait_until(|script| [6, 5, 9].into_iter().zip(0..).all(|(total, node)| has_hits(script, node, total)));

@@ -1,0 +1,58 @@
+//! Decides when an entry of another region is durable in this one, and may be applied.
+//!
+//! That holds once this replica has synced the entry, or a member of its region has applied it. Otherwise a crash of this
+//! region could forget an answer or a watermark that rests on the entry. `tools/models/src/remote_entries.rs` has the model.
+
+use latchdb_command::{Frontier, RegionId, StreamId};
+use latchdb_stream::Entry;
+
+use crate::view::ClusterView;
+
+#[derive(Default)]
+pub(crate) struct WriteAheadState {
+    /// The entries that were passed on for a write before they were applied.
+    written: Frontier,
+    durable: Frontier,
+    /// The entries that were applied before they were passed on.
+    unwritten_entries: Vec<Entry>,
+}
+
+impl WriteAheadState {
+    /// The streams of the spanning region are on disk in two geographic regions.
+    pub fn may_apply(&self, view: &ClusterView, region: RegionId, entry: &Entry) -> bool {
+        region == view.region
+            || view.membership.get_spanning_region() == Some(region)
+            || entry.get_sequence() <= self.durable.get_sequence(entry.get_stream())
+    }
+
+    pub fn get_next_sequence(&self, view: &ClusterView, stream: StreamId) -> u64 {
+        self.written.get_sequence(stream).max(view.table.get_sequence(stream)) + 1
+    }
+
+    pub fn record_write(&mut self, view: &ClusterView, positions: &Frontier) {
+        join_unapplied_positions(view, &mut self.written, positions);
+    }
+
+    pub fn record_durable_positions(&mut self, view: &ClusterView, positions: &Frontier) {
+        join_unapplied_positions(view, &mut self.durable, positions);
+    }
+
+    pub fn record_applied_entry(&mut self, entry: &Entry) {
+        if entry.get_sequence() > self.written.get_sequence(entry.get_stream()) {
+            self.unwritten_entries.push(entry.clone());
+        }
+    }
+
+    pub fn take_unwritten_entries(&mut self) -> Vec<Entry> {
+        std::mem::take(&mut self.unwritten_entries)
+    }
+
+    pub fn clear_positions(&mut self) {
+        (self.written, self.durable) = Default::default();
+    }
+}
+
+fn join_unapplied_positions(view: &ClusterView, frontier: &mut Frontier, positions: &Frontier) {
+    frontier.join(positions);
+    frontier.retain(|stream, sequence| sequence > view.table.get_sequence(stream) && !view.table.is_closed(stream));
+}
