@@ -20,6 +20,8 @@ pub(crate) struct LeaverReport {
     reachable: Vec<ReplicaId>,
     /// Those whose last process it has copied. That covers what its own earlier logs have committed with them.
     copied: Vec<ReplicaId>,
+    /// See `DiskLossTracker::list_intact_processes`.
+    intact_processes: Vec<(ReplicaId, u64)>,
 }
 
 impl LeaverReport {
@@ -30,6 +32,7 @@ impl LeaverReport {
             incarnation: replicator.get_incarnation(),
             reachable: members.clone().filter(|&leaver| replicator.is_reachable(leaver) == Some(true)).collect(),
             copied: members.filter(|&leaver| tracker.has_copied_last_process(state, leaver)).collect(),
+            intact_processes: tracker.list_intact_processes(state, leavers),
         }
     }
 }
@@ -69,12 +72,14 @@ impl LeaverPoll {
         self.0.insert_reply(source, report);
     }
 
-    /// Whether the running process of `loss.lost` has copied the log of `loss.survivor`.
+    /// Whether the running process of `loss.lost` has copied the log of `loss.survivor`, or another member knows that it lacks nothing.
     pub fn is_loss_repaired(&self, state: &ReplicatedState, loss: UnverifiedLoss) -> bool {
-        self.0.get_replies().get(&loss.lost).is_some_and(|report| {
-            state.get_replicator().find_incarnation(loss.lost) == Some(report.incarnation)
-                && report.copied.contains(&loss.survivor)
-        })
+        let Some(incarnation) = state.get_replicator().find_incarnation(loss.lost) else { return false };
+        let has_copied =
+            |report: &LeaverReport| report.incarnation == incarnation && report.copied.contains(&loss.survivor);
+        let reports = self.0.get_replies();
+        reports.get(&loss.lost).is_some_and(has_copied)
+            || reports.values().any(|report| report.intact_processes.contains(&(loss.lost, incarnation)))
     }
 
     /// Returns a member whose last report shows that it reaches `leaver`.

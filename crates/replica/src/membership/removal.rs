@@ -7,7 +7,7 @@
 //!
 //! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
 //! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves,
-//! unless the running process of the lost replica has copied the survivor's log.
+//! unless the running process of the lost replica has copied the survivor's log, or another member knows that it is intact.
 //!
 //! The witnesses set a `Fence` for the first check, which therefore confirms that nothing is lost. Without fences, as before
 //! wire version 7, only the process of the first check can confirm that, so its second check outlives the request.
@@ -372,8 +372,8 @@ impl PendingRemoval {
             _ => self.collector.send_requests(state, outbox),
         }
         if !matches!(self.phase, Phase::Declaration { .. }) {
-            let is_lost = |member| self.list_blocking_losses(state).any(|loss| loss.lost == member);
-            members.retain(|&member| self.is_in_first_check() && is_lost(member));
+            let is_blocked = self.is_in_first_check() && self.list_blocking_losses(state).next().is_some();
+            members.retain(|&member| is_blocked && state.is_local(member));
         }
         self.leaver_poll.send_queries(state, outbox, tracker, &self.replicas, members);
     }

@@ -10,7 +10,7 @@ use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, write_scores};
 use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_member;
-use crate::time::{MILLISECOND, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
 
 /// Without a cache, only a log can supply a batch.
 pub fn build_settings() -> Settings {
@@ -310,13 +310,18 @@ fn removal_succeeds_while_seals_are_stuck() {
 
 #[test]
 fn removal_waits_for_the_voter_change_during_a_series_of_schema_changes() {
+    // The phase of the schema changes at the timeout of a request depends on the latency.
+    [400, 450, 500].into_iter().for_each(|latency_ms| remove_during_schema_changes(latency_ms * MILLISECOND));
+}
+
+fn remove_during_schema_changes(max_disk_latency: Micros) {
     run_scripts(&[4, 3], &build_settings(), |script| {
         let delays = &mut script.cluster.network.region_delays;
         (delays[0][1], delays[1][0]) = (100 * MILLISECOND, 100 * MILLISECOND);
         stop_nodes(script, &[0]);
         script.run_for(5 * SECOND);
         // The voter change waits for checkpoints, and must outlast a request.
-        (1..4).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = 400 * MILLISECOND);
+        (1..4).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = max_disk_latency);
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
         let (mut keyspace_indexes, mut addition, mut late_timeout_count) = (0.., None, 0);
         let is_removed = (0..10).any(|_| {
@@ -335,7 +340,7 @@ fn removal_waits_for_the_voter_change_during_a_series_of_schema_changes() {
             late_timeout_count += u32::from(result.as_ref().is_err_and(|error| error.message.contains("its vote")));
             result.is_ok()
         });
-        assert!(is_removed);
+        assert!(is_removed && !get_replicator(script, 1).is_awaiting_voter_change());
 
         stop_nodes(script, &[2]);
         script.run_for(5 * SECOND);

@@ -60,15 +60,58 @@ fn new_member_commits_nothing_until_its_region_has_stored_its_log_id() {
     });
 }
 
+fn restart_without_peer_logs(script: &mut Script, node: usize) {
+    stop_nodes(script, &[node]);
+    let disk = &script.cluster.get_node(node).disk;
+    ["peer_logs", "manifest"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    start_nodes(script, &[node]);
+}
+
+/// Node 1 stops before the start of two added members, which take their first sight of node 0 for a possible loss of its disk.
+fn stop_member_before_addition(script: &mut Script) -> AdminRequest {
+    script.add_replicas(0, vec![define_member(3, "r0", 1), define_member(4, "r0", 2)]);
+    stop_nodes(script, &[1]);
+    start_nodes(script, &[3, 4]);
+    AdminRequest::RemoveReplica { name: "n1".to_owned() }
+}
+
 #[test]
 fn member_that_stops_before_the_start_of_an_added_witness_is_removed() {
     run_scripts(&[3], &Settings::default(), |script| {
-        script.add_replicas(0, vec![define_member(3, "r0", 1), define_member(4, "r0", 2)]);
-        stop_nodes(script, &[1]);
-        start_nodes(script, &[3, 4]);
-        let removal = AdminRequest::RemoveReplica { name: "n1".to_owned() };
+        let removal = stop_member_before_addition(script);
         script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
     });
+    // No other member knows that node 0 is intact, so only its own copy of the log counts.
+    run_scripts(&[3], &Settings::default(), |script| {
+        let removal = stop_member_before_addition(script);
+        script.run_for(8 * SECOND);
+        restart_without_peer_logs(script, 2);
+        script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
+    });
+}
+
+#[test]
+fn member_that_stops_before_an_addition_is_removed_after_restarts_but_not_after_a_disk_loss() {
+    for is_wiped in [false, true] {
+        run_scripts(&[3], &Settings::default(), |script| {
+            let removal = stop_member_before_addition(script);
+            for node in [2, 0] {
+                script.run_for(8 * SECOND);
+                stop_nodes(script, &[node]);
+                if is_wiped && node == 0 {
+                    wipe_disk(script, node);
+                }
+                start_nodes(script, &[node]);
+            }
+            script.run_for(8 * SECOND);
+            let result = script.run_admin_request(4, removal);
+            let is_expected = match &result {
+                Ok(()) => !is_wiped,
+                Err(error) => is_wiped && error.message.starts_with("n1 may have the last copy"),
+            };
+            assert!(is_expected, "is_wiped {is_wiped}: {result:?}");
+        });
+    }
 }
 
 #[test]
@@ -145,10 +188,7 @@ fn removal_is_refused_if_a_wiped_witness_has_not_caught_up_with_the_replica_that
         script.heal(&[0, 4], &MAJORITY);
         start_nodes(script, &[4]);
         // Node 2 then knows nothing of the first log of node 4, and depends on the other witnesses.
-        stop_nodes(script, &[2]);
-        let disk = &script.cluster.get_node(2).disk;
-        ["peer_logs", "manifest"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
-        start_nodes(script, &[2]);
+        restart_without_peer_logs(script, 2);
         script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
         let refusal = script.run_admin_request(2, removal.clone()).unwrap_err();

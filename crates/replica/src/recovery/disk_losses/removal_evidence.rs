@@ -3,11 +3,30 @@
 use latchdb_command::ReplicaId;
 use latchdb_stream::LogId;
 
-use super::{DiskLossTracker, REMOVED_WRITER_LOG_BITS};
+use super::log_registration::{can_register_at_group, is_alone_in_group};
+use super::{DiskLossTracker, REMOVED_WRITER_LOG_BITS, UnverifiedLoss};
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 
 impl DiskLossTracker {
+    /// Returns the running processes that have lost nothing of which one of `survivors` may have the last copy. It names only those
+    /// whose first sight counts as a loss, since this replica may have missed the earlier logs of any other.
+    pub fn list_intact_processes(&self, state: &ReplicatedState, survivors: &[ReplicaId]) -> Vec<(ReplicaId, u64)> {
+        let membership = state.get_membership();
+        let is_intact = |lost, survivor| {
+            membership.is_member(survivor)
+                && can_register_at_group(membership, lost, survivor)
+                && !self.losses.contains_key(&UnverifiedLoss { lost, survivor })
+        };
+        let logs = self.list_current_logs().filter(|&(peer, _)| {
+            membership.is_member(peer)
+                && is_alone_in_group(membership, peer)
+                && self.has_reported_losses(state, peer)
+                && survivors.iter().all(|&survivor| is_intact(peer, survivor))
+        });
+        logs.filter_map(|(peer, _)| Some((peer, state.get_replicator().find_incarnation(peer)?))).collect()
+    }
+
     /// Notes that the current log of `witness` may have had no fence against `removed`. The delay lets it learn of the removal.
     pub fn expose_unfenced_log(&mut self, state: &ReplicatedState, removed: ReplicaId, witness: ReplicaId) {
         if let Some(&Some(log_id)) = self.log_ids.get(&witness) {
