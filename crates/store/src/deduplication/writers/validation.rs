@@ -362,14 +362,14 @@ impl<'a> DotValidator<'a> {
         let issuer_region = self.context.replica_regions.get(usize::from(issuer.0));
         match RegionSet::ALL.iter().find_map(find_in_region) {
             Some((_, writer)) if has_home_region => Ok(writer),
-            // The client cannot know to which region a restore has moved its writer.
-            Some((region, writer)) if writer.issued_at == 0 => Err(ValidationOutcome::Forward(region)),
             Some((region, writer))
                 if streams.is_region_closed(region)
                     && writer.stream.get().and_then(|stream| streams.find_open_stream(stream)).is_none() =>
             {
                 Err(reject_dot_of_closed_region(dot, writer, keyspace))
             }
+            // The client cannot know to which region a restore has moved its writer.
+            Some((region, writer)) if writer.issued_at == 0 => Err(ValidationOutcome::Forward(region)),
             Some(_) => Err(reject_foreign_dot(dot)),
             None if self.writers.has_legacy_dot(dot) => Err(reject_duplicate_dot(dot)),
             None if !has_home_region && issuer_region.copied().is_some_and(can_decide) => Err(reject_foreign_dot(dot)),
