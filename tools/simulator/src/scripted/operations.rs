@@ -107,6 +107,25 @@ fn restored_cluster_finishes_a_move_and_accepts_the_replay() {
 }
 
 #[test]
+fn restored_cluster_begins_a_move_and_accepts_the_replay_after_a_restart() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let final_value = seal_round(script);
+        let backup = download_backup(script, 0, true).unwrap();
+        restore_backup(script, &backup, ClusterId(2));
+        assert_eq!(script.run_update(0, "rounds:2", build_fill("ada")), None);
+        script.run_admin_request(0, build_move("rounds", "slots(1)")).unwrap();
+        stop_nodes(script, &FIRST_REGION);
+        start_nodes(script, &FIRST_REGION);
+        script.wait_until(|script| read_final(script, "moved:1") == final_value);
+        script.wait_until(|script| script.run_update(0, "moved:2", build_fill("bob")).is_none());
+        assert_eq!(script.run_update(0, "moved:1", build_fill("bob")), Some(ErrorCode::Sealed));
+        assert_eq!(read_final(script, "moved:2"), Ok(Answer::Pending));
+        script.run_admin_request(0, AdminRequest::AcceptLoss).unwrap();
+        script.wait_until(|script| read_final(script, "moved:2") == Err(ErrorCode::Conflict));
+    });
+}
+
+#[test]
 fn restored_cluster_finishes_a_move_whose_race_has_undecided_positions() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
         apply_schema(
