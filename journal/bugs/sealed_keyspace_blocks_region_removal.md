@@ -14,7 +14,7 @@ finality. A schema file may still name the removed home of an existing keyspace.
 
 **Rejected.** Moving a sealed keyspace: its keys would be open or pending in the destination until a second seal.
 
-**Cost.** The search must end within one request of 4 s, so a sealed `slots` keyspace with very many keys can still block the removal. After a
+**Cost.** The search reads every key of a sealed `slots` keyspace. A repeated request resumes it. After a
 restore without the home, a round that had no ruling accepts none.
 
 **Tests.** `membership/sealed_keyspace_blocks_region_removal` and `membership/sealed_keyspace_outlives_its_home`.

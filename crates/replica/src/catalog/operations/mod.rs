@@ -58,6 +58,9 @@ const MAX_OPERATION_COUNT: usize = 16;
 const NOT_FINAL: CommandError =
     CommandError::new_static(ErrorCode::Unknown, "the change is not final yet; repeat the request");
 
+/// By schema index, the search of `DrainRegion` in each sealed keyspace, or `None` once it has ended.
+type DisputeCursors = BTreeMap<u32, Option<MoveCursor>>;
+
 enum Step {
     Done,
     /// With the reply if the request times out during this wait.
@@ -83,8 +86,7 @@ struct CatalogOperation {
     move_cursor: MoveCursor,
     /// What the search of `move_cursor` has found and passed.
     inconvertible_key: Option<Vec<u8>>,
-    /// By schema index, the search of `DrainRegion` in each sealed keyspace, or `None` once it has ended.
-    dispute_cursors: BTreeMap<u32, Option<MoveCursor>>,
+    dispute_cursors: DisputeCursors,
     version_activation: Option<VersionActivation>,
     /// The key that must become final before `AcceptLoss` succeeds.
     finality_check_key: Option<Vec<u8>>,
@@ -98,6 +100,8 @@ pub(crate) struct Operations {
     completion_task: Task,
     key_mover: KeyMover,
     seal_requests: SealRequestReader,
+    /// The search of the last `DrainRegion`, which its repetition resumes, with its expiry. A cursor keeps cold files open.
+    saved_dispute_cursors: Option<(Micros, DisputeCursors)>,
     pub relay: RequestRelay,
     memory_limit_bytes: Option<u64>,
     random: ChaCha8Rng,
@@ -110,6 +114,7 @@ impl Operations {
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
             seal_requests: SealRequestReader::default(),
+            saved_dispute_cursors: None,
             relay: RequestRelay::default(),
             memory_limit_bytes,
             random,
@@ -143,6 +148,7 @@ impl Operations {
         if matches!(request, AdminRequest::ApplySchema { .. }) && has_removed_voter(state) {
             task.delay_next_step(state.get_time() + VOTER_CHANGE_DELAY);
         }
+        let saved_cursors = self.saved_dispute_cursors.take_if(|_| matches!(request, AdminRequest::DrainRegion { .. }));
         self.running.push(CatalogOperation {
             id,
             request,
@@ -154,7 +160,7 @@ impl Operations {
             collector: None,
             move_cursor: MoveCursor::default(),
             inconvertible_key: None,
-            dispute_cursors: BTreeMap::new(),
+            dispute_cursors: saved_cursors.map(|(_, cursors)| cursors).unwrap_or_default(),
             version_activation,
             finality_check_key: None,
             memory_limit_bytes: self.memory_limit_bytes,
@@ -225,6 +231,7 @@ impl Operations {
         {
             self.start_operation(state, None, request);
         }
+        self.saved_dispute_cursors.take_if(|(expiry, _)| *expiry <= state.get_time());
         self.running.retain_mut(|operation| {
             let response = match operation.poll_confirmed_result(state, outbox, updates, &mut self.random) {
                 Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
@@ -233,6 +240,10 @@ impl Operations {
                 Err(error) => Err(error),
             };
             let response = response.map_err(|error| adjust_error(state, &operation.request, error));
+            if response.is_err() && !operation.dispute_cursors.is_empty() {
+                let cursors = std::mem::take(&mut operation.dispute_cursors);
+                self.saved_dispute_cursors = Some((state.get_time() + OPERATION_TIMEOUT, cursors));
+            }
             if let Some(id) = operation.id {
                 outbox.send_admin_response(id, response);
             }
