@@ -9,6 +9,8 @@
   - An abandoned removal lifts its fences. If its coordinator has restarted, that needs every other member, since any may have the confirmation.
   - A witness that loses its disk loses its fence. Its new log commits updates only after a fenced member has registered it. Each fence counts those losses, and a second
     one at the same witness raises the alarm.
+- **Failed attempt:** a member first gave its permit to lift a fence once its probes showed the coordinator's successor. A fenced member gets no probe reply, so two leavers kept each
+  other fenced for good (seed 82040145, one of about 2,700 `Removal` schedules). It now asks the coordinator directly.
 - **Rejected:** storing the reports of the second check, so that another process can finish it. A disk that is lost between the checks would still raise the alarm.
 - **Cost:** three messages, the file `fences`, and about 0.2 s for each removal. A replica that is started again after a refused removal is cut off for up to about 2 s.
   If the coordinator crashed during the check, that lasts until every other member is reachable, or the command is repeated.

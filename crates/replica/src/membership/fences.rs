@@ -54,14 +54,6 @@ impl Fence {
         let is_local = |replica| state.get_membership().is_known(replica) && state.is_local(replica);
         is_local(self.leaver) && is_local(self.coordinator.0) && self.leaver != state.get_id()
     }
-
-    /// Whether no confirmation of the coordinator can still be in transit to this replica.
-    pub(super) fn has_heard_coordinator(&self, state: &ReplicatedState) -> bool {
-        let (coordinator, incarnation) = self.coordinator;
-        coordinator == state.get_id()
-            || !state.get_membership().is_member(coordinator)
-            || state.get_replicator().find_incarnation(coordinator).is_some_and(|current| current != incarnation)
-    }
 }
 
 /// Whether `peer` can commit a batch together with `leaver`.
@@ -74,13 +66,15 @@ pub(crate) struct Fences {
     fences: StoredFences,
     /// The incarnation of each member that has no objection to lifting the fence.
     lift_polls: BTreeMap<Fence, MemberPoll<u64>>,
+    /// The coordinators that this replica has asked on behalf of another, and whether a later process of each has replied.
+    heard_coordinators: BTreeMap<(ReplicaId, u64), bool>,
 }
 
 impl Fences {
     /// Reads `FENCES_FILE` with blocking I/O. Call it before any message is handled or sent.
     pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<Fences> {
         let (file, fences) = StoredValue::load(directory, FENCES_FILE)?;
-        let fences = Fences { file, fences, lift_polls: BTreeMap::new() };
+        let fences = Fences { file, fences, lift_polls: BTreeMap::new(), heard_coordinators: BTreeMap::new() };
         fences.apply_fences(state);
         Ok(fences)
     }
@@ -110,7 +104,21 @@ impl Fences {
         self.is_synced()
     }
 
+    /// Returns whether no confirmation of the coordinator of `fence` can still be in transit to this replica, and otherwise asks
+    /// it. Probes cannot show that, since this replica may be fenced itself.
+    pub(super) fn poll_coordinator(&mut self, state: &ReplicatedState, outbox: &mut Outbox, fence: Fence) -> bool {
+        let (coordinator, incarnation) = fence.coordinator;
+        let is_heard = coordinator == state.get_id()
+            || !state.get_membership().is_member(coordinator)
+            || *self.heard_coordinators.entry(fence.coordinator).or_default();
+        if !is_heard {
+            outbox.send_message(state, coordinator, PeerMessage::RequestLiftPermit { id: incarnation, fence });
+        }
+        is_heard
+    }
+
     pub fn handle_lift_permit(&mut self, sender: ReplicaId, round_id: u64, incarnation: u64) {
+        self.heard_coordinators.entry((sender, round_id)).and_modify(|is_heard| *is_heard |= incarnation != round_id);
         for poll in self.lift_polls.values_mut() {
             poll.record_reply(sender, round_id, incarnation);
         }

@@ -199,7 +199,7 @@ impl Removals {
 
     /// Answers a `PeerMessage::RequestLiftPermit` with the permit, with the confirmation of the removal, or not at all.
     pub fn send_lift_permit(
-        &self,
+        &mut self,
         state: &ReplicatedState,
         outbox: &mut Outbox,
         source: ReplicaId,
@@ -208,7 +208,10 @@ impl Removals {
     ) {
         if self.loss_tracker.confirmed_removals.replicas.contains(&fence.leaver) {
             self.loss_tracker.confirmed_removals.send_reply(state, outbox, source, fence.leaver);
-        } else if fence.is_valid(state) && may_lift_fence(state, &self.pending, &self.loss_tracker, fence) {
+        } else if fence.is_valid(state)
+            && may_lift_fence(state, &self.pending, &self.loss_tracker, fence)
+            && self.fences.poll_coordinator(state, outbox, fence)
+        {
             let incarnation = state.get_replicator().get_incarnation();
             outbox.send_message(state, source, PeerMessage::PermitLift { id, incarnation });
         }
@@ -344,7 +347,7 @@ impl Removals {
     }
 }
 
-/// Whether this replica has no confirmation of the removal for which `fence` was set, and neither checks nor expects one.
+/// Whether this replica has no confirmation of the removal for which `fence` was set, and is not checking it.
 fn may_lift_fence(
     state: &ReplicatedState,
     pending: &[PendingRemoval],
@@ -354,7 +357,6 @@ fn may_lift_fence(
     state.get_membership().is_member(fence.leaver)
         && !tracker.confirmed_removals.replicas.contains(&fence.leaver)
         && !pending.iter().any(|removal| removal.phase == Phase::FencedCheck && removal.replicas == [fence.leaver])
-        && fence.has_heard_coordinator(state)
 }
 
 fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {

@@ -103,6 +103,25 @@ fn abandoned_removal_lifts_its_fences() {
     }
 }
 
+/// The sequence of seed 82040145: the fence of each leaver needs the permit of the other, which gets no probe reply.
+#[test]
+fn fences_of_two_leavers_are_lifted_after_the_restart_of_their_coordinator() {
+    run_scripts(&[7], &Settings::default(), |script| {
+        let (leavers, others) = ([0, 3], [1, 2, 4, 5, 6]);
+        script.cut(&leavers, &others);
+        script.run_for(5 * SECOND);
+        script.cut(&[2], &[5]);
+        for node in leavers {
+            script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: format!("n{node}") });
+        }
+        script.run_for(SECOND / 5);
+        script.restart_node(2);
+        script.heal(&[2], &[5]);
+        script.heal(&leavers, &others);
+        script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
+    });
+}
+
 #[test]
 fn restarted_coordinator_alone_lifts_no_fence() {
     run_scripts(&[7], &Settings::default(), |script| {
