@@ -10,7 +10,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from fixture_checks import FIXTURE_DIRECTORY, SINGLE_COPY_TEXT
+from fixture_checks import FIXTURE_DIRECTORY
 from harness import Cluster, Verdict, build_tallies, require_equal, run_checks, wait_until
 from release_fixtures import SETTINGS
 from resp import Command, Error, Reply
@@ -180,8 +180,7 @@ def check_topology_fixture(fixture_name: str, cluster: Cluster) -> Verdict:
             cluster.require_readiness(*cluster.replicas)
             for retry in json.loads((fixture_directory / "retries.json").read_text()):
                 cluster.require_replies([shards.first_names[shards.find_shard(retry[1])]], retry, "OK")
-            alarms = [alarm for name in cluster.replicas for alarm in cluster.get_status(name)["alarms"]]
-            if alarms := [alarm for alarm in alarms if SINGLE_COPY_TEXT not in alarm]:
+            if alarms := [alarm for name in cluster.replicas for alarm in cluster.get_status(name)["alarms"]]:
                 return Verdict(False, f"{fixture_name}, after the {step}: alarms {alarms}")
         for names in map(list, zip(*map(shards.list_names, range(shards.shard_count)), strict=True)):
             if not wait_until(lambda: read_contents(shards, names) == expected, 20):
