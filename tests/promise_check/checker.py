@@ -6,7 +6,7 @@ session has written or read at any time, so those are checked after the whole hi
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -109,7 +109,10 @@ class Checker:
         self.closing_requests: defaultdict[str, set[int]] = defaultdict(set)
         self.reused_dots: set[tuple[Any, ...]] = set()
         self.cancelled_names: set[str] = set()
-        self.retired_keyspaces: list[Keyspace] = []
+        self.checked_retirements: list[tuple[Keyspace, ShardMap, Sequence[int]]] = []  # With the retired shards.
+        self.retired_shards = {
+            event["keyspace"]: event["retired_shards"] for event in self.list_events("refused_retirement")
+        }
         self.has_removed_region = bool(self.list_events("region_removed"))
         self.shards: dict[tuple[str, str], int] = {}
         self.finish_times: defaultdict[str, dict[str, float]] = defaultdict(
@@ -166,12 +169,12 @@ class Checker:
         self.check_old_events()
         self.check_race_order()
         self.check_finisher_order()
-        for keyspace in self.retired_keyspaces:
+        for keyspace, shard_map, shards in self.checked_retirements:
             fired = [
                 key
                 for key in self.list_keys(keyspace)
                 for t in keyspace.triggers
-                if self.has_fired(key, t, self.known[key])
+                if shard_map.find_key_owner(key) in shards and self.has_fired(key, t, self.known[key])
             ]
             self.require(not fired, "O10-retired-with-events", fired)
         for dot, step in self.ordered_dots.items():
@@ -258,7 +261,23 @@ class Checker:
     def handle_checked_retirement(self, event: Event) -> None:
         self.counts["O10"] += 1
         if event["is_retired"]:
-            self.retired_keyspaces.append(self.keyspaces[event["keyspace"]])
+            shards = range(self.shard_map.shard_count)
+            self.checked_retirements.append((self.keyspaces[event["keyspace"]], self.shard_map, shards))
+        else:
+            self.retiring_names.discard(event["keyspace"])
+
+    def handle_refused_retirement(self, event: Event) -> None:
+        """An event that fires after the command's check can leave the keyspace retired in some shards, but not in all."""
+        if shards := event["retired_shards"]:
+            self.counts["partial_retirements"] += 1
+            is_reported = any("the change is incomplete" in error for error in event["errors"])
+            self.require(is_reported, "O10-partial-retirement-unreported", event)
+            self.require(len(shards) < self.shard_map.shard_count, "O10-refused-retirement-took-effect", event)
+            self.checked_retirements.append((self.keyspaces[event["keyspace"]], self.shard_map, shards))
+
+    def may_be_retired(self, name: str, shards: Sequence[int]) -> bool:
+        """Whether a retirement explains the absence of keyspace `name` from all of `shards`."""
+        return name in self.retiring_names or set(shards) <= set(self.retired_shards.get(name, ()))
 
     def handle_region_removed(self, event: Event) -> None:
         self.counts["removed_regions"] += 1
@@ -542,8 +561,9 @@ class Checker:
         keyspace = self.get_keyspace(step.key)
         if code == "RETIRED":
             is_cancelled = name in self.moving_names and keyspace.name in self.cancelled_names
+            is_retired = self.may_be_retired(keyspace.name, [self.shard_map.find_key_owner(step.key)])
             self.require(
-                {keyspace.name, name + "/moved"} & self.retiring_names or is_cancelled, "Q33-false-retired", step
+                is_retired or name + "/moved" in self.retiring_names or is_cancelled, "Q33-false-retired", step
             )
         elif code == "WRONGTYPE":
             self.require(keyspace.name in self.sealing_names and not keyspace.is_sealable, "Q27-false-wrongtype", step)
@@ -842,10 +862,11 @@ class Checker:
         keyspace, trigger = self.triggers[command[1]]
         if code:
             is_new = keyspace.name not in KEYSPACES or command[1].startswith("late") or command[2].startswith("group")
-            is_retired = {
-                keyspace.name,
-                keyspace.name + "/moved",
-            } & self.retiring_names or keyspace.name in self.cancelled_names
+            shards = (
+                [step.exchange.get("feed_shard", 0)] if command[0] == "FEED" else self.shard_map.list_owners(command)
+            )
+            is_moved = keyspace.name + "/moved" in self.retiring_names or keyspace.name in self.cancelled_names
+            is_retired = is_moved or self.may_be_retired(keyspace.name, shards)
             self.require(
                 code in TRANSIENT_CODES or (code == "ERR" and is_new and command[0] == "FEED") or is_retired,
                 "F6-false-error",
@@ -961,7 +982,7 @@ class Checker:
                 step.learned.join_knowledge(old_learned)
         for key, cells in baseline.items():
             keyspace, step = self.get_keyspace(key), steps.get(key, Step(exchange, ["EXPORT", key], []))
-            if keyspace.kind == "top" or keyspace.name in self.retiring_names:
+            if keyspace.kind == "top" or self.may_be_retired(keyspace.name, [self.shard_map.find_key_owner(key)]):
                 continue
             if keyspace.kind == "slots":
                 is_never = any(row["state"] == "never" for row in step.reply)

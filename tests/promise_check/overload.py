@@ -98,7 +98,8 @@ class Overloads:
         replica.is_reserved = True
         self.cluster.pause_replicas([replica])
         try:
-            while not self.period_end.is_set():
+            # Another fault's heal can end the pause, after which `resume_replicas` sends no SIGCONT.
+            while replica.pause_event and not self.period_end.is_set():
                 process.send_signal(signal.SIGSTOP)
                 await asyncio.sleep(0.05)
                 process.send_signal(signal.SIGCONT)

@@ -11,6 +11,7 @@ from model import Command, Reply, normalize_key
 from recorder import Event, get_error_code
 
 NEVER = {"error": "NEVER", "message": ""}
+UNCHANGED_ERROR, INCOMPLETE_ERROR = "nothing was changed", "the change is incomplete"
 Selector = Callable[[Event, Command, Any], Any]
 Mutation = tuple[
     str, str, Selector, Callable[[Any], Any]
@@ -224,6 +225,22 @@ def pass_failed_seal(exchange: Event) -> Event:
     return {"replies": [*replies, None], "earliest_arrival_times": [exchange["start"] + 1] * len(replies)}
 
 
+def refuse_retirement(events: list[Event], name: str, retired_shards: list[int], error: str) -> list[Event]:
+    """Adds a refused retirement of keyspace `name` before the first request, and its outcome after the last."""
+    return [
+        {"type": "retirement_started", "time": 0, "keyspace": name},
+        {"type": "checked_retirement", "time": 0, "keyspace": name, "is_retired": False},
+        *events,
+        {
+            "type": "refused_retirement",
+            "time": events[-1]["time"],
+            "keyspace": name,
+            "retired_shards": retired_shards,
+            "errors": [error],
+        },
+    ]
+
+
 def count_undetected_violations(events: list[Event]) -> int:
     def list_violations(history: list[Event]) -> dict[str, int]:
         checker = Checker(history)
@@ -249,6 +266,7 @@ def count_undetected_violations(events: list[Event]) -> int:
                 )
         return events
 
+    retired_replies = mutate_replies(events, select_step("PROGRESS", "counter:", is_positive), build_error("RETIRED"))
     plants = [(name, rule, mutate_replies(events, *mutation)) for name, rule, *mutation in REPLY_MUTATIONS]
     plants += [
         ("a feed misses an event", "F2-event-missed", drop_keys(lambda event: event["trigger"] == "wins_t")),
@@ -258,6 +276,11 @@ def count_undetected_violations(events: list[Event]) -> int:
             "an update passes a failed SEAL",
             "Q21-update-passed-failed",
             mutate_events(events, "exchange", pass_failed_seal),
+        ),
+        (
+            "a refused retirement deletes keys",
+            "Q33",
+            refuse_retirement(retired_replies, "counter", [], UNCHANGED_ERROR),
         ),
         ("an export lacks a key", "O13", mutate_events(events, "export", drop_rows)),
         ("convergence is slow", "G2", mutate_events(events, "convergence", lambda _: {"equal_digests_s": 11})),
@@ -274,6 +297,25 @@ def count_undetected_violations(events: list[Event]) -> int:
         plants.append(("a cut-off region acknowledges an increment", "D1", [*events, isolation]))
     if any(event["type"] == "shard_map" for event in events):
         plants += [(name, rule, mutate_replies(events, *mutation)) for name, rule, *mutation in SHARD_MUTATIONS]
+        shard_count = max(len(event.get("first_slots", ())) for event in events)
+        missed_events = drop_keys(lambda event: event["trigger"] == "wins_t")
+        plants += [
+            (name, rule, refuse_retirement(*arguments))
+            for name, rule, *arguments in [
+                ("a partial retirement is not reported", "O10-partial", events, "counter", [0], UNCHANGED_ERROR),
+                (
+                    "a refused retirement is complete",
+                    "O10-refused",
+                    events,
+                    "counter",
+                    [*range(shard_count)],
+                    INCOMPLETE_ERROR,
+                ),
+                ("a retired shard had events", "O10-retired-with-events", events, "wins", [0], INCOMPLETE_ERROR),
+                ("an open shard replies RETIRED", "Q33", retired_replies, "counter", [0], INCOMPLETE_ERROR),
+                ("an open shard misses an event", "F2-event-missed", missed_events, "wins", [0], INCOMPLETE_ERROR),
+            ]
+        ]
     baseline, undetected_count = list_violations(events), 0
     for name, expected_rule, history in plants:
         rules = [rule for rule, count in list_violations(history).items() if count > baseline.get(rule, 0)]

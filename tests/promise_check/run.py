@@ -93,6 +93,7 @@ class Run:
         self.season_names: list[str] = []
         self.changing_names: set[str] = set()
         self.retired_names: set[str] = set()
+        self.refused_retirements: dict[str, list[str]] = {}  # By keyspace, the errors of its attempts.
 
     async def start_cluster(self, backup_path: Path | None = None) -> None:
         shard_count = self.shard_counts.pop(0) if len(self.shard_counts) > 1 else self.shard_counts[0]
@@ -170,6 +171,7 @@ class Run:
             await self.heal_faults()
             await self.measure_convergence()
             await asyncio.gather(*(self.probe_session(client.session) for client in self.workload.clients))
+            await self.settle_refused_retirements()
             if self.shard_counts[0] > self.cluster.shard_map.shard_count or (
                 self.options.restores_backup and self.generator.random() < 0.6
             ):
@@ -507,8 +509,7 @@ class Run:
             self.recorder.record_event("retirement_started", keyspace=name)
             request = {"request": "retire_keyspace", "keyspace": self.get_current_name(name), "discard_events": True}
             await self.repeat_admin_request(request, is_abandonable=True)
-            self.retired_names.add(name)
-            workload.active_names = [active for active in workload.active_names if active != name]
+            self.deactivate_keyspace(name)
         else:
             template_name = generator.choice(list(KEYSPACES))
             keyspace = build_season_keyspace(template_name, f"{template_name}{self.change_count}")
@@ -523,21 +524,63 @@ class Run:
             self.season_names.append(keyspace.name)
 
     async def retire_without_discarding(self, name: str) -> bool:
-        """Races with the first events of a new keyspace. Returns whether it was retired."""
+        """Races with the first events of a new keyspace. Returns whether any shard may have retired it."""
+        request = {"request": "retire_keyspace", "keyspace": name}
         self.recorder.record_event("retirement_started", keyspace=name)
         with self.reserve_keyspace(name):
-            is_retired = await self.repeat_admin_request(
-                {"request": "retire_keyspace", "keyspace": name}, is_abandonable=True
-            )
+            is_retired = await self.repeat_admin_request(request, is_abandonable=True)
         self.recorder.record_event("checked_retirement", keyspace=name, is_retired=is_retired)
-        if not is_retired and self.cluster.shard_map.shard_count > 1:  # A shard without events may have retired it.
-            self.changing_names.add(name)
-            request = {"request": "retire_keyspace", "keyspace": name, "discard_events": True}
-            is_retired = await self.repeat_admin_request(request)
         if is_retired:
-            self.retired_names.add(name)
-            self.workload.active_names = [active for active in self.workload.active_names if active != name]
-        return is_retired
+            self.deactivate_keyspace(name)
+            return True
+        replies = [event["reply"] for event in self.recorder.events if event.get("request") == request]
+        errors = [reply["message"] for reply in replies]
+        if self.cluster.shard_map.shard_count == 1 or all("nothing was changed" in error for error in errors):
+            return False
+        self.changing_names.add(name)  # Clients keep using it.
+        self.refused_retirements[name] = errors
+        return True
+
+    def deactivate_keyspace(self, name: str) -> None:
+        self.retired_names.add(name)
+        self.workload.active_names = [active for active in self.workload.active_names if active != name]
+
+    async def settle_refused_retirements(self) -> None:
+        """Records which shards have retired each keyspace of `refused_retirements`. It needs a converged, idle cluster."""
+        while self.refused_retirements:
+            name, errors = self.refused_retirements.popitem()
+            try:
+                async with asyncio.timeout(STALL_TIMEOUT_S):
+                    shards = range(self.cluster.shard_map.shard_count)
+                    retired_shards = [shard for shard in shards if await self.is_retired_in_shard(name, shard)]
+                    self.recorder.record_event(
+                        "refused_retirement", keyspace=name, retired_shards=retired_shards, errors=errors
+                    )
+                    if retired_shards:
+                        await self.finish_retirement(name, [shard for shard in shards if shard not in retired_shards])
+                    else:
+                        self.changing_names.discard(name)
+                        self.season_names.append(name)
+            except TimeoutError:
+                await self.report_stall(f"the refused retirement of {name} is unfinished after {STALL_TIMEOUT_S} s")
+
+    async def is_retired_in_shard(self, name: str, shard: int) -> bool:
+        """Waits until `shard` has finished or cancelled the retirement of keyspace `name`."""
+        replica = self.cluster.list_shard_replicas(shard)[0]
+        while not (status := await self.recorder.get_status(replica)) or name in status["refusing_keyspaces"]:
+            await asyncio.sleep(0.2)
+        reply = await self.recorder.send_admin_request(replica, {"request": "get_schema"})
+        return f"# retired: {name}" in reply["schema"].splitlines()
+
+    async def finish_retirement(self, name: str, open_shards: Sequence[int]) -> None:
+        """Consumes the events of keyspace `name` in `open_shards`, and repeats the command."""
+        for trigger in self.workload.keyspaces[name].triggers:
+            for group in trigger.groups:
+                await self.drain_feed(self.workload.select_replica(), trigger.name, group, True, open_shards)
+        self.recorder.record_event("retirement_started", keyspace=name)
+        await self.repeat_admin_request({"request": "retire_keyspace", "keyspace": name})
+        self.deactivate_keyspace(name)
+        await self.measure_convergence()
 
     def list_stable_names(self) -> list[str]:
         return [name for name in self.workload.active_names if name not in self.changing_names]
@@ -798,11 +841,13 @@ class Run:
         for start in range(0, len(queries), TERMINAL_PIPELINE_LENGTH):
             await session.execute_pipeline(replica, queries[start : start + TERMINAL_PIPELINE_LENGTH], 30)
 
-    async def drain_feed(self, replica: Replica, trigger: str, group: str, acknowledges: bool) -> None:
+    async def drain_feed(
+        self, replica: Replica, trigger: str, group: str, acknowledges: bool, shards: Sequence[int] | None = None
+    ) -> None:
         session, keys = self.recorder.create_session(is_terminal=True), set()
         session.interface = None if acknowledges else self.generator.choice(self.workload.interfaces)
         self.recorder.record_event("drain_started", session=session.name)
-        for shard in range(self.cluster.shard_map.shard_count):
+        for shard in range(self.cluster.shard_map.shard_count) if shards is None else shards:
             counterpart = self.cluster.find_counterpart(replica, shard)
             keys |= await self.read_all_events(session, counterpart, (trigger, group), acknowledges)
         self.recorder.record_event(
