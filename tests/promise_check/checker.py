@@ -536,7 +536,7 @@ class Checker:
             positions, earliest = self.positions[name], self.earliest_finish_times[name]
             if self.triggers[name][0].name + "/moved" not in self.retiring_names and self.list_events("drain"):
                 for key, finish_time in finish_times.items():
-                    later = [other for other in positions if earliest[other] > finish_time + RACE_MARGIN_S]
+                    later = [other for other in positions if earliest.get(other, 0) > finish_time + RACE_MARGIN_S]
                     overtakers = [other for other in later if positions[other] < positions.get(key, 10**9)]
                     self.require(
                         not overtakers,

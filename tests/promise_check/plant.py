@@ -9,6 +9,7 @@ from typing import Any
 from checker import Checker
 from model import Command, Reply, normalize_key
 from recorder import Event, get_error_code
+from shards import ShardMap
 
 NEVER = {"error": "NEVER", "message": ""}
 UNCHANGED_ERROR, INCOMPLETE_ERROR = "nothing was changed", "the change is incomplete"
@@ -217,6 +218,14 @@ def replace_positions(trigger_name: str, positions: dict[str, int], exchange: Ev
     return {"replies": [[cursor, events]]}
 
 
+def replace_exported_positions(trigger_name: str, positions: dict[str, int], export: Event) -> Event:
+    def replace_position(row: dict[str, Any]) -> dict[str, Any]:
+        is_selected = row["state"] == "position" and row["member"] == trigger_name
+        return row | {"value": positions.get(normalize_key(row["key"]), row["value"])} if is_selected else row
+
+    return {"rows": export["rows"] and list(map(replace_position, export["rows"]))}
+
+
 def pass_failed_seal(exchange: Event) -> Event:
     """Refuses the SEAL of a fragmented pipeline 1 s after its start, and acknowledges its other updates."""
     if "send_times" not in exchange:
@@ -254,16 +263,17 @@ def count_undetected_violations(events: list[Event]) -> int:
         return {"rows": event["rows"] and [row for row in event["rows"] if "counter:k1" not in json.dumps(row)]}
 
     def swap_ordered_finishers() -> list[Event]:
-        """Exchanges the positions of one ordered pair in every feed page, so that all pages still agree."""
+        """Exchanges the positions of one ordered pair in every feed page and export, so that all still agree."""
         checker = Checker(events)
         checker.check_history()
+        drained_names = {event["trigger"] for event in checker.list_events("drain")}
         for pair in checker.race_order.list_pairs():
             positions = checker.positions[pair.trigger_name]
-            if pair.later_key in positions and pair.is_respected(positions):
+            if pair.trigger_name in drained_names and pair.later_key in positions and pair.is_respected(positions):
                 swapped = {pair.earlier_key: positions[pair.later_key], pair.later_key: positions[pair.earlier_key]}
-                return mutate_events(
-                    events, "exchange", functools.partial(replace_positions, pair.trigger_name, swapped)
-                )
+                arguments = pair.trigger_name, swapped
+                history = mutate_events(events, "exchange", functools.partial(replace_positions, *arguments))
+                return mutate_events(history, "export", functools.partial(replace_exported_positions, *arguments))
         return events
 
     retired_replies = mutate_replies(events, select_step("PROGRESS", "counter:", is_positive), build_error("RETIRED"))
@@ -297,8 +307,16 @@ def count_undetected_violations(events: list[Event]) -> int:
         plants.append(("a cut-off region acknowledges an increment", "D1", [*events, isolation]))
     if any(event["type"] == "shard_map" for event in events):
         plants += [(name, rule, mutate_replies(events, *mutation)) for name, rule, *mutation in SHARD_MUTATIONS]
-        shard_count = max(len(event.get("first_slots", ())) for event in events)
-        missed_events = drop_keys(lambda event: event["trigger"] == "wins_t")
+        shard_map = ShardMap(max((event.get("first_slots", []) for event in events), key=len))
+        missed_events = mutate_events(
+            events,
+            "drain",
+            lambda event: {
+                "keys": [
+                    key for key in event["keys"] if not key.startswith("wins") or shard_map.find_key_owner(key) == 0
+                ]
+            },
+        )
         plants += [
             (name, rule, refuse_retirement(*arguments))
             for name, rule, *arguments in [
@@ -308,7 +326,7 @@ def count_undetected_violations(events: list[Event]) -> int:
                     "O10-refused",
                     events,
                     "counter",
-                    [*range(shard_count)],
+                    [*range(shard_map.shard_count)],
                     INCOMPLETE_ERROR,
                 ),
                 ("a retired shard had events", "O10-retired-with-events", events, "wins", [0], INCOMPLETE_ERROR),

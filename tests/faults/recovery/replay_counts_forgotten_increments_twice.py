@@ -5,6 +5,7 @@ that. Follow the runbook: send the increments to eu-1 again, and then those that
 CONTROL=1 uses consecutive sequences.
 Promises: G6, B5; docs/runbook.md#replay-and-accept-a-loss.
 Expected: the total stays 17,000, so `ATLEAST 20000` is not yes. The next sequence, which us never got, gets `not_counted`.
+The newest 4,096 increments, which docs/guarantees.md#counter-retries says a replica remembers, get `DUPLICATE`.
 
 Tags: wrong
 """
@@ -14,10 +15,11 @@ from collections.abc import Iterable
 from fault_steps import IS_CONTROL, create_writer
 from harness import EU_NAMES, US_NAMES, Cluster, Verdict, require_equal, run_checks
 from members_support import count_uncounted_replies, require_member_change, wait_for_loss_alarms
-from resp import Command
+from resp import Command, Error
 
 SCHEMA = 'keyspaces.shots = { type = "counter", progress_cap = 1_000_000 }'
 INCREMENT_COUNT = 17_000
+REMEMBERED_COUNT = INCREMENT_COUNT if IS_CONTROL else 4096
 THRESHOLD = 20_000
 
 
@@ -38,6 +40,7 @@ def check_replay(cluster: Cluster) -> Verdict:
 
     replies = cluster.open_session("eu-1").execute_pipeline(increments)
     uncounted_count = count_uncounted_replies(replies)
+    duplicate_count = replies[-REMEMBERED_COUNT:].count(Error("DUPLICATE"))
     other_codes = {repr(reply) for reply in replies} - {"DUPLICATE", "EXPIRED"}
     require_equal(other_codes, set(), "other replies to the replay")
     unused_replies = cluster.open_session("eu-1").execute_pipeline(
@@ -49,9 +52,12 @@ def check_replay(cluster: Cluster) -> Verdict:
     total = cluster.execute_command("eu-1", "PROGRESS", "shots:ada")
     answer = cluster.execute_command("eu-1", "ATLEAST", "shots:ada", THRESHOLD)
     return Verdict(
-        total == INCREMENT_COUNT and count_uncounted_replies(unused_replies) == 1,
+        total == INCREMENT_COUNT
+        and count_uncounted_replies(unused_replies) == 1
+        and duplicate_count == REMEMBERED_COUNT,
         f"{uncounted_count} increments that have counted get not_counted; the total is {total!r}, expected {INCREMENT_COUNT}; "
-        f"ATLEAST {THRESHOLD} replies {answer!r}; an unused sequence gets {unused_replies[0]}",
+        f"ATLEAST {THRESHOLD} replies {answer!r}; an unused sequence gets {unused_replies[0]}; "
+        f"{duplicate_count} of the newest {REMEMBERED_COUNT} get DUPLICATE",
     )
 
 

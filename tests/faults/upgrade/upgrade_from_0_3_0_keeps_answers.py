@@ -25,7 +25,8 @@ from resp import Error
 from upgrade_support import list_race_positions, replace_executable, start_executable, stop_for_restart, use_executable
 
 OLD_BINARY = os.environ["LATCHDB_0_3_0"]
-NAMES = (*EU_NAMES, *US_NAMES, "ap-1", "ap-2", "ap-3")
+AP_NAMES = ("ap-1", "ap-2", "ap-3")
+NAMES = (*EU_NAMES, *US_NAMES, *AP_NAMES)
 SESSION_COUNT = 3
 REQUEST_TIMEOUT_SECONDS = 30
 RECONNECT_TIMEOUT_SECONDS = 5
@@ -55,16 +56,16 @@ def check_equal(actual, expected, subject):
 
 
 class HomeOutages:
-    """The times at which region eu may be unreachable. Only then is `WRONGREGION` a correct refusal."""
+    """The times at which each replica may not reach region eu. Only then is `WRONGREGION` a correct refusal of `sprints`."""
 
     def __init__(self):
-        self.last_end_time = 0
+        self.end_times = dict.fromkeys(NAMES, 0)
 
     @contextmanager
-    def record_outage(self):
-        self.last_end_time = float("inf")
+    def record_outage(self, names):
+        self.end_times |= dict.fromkeys(names, float("inf"))
         yield
-        self.last_end_time = time.monotonic() + RECONNECT_TIMEOUT_SECONDS
+        self.end_times |= dict.fromkeys(names, time.monotonic() + RECONNECT_TIMEOUT_SECONDS)
 
 
 class Session:
@@ -78,7 +79,7 @@ class Session:
         while True:
             name, send_time = random.choice(NAMES), time.monotonic()
             reply = self.cluster.execute_command(name, *command, "AFTER", self.tokens[-1])
-            is_in_outage = send_time < self.outages.last_end_time
+            is_in_outage = command[1].startswith("sprints:") and send_time < self.outages.end_times[name]
             is_pending = (reply is None and command[0] == "FINAL") or (reply == Error("WRONGREGION") and is_in_outage)
             is_retried = is_pending or (isinstance(reply, Error) and reply.code in RETRIED_CODES)
             if not is_retried or time.monotonic() > deadline:
@@ -132,7 +133,7 @@ def upgrade_cluster(cluster, outages):
         stop_for_restart(cluster, name)
         cluster.delete_data(name)
         start_executable(cluster, binary, name)
-    with outages.record_outage():
+    with outages.record_outage(AP_NAMES):
         cluster.run_action("partition", "ap", "eu,us")
         time.sleep(3)
         cluster.run_action("heal")
@@ -144,7 +145,7 @@ def upgrade_cluster(cluster, outages):
         has_succeeded, output = cluster.try_latchdb("export", "--backup-file", "upgraded.backup")
     check_equal(has_succeeded, True, f"the export of the backup by release 0.3.0 ({output[-200:]})")
 
-    with outages.record_outage():
+    with outages.record_outage((*US_NAMES, *AP_NAMES)):
         cluster.kill_replicas(*EU_NAMES)
         start_executable(cluster, OLD_BINARY, *EU_NAMES)
     for name in US_NAMES:
