@@ -190,8 +190,9 @@ mod tests {
         encoding.push(5);
         frozen.join_encoded(&lattice_type, &mut Reader::new(&encoding), Counter::ALL_COLUMNS).unwrap();
         assert!(matches!(&frozen, Value::Tally(tally) if tally.is_frozen()));
-        for value in [saturated, legacy, frozen] {
-            assert_eq!(has_event(&value, 2, true).map_err(|error| error.code), Err(ErrorCode::Malformed));
+        let cases = [(&saturated, true), (&legacy, true), (&legacy, false), (&frozen, true), (&frozen, false)];
+        for (value, has_old_origins) in cases {
+            assert_eq!(has_event(value, 2, has_old_origins).map_err(|error| error.code), Err(ErrorCode::Malformed));
         }
     }
 }
