@@ -7,3 +7,4 @@
   the alarm means. The next audit clears it.
 - **Change:** the test was wrong to forbid that. It still forbids every other alarm at the first reply. It now also requires `two_copies` at every replica within 5 s,
   and no alarm after that. A copy that is really lost, and repaired within that time, now passes.
+- **Later:** that cause was wrong, and the check is strict again. See [the bug](first_audit_raises_false_single_copy.md).

@@ -83,6 +83,13 @@ impl<'a> RegionDisks<'a> {
         RegionDisks { reports, ..*self }.list_expanded_copies(region, &expand_frontier(frontier))
     }
 
+    /// Returns these disks as they count once every reporter votes. Only an alarm may rely on that.
+    pub fn assume_voters(&self) -> RegionDisks<'a> {
+        let mut reports = self.reports.clone();
+        reports.values_mut().for_each(|report| report.is_voter = true);
+        RegionDisks { reports, ..*self }
+    }
+
     /// Returns the streams of `region` that decide whether `frontier` has two copies.
     ///
     /// Streams that no log or frontier names are equivalent if the same frontiers imply them, and both or neither have

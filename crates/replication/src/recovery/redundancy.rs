@@ -35,6 +35,7 @@ const MAX_DIRECT_QUERY_COUNT: usize = 8;
 /// After this many failed audits in a row, a learner uses no relay. It may not reach the members that it asks for copies.
 const MAX_RELAYED_FAILURE_COUNT: u32 = 2;
 /// For this long, audits that lack the report of a reachable member raise no alarm. A report follows a sync of its disk.
+/// Neither do those that lack only the vote of a member, which has none just after its start.
 const LATE_REPORT_TIMEOUT: Micros = 5 * SECOND;
 
 struct Audit {
@@ -330,8 +331,10 @@ impl RedundancyMonitor {
         }
         let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.poll.take_replies());
         let (mut has_single_copy, mut has_failed) = (false, !has_majority);
+        let mut lacks_only_votes = true;
         for region in audit.regions.iter() {
-            let mut missing = disks.find_missing_copies(region, &audit.frontier);
+            let mut frontier = &audit.frontier;
+            let mut missing = disks.find_missing_copies(region, frontier);
             if missing.is_empty() && audit.current_regions.contains(region) {
                 self.verified.insert(region);
                 self.is_majority_unverified |= region == view.region && !has_majority;
@@ -339,14 +342,19 @@ impl RedundancyMonitor {
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
             if self.list_unsaved_regions(view).contains(region) {
                 let is_running = region != view.region && !view.membership.get_region_members(region).is_empty();
-                if let Some(frontier) = self.inherited_frontier.as_ref().filter(|_| is_running) {
+                if let Some(inherited_frontier) = self.inherited_frontier.as_ref().filter(|_| is_running) {
+                    frontier = inherited_frontier;
                     missing = disks.find_missing_copies(region, frontier);
                     if missing.is_empty() {
                         self.verified_inheritances.insert(region);
                     }
                 }
                 has_failed |= !missing.is_empty();
-                has_single_copy |= missing.iter().any(|(_, copy)| is_second_copy(copy));
+                if missing.iter().any(|(_, copy)| is_second_copy(copy)) {
+                    has_single_copy = true;
+                    let missing = disks.assume_voters().find_missing_copies(region, frontier);
+                    lacks_only_votes &= !missing.iter().any(|(_, copy)| is_second_copy(copy));
+                }
                 for (writer, copy) in missing {
                     outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
                 }
@@ -372,7 +380,7 @@ impl RedundancyMonitor {
         self.failure_count = if has_failed { self.failure_count.saturating_add(1) } else { 0 };
         self.copy_missing_since = has_single_copy.then(|| self.copy_missing_since.unwrap_or(view.now));
         let is_recent = self.copy_missing_since.is_some_and(|since| view.now < since + LATE_REPORT_TIMEOUT);
-        has_single_copy &= self.has_single_copy || !(has_late_report && is_recent);
+        has_single_copy &= self.has_single_copy || !((has_late_report || lacks_only_votes) && is_recent);
         // An excluded member still has its disk, so what is missing without it raises no alarm.
         self.has_single_copy = has_single_copy && (self.has_single_copy || self.excluded.is_empty());
     }
