@@ -108,6 +108,8 @@ pub enum AdminRequest {
     CheckAdditions { replicas: Vec<MemberDefinition> },
     /// Validates like `SetAddresses`, and changes nothing. Returns `Done`.
     CheckAddresses { replicas: Vec<MemberDefinition> },
+    /// Validates like `DrainRegion`, which needs every member, and changes nothing. Returns `Done`.
+    CheckDrain { region: String },
     /// Returns `Done` once the other holders of this replica's streams have each synced a new record.
     CheckPeerSyncs,
     /// Runs `inner`, if this replica belongs to the shard at index `shard`. See `needs_shard_index`.
@@ -135,8 +137,8 @@ pub const IMPORT_SCHEMA_CHANGED: CommandError = CommandError::new_static(
     "a trigger or a group has been added to the keyspace since the import began",
 );
 
-/// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `PlanMoveCancellation`,
-/// `CancelNamedMove`, `AcceptNamedLosses`, `InShard`, `GetConfirmedSchema` and `ImportWithSchema`.
+/// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `CheckDrain`,
+/// `PlanMoveCancellation`, `CancelNamedMove`, `AcceptNamedLosses`, `InShard`, `GetConfirmedSchema` and `ImportWithSchema`.
 pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
 /// The first wire version with `CheckPeerSyncs`.
 pub const SYNC_CHECK_WIRE_VERSION: u16 = 7;

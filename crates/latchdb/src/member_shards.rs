@@ -76,11 +76,12 @@ pub fn divide_topology(
     Ok(parts)
 }
 
-/// Fails if the shard of `connection` would reject the addition or the new addresses of `request`. It changes nothing.
+/// Fails if the shard of `connection` would reject the addition, the new addresses or the drain of `request`. It changes nothing.
 pub fn check_member_change(connection: &Connection, request: AdminRequest) -> anyhow::Result<()> {
     let check = match request {
         AdminRequest::AddReplicas { replicas } => AdminRequest::CheckAdditions { replicas },
         AdminRequest::SetAddresses { replicas } => AdminRequest::CheckAddresses { replicas },
+        AdminRequest::DrainRegion { region } => AdminRequest::CheckDrain { region },
         _ => return Ok(()),
     };
     if connection.supports_shard_requests()? {

@@ -145,6 +145,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 AdminRequest::DrainRegion { region: region.clone() },
                 AdminRequest::RemoveRegion { region: region.clone() },
             ];
+            if shards.list_selected().len() > 1 {
+                let checks = shards.run_on_all(|_, connection| {
+                    removal
+                        .cluster_directory
+                        .as_deref()
+                        .map(|path| open_cluster_directory(connection, path))
+                        .transpose()?;
+                    check_member_change(connection, requests[0].clone())
+                });
+                checks.require_success().context("nothing was changed")?;
+            }
             let remove_region = |_, connection: &Connection| {
                 let mut spanning_members = connection.get_status()?.members;
                 spanning_members

@@ -502,6 +502,7 @@ impl Replica {
             | AdminRequest::ActivateWireVersion { .. }
             | AdminRequest::SetAddresses { .. }
             | AdminRequest::DrainRegion { .. }
+            | AdminRequest::CheckDrain { .. }
             | AdminRequest::AddReplicas { .. } => {
                 return self.operations.submit_request(state, outbox, id, request);
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use latchdb_command::admin::{AdminResponse, MemberDefinition};
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, ErrorCode, SPANNING_REGION_NAME, quote_bytes};
 use latchdb_replication::VoterChange;
 use latchdb_schema::{Keyspace, SealState};
@@ -190,7 +190,8 @@ impl CatalogOperation {
         let (region, catalog, membership) =
             (find_other_region(state, name)?, state.get_catalog(), state.get_membership());
         let Some(&member) = membership.get_region_members(region).first() else { return Ok(Step::Done) };
-        if catalog.is_drained(member) {
+        let is_check = matches!(self.request, AdminRequest::CheckDrain { .. });
+        if catalog.is_drained(member) || (is_check && catalog.is_draining(member)) {
             return Ok(Step::Done);
         }
         let keyspaces = state.get_store().get_schema().get_keyspaces().iter();
@@ -214,6 +215,9 @@ impl CatalogOperation {
         if let Some(names) = self.task.poll_barrier(state, outbox, None) {
             let message = format!("cannot drain region {name:?} without these replicas: {names}. Start or remove them");
             return Ok(Step::Wait(CommandError::new(code, message)));
+        }
+        if is_check {
+            return Ok(Step::Done);
         }
         if !catalog.is_draining(member) {
             if let Some(keyspace) = self.find_unchecked_keyspace(state, &keyspaces)? {

@@ -371,7 +371,9 @@ impl CatalogOperation {
                 }
                 Ok(step)
             }
-            AdminRequest::DrainRegion { region } => self.plan_drain(state, outbox, &region.clone()),
+            AdminRequest::DrainRegion { region } | AdminRequest::CheckDrain { region } => {
+                self.plan_drain(state, outbox, &region.clone())
+            }
             AdminRequest::ApplySchema { schema: text, backfill }
                 if self.awaited_changes.is_empty() && self.awaited_race_keyspaces.is_empty() =>
             {
