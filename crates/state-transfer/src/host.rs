@@ -39,9 +39,10 @@ pub trait Host {
     fn defer_routine_eviction(&mut self, is_delta_expected: bool);
     /// Makes session tokens cover `visible`. Call it before installing a chunk that may have those updates.
     fn cover_positions(&mut self, visible: &Frontier);
-    /// Whether `begin_install` was called, and `finish_install` not yet.
+    /// Whether `try_begin_install` has succeeded, and `finish_install` was not called yet.
     fn is_installing(&self) -> bool;
-    fn begin_install(&mut self, position: &SnapshotPosition);
+    /// Returns `false` instead while cold keys are being loaded that a merge with `position` needs.
+    fn try_begin_install(&mut self, position: &SnapshotPosition) -> bool;
     /// Joins `chunk`, with the counter columns and dots of the regions `adopted`, which is empty unless `is_installing`.
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
     /// See `Store::install_in_parallel`.

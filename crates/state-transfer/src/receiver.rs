@@ -472,8 +472,8 @@ impl DeltaReceiver {
         if host.join_queued_bulk(transfer.regions) {
             return false;
         }
-        if !host.is_installing() {
-            host.begin_install(&download.offer.position);
+        if !host.is_installing() && !host.try_begin_install(&download.offer.position) {
+            return false;
         }
         if !download.install_queue.is_empty() {
             download.install_queue.install_chunks(host, Some(transfer.regions));

@@ -95,8 +95,12 @@ impl Host for RepairHost<'_> {
         self.state.is_installing()
     }
 
-    fn begin_install(&mut self, position: &SnapshotPosition) {
-        self.state.begin_install(position);
+    fn try_begin_install(&mut self, position: &SnapshotPosition) -> bool {
+        let is_loaded = self.state.load_merged_keys(position);
+        if is_loaded {
+            self.state.begin_install(position);
+        }
+        is_loaded
     }
 
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {

@@ -31,6 +31,8 @@ pub(super) struct ThrottleState {
     /// Whether the entries that arrived during a start or a replay are not all applied.
     has_replay_backlog: bool,
     is_throttled: bool,
+    /// `Store::get_load_count` when the postponed batches were last retried.
+    load_count: u64,
 }
 
 impl ReplicatedState {
@@ -72,6 +74,13 @@ impl ReplicatedState {
         let is_throttled = !regions.is_empty() && self.store.must_replay_wait();
         self.deferral.throttle.is_throttled = is_throttled;
         self.replicator.set_throttled_regions(if is_throttled { regions } else { RegionSet::EMPTY });
+    }
+
+    pub(super) fn retry_batches_after_loads(&mut self) {
+        let load_count = self.store.get_load_count();
+        if std::mem::replace(&mut self.deferral.throttle.load_count, load_count) != load_count {
+            self.replicator.retry_postponed_batches();
+        }
     }
 
     /// See `Store::load_incremented_keys`.
@@ -136,6 +145,7 @@ impl ReplicatedState {
         if self.get_wire_version() >= TALLY_EVICTION_WIRE_VERSION {
             self.store.enable_acknowledged_tally_eviction();
             self.store.enable_stamped_records();
+            self.store.enable_closed_counter_eviction();
             self.store.enable_presumed_loser_eviction();
         }
     }

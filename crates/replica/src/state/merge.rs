@@ -29,6 +29,13 @@ impl ReplicatedState {
         store
     }
 
+    /// Returns whether `begin_merge` may be called in this turn. Otherwise it requests the keys that it needs.
+    pub fn load_merged_keys(&mut self, position: &SnapshotPosition) -> bool {
+        let merges = self.replicator.list_merged_batches(&position.streams);
+        let batches = merges.iter().flat_map(|(region, [_, others])| list_update_batches(*region, others));
+        self.store.load_incremented_keys(&Vec::from_iter(batches))
+    }
+
     /// Call before any column of the snapshot at `position` is installed.
     pub(super) fn begin_merge(&mut self, position: &SnapshotPosition) {
         for (region, [own_batches, others]) in self.replicator.list_merged_batches(&position.streams) {

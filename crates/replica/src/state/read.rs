@@ -107,7 +107,9 @@ impl ReplicatedState {
         self.forget_streams();
         let has_backlog = self.replicator.has_applicable_entries() || self.has_joinable_sections();
         self.store.set_update_backlog(has_backlog || self.replicator.is_saturated());
-        self.store.run_maintenance()
+        let has_more_work = self.store.run_maintenance();
+        self.retry_batches_after_loads();
+        has_more_work
     }
 
     /// See `Store::sample_events`.

@@ -141,7 +141,12 @@ impl ReplicatedState {
         let max_bytes = if is_suspended && !self.bulk.is_empty() { 0 } else { max_bytes };
         let may_defer = self.replicator.is_caught_up() && !is_suspended;
         let mut joins: Vec<Join> = Vec::new();
-        self.replicator.apply_entries(max_bytes, |region, entry| match entry {
+        // No key is evicted before the join. The increments of a sealable keyspace are in urgent sections.
+        let can_join = |region, batch: &Batch| {
+            let payload = Sections::split_payload(&batch.payload).urgent;
+            self.store.load_incremented_keys(&[UpdateBatch { region, timestamp: batch.timestamp, payload }])
+        };
+        self.replicator.apply_joinable_entries(max_bytes, can_join, |region, entry| match entry {
             Entry::Batch(batch) => {
                 self.orphans.observe_batch(&batch);
                 let bulk_bytes = Sections::split_payload(&batch.payload).bulk.len();
@@ -165,6 +170,8 @@ impl ReplicatedState {
     /// Call it with the timers, which start the snapshots that are due.
     pub fn update_deferral(&mut self) {
         self.update_replay_period();
+        // The retirement of its keyspace ends the wait of a batch without a load.
+        self.replicator.retry_postponed_batches();
         if self.bulk.is_empty() {
             (self.deferral.empty_at, self.deferral.is_draining) = (self.now, false);
             self.deferral.is_suspended &= self.replicator.is_falling_behind();

@@ -90,6 +90,8 @@ pub(crate) struct Inbox {
     early_batches: EarlyBatches,
     /// The streams whose next batch waits for entries that its origin had applied.
     awaiting_watermark: BTreeSet<StreamId>,
+    /// The streams whose next batch the caller could not join yet.
+    awaiting_state: BTreeSet<StreamId>,
     queued_bytes: QueuedBytes,
     pause: Pause,
     /// The regions whose streams wait for eviction.
@@ -200,6 +202,10 @@ impl Inbox {
     /// Returns an applied batch that the cache may have evicted.
     pub fn get_early_batch(&self, stream: StreamId, sequence: u64) -> Option<&Batch> {
         self.early_batches.get_batch(stream, sequence)
+    }
+
+    pub fn schedule_postponed_streams(&mut self) {
+        std::mem::take(&mut self.awaiting_state).into_iter().for_each(|stream| self.schedule_stream(stream));
     }
 
     pub fn has_work(&self) -> bool {
@@ -357,9 +363,15 @@ impl Inbox {
     }
 
     /// Removes and returns an entry that is next in its stream. The caller applies it before calling again.
-    pub fn pop_applicable_entry(&mut self, view: &ClusterView, held: &HeldStreams) -> Option<Entry> {
+    /// A batch that fails `can_join` is postponed until `schedule_postponed_streams`.
+    pub fn pop_applicable_entry(
+        &mut self,
+        view: &ClusterView,
+        held: &HeldStreams,
+        can_join: &mut impl FnMut(RegionId, &Batch) -> bool,
+    ) -> Option<Entry> {
         while let Some(stream) = self.scheduled.pop_front() {
-            let Some(entry) = self.take_next_entry(view, held, stream) else {
+            let Some(entry) = self.take_next_entry(view, held, stream, can_join) else {
                 self.queues.entry(stream).and_modify(|queue| queue.is_scheduled = false);
                 continue;
             };
@@ -375,7 +387,13 @@ impl Inbox {
         None
     }
 
-    fn take_next_entry(&mut self, view: &ClusterView, held: &HeldStreams, stream: StreamId) -> Option<Entry> {
+    fn take_next_entry(
+        &mut self,
+        view: &ClusterView,
+        held: &HeldStreams,
+        stream: StreamId,
+        can_join: &mut impl FnMut(RegionId, &Batch) -> bool,
+    ) -> Option<Entry> {
         let state = view.table.get_stream(stream);
         let sequence = state.map_or(0, |state| state.sequence) + 1;
         let is_closed = state.map_or_else(|| view.table.is_forgotten(stream), |state| state.close.is_some());
@@ -403,6 +421,10 @@ impl Inbox {
         }
         if let Some(dependency) = dependency {
             self.blocked.insert(stream, dependency);
+            return None;
+        }
+        if matches!(entry, Entry::Batch(batch) if !can_join(region, batch)) {
+            self.awaiting_state.insert(stream);
             return None;
         }
         if matches!(entry, Entry::Batch(batch) if self.early_batches.must_wait(view, region, batch)) {
@@ -448,7 +470,7 @@ mod tests {
         inbox.insert_entry(&view, Entry::Batch(Batch { control: Some(control.into()), ..build_batch(descriptor, 1) }));
         for regions in [RegionSet::EMPTY, RegionSet::ALL, RegionSet::EMPTY] {
             inbox.set_pause(Pause { regions, ..Pause::default() }, &held);
-            assert_eq!(inbox.pop_applicable_entry(&view, &held), None);
+            assert_eq!(inbox.pop_applicable_entry(&view, &held, &mut |_, _| true), None);
             assert_eq!(Vec::from_iter(inbox.list_blocked_streams()), [stream], "with {regions:?} paused");
         }
     }

@@ -150,11 +150,26 @@ impl Replicator {
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
     /// joins the urgent sections into its state before it reads the table again. `visit` returns the size of a bulk
     /// section that does not count toward `max_bytes`.
-    pub fn apply_entries(&mut self, max_bytes: usize, mut visit: impl FnMut(RegionId, Entry) -> usize) {
+    pub fn apply_entries(&mut self, max_bytes: usize, visit: impl FnMut(RegionId, Entry) -> usize) {
+        self.apply_joinable_entries(max_bytes, |_, _| true, visit);
+    }
+
+    /// Checks the batches again that `apply_joinable_entries` has postponed.
+    pub fn retry_postponed_batches(&mut self) {
+        self.inbox.schedule_postponed_streams();
+    }
+
+    /// Like `apply_entries`, but postpones each batch that fails `can_join`, with the rest of its stream.
+    pub fn apply_joinable_entries(
+        &mut self,
+        max_bytes: usize,
+        mut can_join: impl FnMut(RegionId, &Batch) -> bool,
+        mut visit: impl FnMut(RegionId, Entry) -> usize,
+    ) {
         self.serve_deferred_fetches();
         let mut byte_count = 0;
         while byte_count < max_bytes
-            && let Some(entry) = self.inbox.pop_applicable_entry(&self.view, &self.held)
+            && let Some(entry) = self.inbox.pop_applicable_entry(&self.view, &self.held, &mut can_join)
         {
             byte_count += entry.get_size();
             self.view.table.apply_entry(&entry, &self.view.membership);

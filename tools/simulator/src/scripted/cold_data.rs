@@ -3,10 +3,14 @@
 use std::cell::Cell;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{Answer, Condition, Operation, Path, Query, QueryPacker, Request, ResponseBody, Threshold};
+use latchdb_command::{
+    Answer, Condition, Dot, FinalValue, Operation, Path, Query, QueryPacker, Request, ResponseBody, Threshold,
+};
 use latchdb_disk::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES};
 use latchdb_replica::Settings;
 
+use super::backups::apply_schema;
+use super::counters::{commit_increment, create_dot};
 use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, Reply, StopKind};
 use crate::time::{MILLISECOND, SECOND};
@@ -256,4 +260,31 @@ fn failed_discard_is_repeated_although_the_file_has_become_readable() {
         disk.set_sync_failing(false);
         script.wait_until(|script| has_discarded_file(script, 0));
     });
+}
+
+/// The first region seals and evicts the key during a cut, in which the second one increments it again.
+#[test]
+fn late_increment_counts_in_a_closed_key_that_has_left_memory() {
+    for is_restarted in [false, true] {
+        run_scripts(&[3, 3], &build_settings(), |script| {
+            apply_schema(script, "keyspaces.hits = { type = 'counter', sealable = true }");
+            let (dot, regions) = (create_dot(script, 3), [[0, 1, 2], [3, 4, 5]]);
+            commit_increment(script, 3, dot);
+            script.run_for(SECOND);
+            script.cut(&regions[0], &regions[1]);
+            assert_eq!(script.run_update(0, "hits:a", Operation::Seal), None);
+            commit_increment(script, 3, Dot { sequence: 2, ..dot });
+            script.wait_until(|script| regions[0].iter().all(|&node| script.get_status(node).cold_key_count == 1));
+            if is_restarted {
+                script.run_for(2 * SECOND);
+                script.restart_node(1);
+            }
+            script.heal(&regions[0], &regions[1]);
+            let query = Query::Final { key: b"hits:a", path: Path::ROOT, cursor: None, count: None };
+            for node in 0..6 {
+                script.wait_until(|script| matches!(script.run_query(node, &query), Ok(Answer::Final(_))));
+                assert_eq!(script.run_query(node, &query), Ok(Answer::Final(FinalValue::Integer(2))), "node {node}");
+            }
+        });
+    }
 }
