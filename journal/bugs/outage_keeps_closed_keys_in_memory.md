@@ -1,4 +1,4 @@
-# The survivors of an outage fill their memory with closed keys (partly fixed)
+# The survivors of an outage filled their memory with closed keys
 
 **Found by** an independent tester (a model).
 
@@ -10,15 +10,20 @@ value.
 
 **Fix.** Rounds are fixed. If finality is 2 s behind and nothing else can be freed, eviction reopens the sweeps of the groups with an
 outcome trigger. A sweep leaves keys that are not final on disk while memory is short, and is repeated once the first of them is final.
-Until then `FEED` replies with an empty page, since no event is due.  Keys with counters are still open. An increment is not a join, so it
-needs the record, and a batch is applied without a read. Two designs were rejected before they were built. Evicting only the columns of
-reachable regions is unsafe, because the replay after a loss adds to those. A blocking read leaves no way to continue if the block is
-damaged. The apply of such a batch would have to wait for the load.
+Until then `FEED` replies with an empty page, since no event is due.
 
-**Cost.** After the outage, those events arrive at the pace of a backfill, and the group's cursors restart.
+A closed key with counters can still get an increment, which is not a join and needs the record. From wire version 7 on, such a key leaves memory above the
+threshold, and a batch that increments it is postponed until it is loaded. The keys of a waiting batch are pinned. A backup that includes logged batches, and a merge
+of two states, wait for the same loads. Batches are searched only while a keyspace with counters has a cold key that is not final.
 
-**Tests.** `rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes`. The first check of
-`cold/outage_keeps_closed_keys_in_memory` holds, and the second still fails.
+**Rejected designs.** Evicting only the columns of reachable regions is unsafe, because the replay after a loss adds to those. A blocking read leaves no way to
+continue if the block is damaged.
+
+**Cost.** After the outage, those events arrive at the pace of a backfill, and the group's cursors restart. While such keys are on disk, each urgent section is decoded
+twice, and a late increment delays its stream by a read. If that block is damaged, the stream waits for the repair of the replica.
+
+**Tests.** `cold/outage_keeps_closed_keys_in_memory`, `rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes`,
+`late_increment_waits_for_the_load_of_its_closed_key` and `late_increment_counts_in_a_closed_key_that_has_left_memory`. No test aims at the waits of the backup and of the merge.
 
 ## At ten times the size
 

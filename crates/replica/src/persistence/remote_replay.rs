@@ -39,12 +39,16 @@ impl<'a> Replay<'a> {
             return self.deferred.push(entry);
         }
         state.load_remote_entry(entry);
-        let mut version = None;
-        while version.replace(state.get_version()) != version {
-            state.apply_entries(false);
-            state.run_maintenance();
+        // A batch can wait for the load of a key that it increments.
+        let mut load_count = None;
+        while load_count.replace(state.get_store().get_load_count()) != load_count {
+            let mut version = None;
+            while version.replace(state.get_version()) != version {
+                state.apply_entries(false);
+                state.run_maintenance();
+            }
+            state.finish_cold_work();
         }
-        state.finish_cold_work();
     }
 
     fn apply_deferred_entries(&mut self, state: &mut ReplicatedState) {

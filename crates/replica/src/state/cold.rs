@@ -168,5 +168,6 @@ impl ReplicatedState {
         self.update_eviction_rules();
         self.store.track_recovery(true);
         self.store.finish_cold_work();
+        self.retry_batches_after_loads();
     }
 }
