@@ -9,6 +9,9 @@ were all in its inbox, and it applied them at once. Each adds an entry until its
 
 **Fix.** The entries of other regions keep waiting for eviction until that backlog has been drained once. The stores now reach 11 MiB.
 
+**Failed attempt.** At first the backlog counted as drained once no entry was applicable. After remote entries began to wait for their sync, one run reached 25 MiB,
+probably because all of them were waiting. The inbox must now be nearly empty too.
+
 **Cost.** While memory is short, the region's sessions and seals lag for longer after its return.
 
 **What remains.** A replica that serves never delays the entries of its own region, since its clients wait for those. By reading, one that restarts

@@ -25,6 +25,9 @@ const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
 /// About 25,000 keys a second, for 6% of the engine thread. See `journal/background-pacing.md`.
 const ROUTINE_EVICTION_STEP_INTERVAL: Timestamp = 2_000;
 
+/// Entries that wait for their sync are not applicable, and a few always do.
+const MAX_DRAINED_INBOX_BYTES: usize = 16 << 10;
+
 /// Why entries wait for cold data.
 #[derive(Default)]
 pub(super) struct ThrottleState {
@@ -59,9 +62,11 @@ impl ReplicatedState {
     /// Makes a replay wait for eviction. A replica that serves keeps applying the entries of its own region.
     pub(super) fn throttle_replay(&mut self) {
         let is_replaying = !self.replicator.is_caught_up() || self.is_in_replay_period();
+        let has_backlog =
+            self.replicator.has_applicable_entries() || self.replicator.get_inbox_bytes() > MAX_DRAINED_INBOX_BYTES;
         let throttle = &mut self.deferral.throttle;
-        throttle.has_replay_backlog = is_replaying
-            || throttle.has_replay_backlog && (throttle.is_throttled || self.replicator.has_applicable_entries());
+        throttle.has_replay_backlog =
+            is_replaying || throttle.has_replay_backlog && (throttle.is_throttled || has_backlog);
         let regions = match self.replicator.is_caught_up() {
             false => RegionSet::ALL,
             true if throttle.has_replay_backlog => RegionSet::ALL.difference(RegionSet::from_iter([self.region])),
