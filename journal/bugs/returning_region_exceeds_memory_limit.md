@@ -7,7 +7,7 @@
 **Cause.** A replay waits for eviction only until the replica has what its peers had at its start. The acknowledgements that had arrived since then
 were all in its inbox, and it applied them at once. Each adds an entry until its cold key is loaded.
 
-**Fix.** The entries of other regions keep waiting for eviction until that backlog has been drained once. The stores now reach 11 MiB.
+**Fix.** The entries of other regions keep waiting for eviction until that backlog has been drained once, and near the limit each turn applies less. The stores now reach 11 MiB.
 
 **Failed attempt.** At first the backlog counted as drained once no entry was applicable. After remote entries began to wait for their sync, one run reached 25 MiB,
 probably because all of them were waiting. The inbox must now be nearly empty too.

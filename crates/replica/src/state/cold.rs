@@ -81,6 +81,11 @@ impl ReplicatedState {
         self.replicator.set_throttled_regions(if is_throttled { regions } else { RegionSet::EMPTY });
     }
 
+    /// Whether a long turn could take the store far beyond the install ceiling.
+    pub(super) fn is_replay_short_of_memory(&self) -> bool {
+        self.deferral.throttle.has_replay_backlog && self.store.is_near_install_ceiling()
+    }
+
     pub(super) fn retry_batches_after_loads(&mut self) {
         let load_count = self.store.get_load_count();
         if std::mem::replace(&mut self.deferral.throttle.load_count, load_count) != load_count {

@@ -84,7 +84,8 @@ impl ReplicatedState {
         self.track_unmarked_values();
         let version = self.get_version();
         let is_behind = self.replicator.is_falling_behind() || self.bulk.has_unclaimed_sections();
-        let max_bytes = APPLY_BYTES_PER_TURN * if is_behind && !is_yielding { 4 } else { 1 };
+        let max_bytes =
+            APPLY_BYTES_PER_TURN * if is_behind && !is_yielding && !self.is_replay_short_of_memory() { 4 } else { 1 };
         let mut joins = self.apply_urgent_sections(max_bytes);
         let remaining_bytes = max_bytes.saturating_sub(joins.iter().map(get_join_size).sum());
         let bulk_bytes = remaining_bytes.max(max_bytes / BULK_SHARE_DIVISOR);
