@@ -14,6 +14,8 @@ use crate::store::convert_type_error;
 pub enum Verdict {
     Never,
     Pending,
+    /// No later state can tell.
+    Unknown,
     Yes,
 }
 
@@ -23,21 +25,23 @@ impl Verdict {
         match self {
             Verdict::Never => Err(CommandError::new(ErrorCode::Never, "the final value does not meet the condition")),
             Verdict::Pending => Ok(Answer::Pending),
+            Verdict::Unknown => Err(CommandError::new_malformed(
+                "the tally may lack event IDs, because release 0.1.0 sealed it or its total has saturated",
+            )),
             Verdict::Yes => Ok(Answer::Yes),
         }
     }
 }
 
 /// Whether `value`, which is a tally or bottom, has counted the event. `has_old_origins` tells whether release 0.4.0 or an
-/// earlier one may have accepted updates to it.
-fn has_event(value: &Value, event_hash: u64, has_old_origins: bool) -> Result<bool, CommandError> {
-    let Value::Tally(tally) = value else { return Ok(false) };
-    let message = "the tally may lack event IDs, because release 0.1.0 sealed it or its total has saturated";
+/// earlier one may have accepted updates to it. Returns `None` if that is unknown.
+fn has_event(value: &Value, event_hash: u64, has_old_origins: bool) -> Option<bool> {
+    let Value::Tally(tally) = value else { return Some(false) };
     // An origin of release 0.4.0 acknowledges an event of a saturated tally without logging it, so its absence proves nothing.
     let amount = tally
         .get_amount(event_hash)
         .filter(|&amount| amount > 0 || !has_old_origins || tally.get_total() < lattice::MAX_TOTAL);
-    amount.map(|amount| amount > 0).ok_or_else(|| CommandError::new_malformed(message))
+    amount.map(|amount| amount > 0)
 }
 
 impl Evaluation<'_> {
@@ -86,7 +90,10 @@ impl Evaluation<'_> {
             let tally = cell.value.get_path(keyspace.get_type(), path.iter());
             // Release 0.4.0 cannot start in a cluster with those IDs.
             let has_old_origins = !self.store.has_trigger_event_ids;
-            is_met = has_event(tally, self.store.select_event_hash(keyspace, tally, event_id), has_old_origins)?;
+            is_met = match has_event(tally, self.store.select_event_hash(keyspace, tally, event_id), has_old_origins) {
+                Some(is_counted) => is_counted,
+                None => return Ok(Verdict::Unknown),
+            };
         } else {
             path_type.check_threshold(&threshold).map_err(convert_type_error)?;
             cell = keyspace.read_summary(&target);
@@ -165,8 +172,8 @@ mod tests {
             saturated.apply_update(&lattice_type, [], &Update::Tally { event_hash, amount }).unwrap();
             capped.apply_update(&capped_type, [], &Update::Tally { event_hash, amount }).unwrap();
         }
-        assert!((1..=3).all(|event_hash| has_event(&saturated, event_hash, true) == Ok(true)));
-        assert_eq!(has_event(&saturated, 4, false), Ok(false));
+        assert!((1..=3).all(|event_hash| has_event(&saturated, event_hash, true) == Some(true)));
+        assert_eq!(has_event(&saturated, 4, false), Some(false));
         assert_eq!(saturated.get_number(&lattice_type), Some(i64::MAX));
         for as_frozen in [false, true] {
             assert_eq!(saturated.compute_digest(as_frozen), capped.compute_digest(as_frozen));
@@ -192,7 +199,7 @@ mod tests {
         assert!(matches!(&frozen, Value::Tally(tally) if tally.is_frozen()));
         let cases = [(&saturated, true), (&legacy, true), (&legacy, false), (&frozen, true), (&frozen, false)];
         for (value, has_old_origins) in cases {
-            assert_eq!(has_event(value, 2, has_old_origins).map_err(|error| error.code), Err(ErrorCode::Malformed));
+            assert_eq!(has_event(value, 2, has_old_origins), None);
         }
     }
 }

@@ -258,3 +258,19 @@ fn dots_of_a_retired_keyspace_are_recorded() {
     let outcome = replica.validate_update(create_update("shots:a", create_increment(0, 1, 5)));
     assert_eq!(outcome, Outcome::Rejected(ErrorCode::Malformed));
 }
+
+/// The store is that of a cluster from before release 0.5.0.
+#[test]
+fn unknown_event_of_a_saturated_tally_fails_only_a_condition_that_depends_on_it() {
+    let mut replica = Replica::new(0);
+    replica.commit_update("prizes:a", Operation::Tally { event_id: b"counted", amount: i64::MAX as u64 }, 1);
+    let [counted, absent] =
+        [b"counted".as_slice(), b"absent"].map(|id| create_threshold("prizes:a", Threshold::Contains(id)));
+    for (condition, expected) in [
+        (Condition::AnyOf(vec![absent.clone(), counted.clone()]), Ok(Answer::Yes)),
+        (Condition::AllOf(vec![absent.clone(), counted]), Err(ErrorCode::Malformed)),
+        (absent, Err(ErrorCode::Malformed)),
+    ] {
+        assert_eq!(replica.run_query(&Query::Condition(condition)), expected);
+    }
+}
