@@ -40,7 +40,7 @@ overloaded machine, without network delay, at about 80 updates/s. Each version h
 | Before | 0.6 and 0.6 ms | 1.4 and 1.4 ms |
 | After | 1.3 and 1.6 ms | 2.4 and 3.7 ms |
 
-Seals, throughput and large clusters were not measured. Every replica writes all remote traffic, where two of each region did. A replica without a working disk
+A script with three regions of six used 635 s of CPU instead of 442 s (one run each). Seals and throughput were not measured. Every replica writes all remote traffic, where two of each region did. A replica without a working disk
 trails by a gossip interval of 100 ms or more. A region without one sees no new ordinary update of the others.
 
 The installation of a remote delta no longer overlaps its download, even at an empty replica. It needs its compressed size on disk, and twice that beyond `inbox_bytes`.
@@ -58,7 +58,7 @@ The installation of a remote delta no longer overlaps its download, even at an e
 - The first required a yes while syncs were blocked, which was the bug. It now requires that every yes stays.
 - The third deleted the files of every replica, where the refusal is [necessary](region_restart_in_cut_refuses_rounds.md). It now cuts the power right after the seal.
 - `recovery/power_loss_contradicts_no_answer` needs a forgotten yes, so its disks now skip their syncs instead of blocking them.
-- The simulator's test of faults during the early installation of a remote delta now injects them during its download. Another covers the early installation at a start.
+- The simulator's test of faults during the early installation of a remote delta now injects them during its download. Unit tests now detect its two mutations.
 - The setup of the merge of three survivors let a pair relay the batches in a survivor's inbox. Each survivor now reaches its two pairs in succession.
 
 `every_site_increments_while_two_do_not_reach_each_other` took 2.08 s instead of at most 2 s. A spanning member left the fetch of a writer's registration to its site for 1 s,

@@ -97,6 +97,20 @@ impl SnapshotShardProgress {
         true
     }
 
+    /// Returns the groups that may be installed now that `group` has arrived. Each follows its acknowledgements.
+    fn release_groups(&mut self, group: ChunkGroup) -> Vec<ChunkGroup> {
+        let mut released = Vec::new();
+        if group.section == SnapshotSection::Acknowledgements {
+            self.acknowledgement_count += 1;
+            released.push(group);
+        } else {
+            self.withheld_groups.push(group);
+        }
+        let is_ready = |group: &mut ChunkGroup| self.acknowledgement_count >= group.acknowledgement_count;
+        released.extend(self.withheld_groups.extract_if(.., is_ready));
+        released
+    }
+
     fn is_complete(&self) -> bool {
         self.has_last_group && self.received_count == self.produced_count
     }
@@ -501,22 +515,14 @@ impl Download {
         if group.is_last {
             snapshot_shard.record_end(index + 1, &self.owners);
         }
-        let mut push_group = |group: ChunkGroup| {
+        for group in snapshot_shard.release_groups(group) {
             if let Some(saver) = &self.saver {
                 for (_, chunk) in &group.chunks {
                     host.append_delta_chunk(saver.file_number, group.section, chunk.clone());
                 }
             }
             self.install_queue.push_group(group);
-        };
-        if group.section == SnapshotSection::Acknowledgements {
-            snapshot_shard.acknowledgement_count += 1;
-            push_group(group);
-        } else {
-            snapshot_shard.withheld_groups.push(group);
         }
-        let is_ready = |group: &mut ChunkGroup| snapshot_shard.acknowledgement_count >= group.acknowledgement_count;
-        snapshot_shard.withheld_groups.extract_if(.., is_ready).for_each(push_group);
         byte_count
     }
 
@@ -590,8 +596,39 @@ fn select_supplier(host: &impl Host, owners: &[ReplicaId], id: DeltaId, index: u
 mod tests {
     use std::sync::Arc;
 
+    use latchdb_command::StreamId;
+
     use super::*;
     use crate::message::SnapshotShardBounds;
+
+    fn build_group(section: SnapshotSection, acknowledgement_count: u32, visible: Frontier) -> ChunkGroup {
+        let bounds = Arc::new(SnapshotShardBounds { base: Frontier::default(), visible, scan_id: (1, 1) });
+        ChunkGroup { bounds, section, is_last: false, acknowledgement_count, chunks: Vec::new() }
+    }
+
+    #[test]
+    fn keys_wait_for_the_acknowledgements_that_they_have_overtaken() {
+        use SnapshotSection::{Acknowledgements, UrgentLattices};
+        let mut snapshot_shard = SnapshotShardProgress::default();
+        let mut release_sections = |section, acknowledgement_count| {
+            let groups =
+                snapshot_shard.release_groups(build_group(section, acknowledgement_count, Frontier::default()));
+            Vec::from_iter(groups.iter().map(|group| group.section))
+        };
+        assert_eq!(release_sections(UrgentLattices, 2), []);
+        assert_eq!(release_sections(Acknowledgements, 2), [Acknowledgements]);
+        assert_eq!(release_sections(Acknowledgements, 1), [Acknowledgements, UrgentLattices]);
+    }
+
+    #[test]
+    fn uncovered_positions_include_those_of_every_snapshot_shard() {
+        let streams = [0, 1].map(|origin| StreamId::new(ReplicaId(origin), 1));
+        let mut queue = InstallQueue::default();
+        for stream in streams {
+            queue.push_group(build_group(SnapshotSection::UrgentLattices, 0, Frontier::from(vec![(stream, 7)])));
+        }
+        assert_eq!(streams.map(|stream| queue.get_uncovered_positions().get_sequence(stream)), [7, 7]);
+    }
 
     #[test]
     fn snapshot_shard_is_not_completed_by_a_second_scan() {

@@ -100,28 +100,6 @@ fn reordered_snapshot_shards_of_changing_sources_lose_no_key_and_fire_no_complet
     });
 }
 
-/// A replica that does not serve installs a delta of its own region during the download.
-#[test]
-fn starting_replica_installs_no_key_before_its_acknowledgements() {
-    run_scripts(&[3], &build_delta_settings(), |script| {
-        define_prizes(script);
-        for _ in 0..4 {
-            script.cluster.network.conditions = Conditions::default();
-            script.cluster.stop_process(2, StopKind::Kill).unwrap();
-            script.run_for(2 * SECOND);
-            submit_completed_events(script, 0, 2000);
-            script.run_for(SECOND);
-            script.cluster.network.conditions = REORDERING;
-            script.cluster.start_process(2, 0).unwrap();
-            for _ in 0..1000 {
-                script.run_for(2 * MILLISECOND);
-                assert_no_event_is_pending(script);
-            }
-            script.wait_for_keys();
-        }
-    });
-}
-
 /// The acknowledgements of 80 groups exceed the queue, and the keys fit beside them.
 #[test]
 fn spooled_acknowledgements_are_installed_before_their_keys() {

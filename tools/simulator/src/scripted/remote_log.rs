@@ -263,13 +263,17 @@ fn survivors_converge_although_each_lacks_a_different_stream_of_a_dark_region() 
         script.cut(&second, &[0, 1, 2, 6, 8]);
         let end = script.cluster.get_time() + 1_000 * SECOND;
         second.into_iter().for_each(|node| script.cluster.network.stall_lane((7, node), Lane::Repair, end));
+        // Node 7 would pass the frames of node 6 on.
+        script.cut(&[6], &[7]);
         (0..20).for_each(|_| write_scores(script, 6, 500));
+        script.heal(&[6], &[7]);
         script.run_for(SECOND);
         script.cut(&SURVIVORS, &dark);
         script.run_for(SECOND);
         (0..20).for_each(|_| write_scores(script, 7, 500));
         script.run_for(SECOND);
-        assert!(script.get_status(3).key_count > 0, "the second region has applied no update of node 7");
+        let key_count = script.get_status(3).key_count;
+        assert!((1..=10_000).contains(&key_count), "node 3 has {key_count} keys, expected only some of node 7");
         script.cut(&second, &[7]);
         script.heal(&second, &SURVIVORS);
         let count_keys = |script: &Script| Vec::from_iter((0..6).map(|node| script.get_status(node).key_count));

@@ -447,7 +447,8 @@ fn survivors_in_two_regions_add_increments_that_their_caches_have_lost() {
 }
 
 /// Whichever two of these states are merged, the third may have a greater counter column than the result.
-fn check_merge_of_three_states(checkpoint_interval_ms: u64, inject_fault: fn(&mut Script)) {
+/// Survivor `n` gets the updates of the pairs `n + offset`, in the order of `pair_offsets`.
+fn check_merge_of_three_states(checkpoint_interval_ms: u64, pair_offsets: [usize; 2], inject_fault: fn(&mut Script)) {
     let mut settings = Settings { checkpoint_interval_ms, ..Settings::default() };
     settings.replication.cache_bytes_per_region = 0;
     settings.replication.minority_copy_bytes = 0;
@@ -464,11 +465,12 @@ fn check_merge_of_three_states(checkpoint_interval_ms: u64, inject_fault: fn(&mu
             (1..=increment_count).for_each(|sequence| commit_increment(script, pair[0], Dot { sequence, ..dot }));
         }
         // Each pair reaches two survivors in succession, so that it passes on nothing of another pair.
-        (0..3).for_each(|node| script.heal(&[node], parts[3 + node]));
-        script.wait_until(|script| [5, 1, 4].into_iter().zip(0..).all(|(total, node)| has_hits(script, node, total)));
+        let get_pair = |node: NodeIndex, step: usize| (node + pair_offsets[step]) % 3;
+        (0..3).for_each(|node| script.heal(&[node], parts[3 + get_pair(node, 0)]));
+        script.wait_until(|script| (0..3).all(|node| has_hits(script, node, [5, 1, 4][get_pair(node, 0)])));
         for node in 0..3 {
-            script.cut(&[node], parts[3 + node]);
-            script.heal(&[node], parts[3 + (node + 1) % 3]);
+            script.cut(&[node], parts[3 + get_pair(node, 0)]);
+            script.heal(&[node], parts[3 + get_pair(node, 1)]);
         }
         script.wait_until(|script| (0..3).all(|node| script.get_status(node).key_count > 20));
         script.wait_until(|script| [6, 5, 9].into_iter().zip(0..).all(|(total, node)| has_hits(script, node, total)));
@@ -490,12 +492,12 @@ fn check_merge_of_three_states(checkpoint_interval_ms: u64, inject_fault: fn(&mu
 
 #[test]
 fn three_survivors_merge_states_that_each_have_a_part_of_both_others() {
-    check_merge_of_three_states(500, |_| {});
+    check_merge_of_three_states(500, [0, 1], |_| {});
 }
 
 #[test]
 fn adopter_of_the_first_merge_gets_the_greater_column_from_the_third_survivor() {
-    check_merge_of_three_states(500, |script| {
+    check_merge_of_three_states(500, [1, 0], |script| {
         let has_merged = (0..30_000).any(|_| {
             script.run_for(MILLISECOND);
             has_merge_dependency(script, 0)
@@ -509,7 +511,7 @@ fn adopter_of_the_first_merge_gets_the_greater_column_from_the_third_survivor() 
 
 #[test]
 fn merge_dependency_outlasts_a_crash_during_the_merge_that_relies_on_it() {
-    check_merge_of_three_states(8_000, |script| {
+    check_merge_of_three_states(8_000, [0, 1], |script| {
         script.wait_until(|script| has_merge_dependency(script, 2));
         let has_merged = (0..3_000).any(|_| {
             script.run_for(10 * MILLISECOND);
