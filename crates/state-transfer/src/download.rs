@@ -168,6 +168,8 @@ pub(crate) struct Download {
     owner_keepalive_at: Micros,
     /// When the last few chunks are also requested through other owners.
     hedge_at: Option<Micros>,
+    /// The time of the last `exclude_outages`.
+    polled_at: Micros,
 }
 
 impl Download {
@@ -202,6 +204,7 @@ impl Download {
             source_keepalive_at: host.get_time(),
             owner_keepalive_at: host.get_time(),
             hedge_at: None,
+            polled_at: host.get_time(),
         }
     }
 
@@ -229,9 +232,21 @@ impl Download {
 
     /// Postpones the stall of each snapshot shard of `source`, whose groups may be queued behind the message that has
     /// arrived. That includes a duplicate, and a group of another snapshot shard or of an abandoned delta.
-    pub fn record_arrival(&mut self, now: Micros, source: ReplicaId, byte_count: usize) {
+    pub fn record_arrival(&mut self, host: &impl Host, source: ReplicaId, byte_count: usize) {
+        self.exclude_outages(host);
         for (_, snapshot_shard) in self.snapshot_shards.iter_mut().filter(|(id, _)| id.source == source) {
-            snapshot_shard.record_arrival(now, byte_count);
+            snapshot_shard.record_arrival(host.get_time(), byte_count);
+        }
+    }
+
+    /// Keeps a pause of this process, or an outage of a source, from counting as the interval of a slow link.
+    fn exclude_outages(&mut self, host: &impl Host) {
+        let now = host.get_time();
+        let has_paused = now > std::mem::replace(&mut self.polled_at, now) + RESPONSE_TIMEOUT;
+        for (id, snapshot_shard) in &mut self.snapshot_shards {
+            if has_paused || host.get_replicator().is_reachable(id.source) == Some(false) {
+                snapshot_shard.awaited_since = now;
+            }
         }
     }
 
@@ -405,6 +420,7 @@ impl Download {
     /// `transfer_count` transfers share the connections.
     pub fn plan_requests(&mut self, host: &mut impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
         let now = host.get_time();
+        self.exclude_outages(host);
         let queue = &self.install_queue;
         if queue.is_full(host) && (queue.has_early_chunk() || !queue.has_spool_failed())
             || self.saver.as_ref().is_some_and(|saver| saver.is_queue_full(host))

@@ -388,7 +388,7 @@ impl DeltaReceiver {
         if let ChunkContent::Data(group) = &content {
             for transfer in &mut self.transfers {
                 if let Phase::Downloading(download) = &mut transfer.phase {
-                    download.record_arrival(host.get_time(), id.source, group.get_size());
+                    download.record_arrival(host, id.source, group.get_size());
                 }
             }
         }

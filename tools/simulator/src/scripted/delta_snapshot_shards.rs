@@ -339,3 +339,24 @@ fn delta_finishes_over_a_slow_link() {
 fn delta_finishes_over_slow_links_between_regions() {
     check_delta_over_slow_links(&[3, 3], &SOURCES, &RECEIVERS);
 }
+
+#[test]
+fn pause_of_a_receiver_does_not_delay_the_repetition_of_its_lost_requests() {
+    let mut settings = build_delta_settings();
+    settings.replication.inbox_bytes = 1 << 20;
+    run_scripts(&[3], &settings, |script| {
+        script.cut(&[0, 1], &[2]);
+        script.run_for(2 * SECOND);
+        write_backlog(script, &[0, 0, 0, 0, 1, 1, 1, 1]);
+        script.cluster.network.repair_bytes_per_second = Some(4 << 20);
+        script.heal(&[0, 1], &[2]);
+        script.wait_until(|script| script.get_status(2).counters.state_delta_bytes > 0);
+        script.cluster.pause_process(2, 4 * SECOND);
+        script.run_for(100 * MILLISECOND);
+        script.cut(&[0, 1], &[2]);
+        script.run_for(4100 * MILLISECOND);
+        script.heal(&[0, 1], &[2]);
+        let duration = script.wait_for_keys();
+        assert!(duration < 5 * SECOND, "{duration}");
+    });
+}
