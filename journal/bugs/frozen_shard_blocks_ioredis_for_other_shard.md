@@ -1,4 +1,4 @@
-# A silent shard blocks half of the `call` commands of ioredis (open)
+# A silent shard blocks half of the `call` commands of ioredis (limit)
 
 **Found by** an independent tester (a model).
 
@@ -25,4 +25,4 @@ or a closed connection, and no command has a timeout. So:
 The same client behaves alike with two masters of Redis 8.8.0. While one was frozen, 46 of 100 `call("TALLY", key)` for a key of the other got no reply in 20 s,
 and all 100 `call("SET", key)` got theirs.
 
-**Tests.** `shards/frozen_shard_blocks_ioredis_for_other_shard`, which is expected to fail.
+**Tests.** `shards/frozen_shard_blocks_ioredis_for_other_shard`, which is listed as a limit.

@@ -12,4 +12,4 @@ same workload and expectation.
 
 **Limit.** A plain `call` still has no order.
 
-**Tests.** `shards/ioredis_seal_passes_earlier_updates`.
+**Tests.** `shards/ioredis_seal_passes_earlier_updates`, and for the limit `shards/ioredis_call_lets_seal_pass`.
