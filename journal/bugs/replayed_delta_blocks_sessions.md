@@ -1,12 +1,15 @@
-# A state delta that a start installs again blocks every session
+# A state delta that a start installed again blocked every session
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), as a regression of [saved deltas](survivors_with_slow_disks_forget_lost_region.md).
 
-**Symptom.** Region eu crashed while it saved a state delta of us, and restarted during a second partition. Every new session at each of its
-replicas got `LAGGING` for its own update until the heal. With ordinary disks, 2 of about 30 crashes around a delta did so.
+**Symptom.** A region crashed right after it had saved a delta, and restarted in a second cut. Every new session got `LAGGING`.
 
-**Cause.** The chunks of secondary sources can have updates beyond the position of the delta. `count_missing_entries` opens the gate once those
-entries are in the inbox. Their region is paused, so no file has them yet. `DeltaCommit` still covers them with `visible`, and
-`SavedDelta::install_chunks` makes all tokens cover positions that no disk of the region has. The bug came with the files `remote-delta-N`.
+**Cause.** The delta had keys of entries after its position, which tokens must cover. Those entries were only in the inbox, since their region was paused.
+
+**Fix.** They are written to the `remote-N` file before the delta's commit.
+
+**Cost.** They are written twice.
+
+**Limit.** Entries that only a concurrent, unsaved delta replaces are not covered.
 
 **Test.** `repair/replayed_delta_blocks_sessions`.

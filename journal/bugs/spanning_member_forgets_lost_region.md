@@ -1,12 +1,15 @@
-# A spanning member forgets a yes that rests on a lost region
+# A spanning member forgot a yes that rested on a destroyed region
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), as a case that [durable remote entries](survivors_with_slow_disks_forget_lost_region.md) missed.
 
-**Symptom.** The syncs of eu and ap were blocked. `eu-spanning` and `ap-spanning` answered yes from an ordinary update of us, while the
-other replicas of their sites did not. After us was destroyed and the survivors had crashed, every replica answered pending.
+**Symptom.** The spanning members of eu and ap answered yes from an ordinary batch of us. After us was destroyed and they crashed, the yes was gone.
 
-**Cause.** The handler of gossip in `replicator/messages.rs` takes what a member of the same region has applied for durable. The spanning
-members form one region across all sites, so the gossip of `us-spanning` vouches for a batch that only the disks of us have.
-[The fix for ordinary replicas](survivors_with_slow_disks_forget_lost_region.md) therefore does not cover them.
+**Cause.** They took the gossip of the spanning member in us as proof that the batch was durable, although it is lost together with us.
+
+**Fix.** The gossip of a peer in another site proves nothing about the streams of that site.
+
+**Cost.** A spanning member without a working disk gets those entries through the gossip of a third site.
+
+**Limit.** A state delta between spanning members is still installed without being saved. No test shows that.
 
 **Test.** `regions/spanning_member_forgets_lost_region`.

@@ -11,7 +11,7 @@ use latchdb_command::{Frontier, RegionSet};
 use latchdb_disk::{DataDirectory, File, FileSystem};
 use latchdb_state_transfer::{SaveState, SnapshotPosition};
 use latchdb_store::{ColdJob, ColdLane};
-use latchdb_stream::{Entry, StreamState};
+use latchdb_stream::{Entry, StreamState, get_urgent_alias};
 use serde::{Deserialize, Serialize};
 
 use super::delta_log::{DELTA_FILE_PREFIX, DeltaCommit, DeltaLog};
@@ -220,6 +220,21 @@ impl RemoteLog {
     ) {
         self.is_catalog_synced = outbox.sync_catalog(state.get_catalog());
         let (table, regions) = (state.get_table(), adopted.difference(RegionSet::from_iter([state.get_region()])));
+        // Tokens will cover the keys of these entries, so a start that installs the delta needs them too.
+        let snapshot: Frontier = position
+            .streams
+            .iter()
+            .filter(|stream| regions.contains(stream.region))
+            .map(StreamState::get_position)
+            .collect();
+        let is_covered = |entry: &&Entry| {
+            let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+            let is_visible = |id| sequence <= position.visible.get_sequence(id);
+            state.get_membership().get_stream_region(stream) != state.get_region()
+                && sequence > snapshot.get_sequence(stream)
+                && (matches!(entry, Entry::Close(_)) || [stream, get_urgent_alias(stream)].into_iter().any(is_visible))
+        };
+        self.queued.extend(state.get_replicator().list_queued_entries().filter(is_covered).cloned());
         // No file has the placeholders that follow a loss of logs.
         let streams = table
             .get_streams()

@@ -329,6 +329,10 @@ impl Inbox {
         })
     }
 
+    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.queues.values().flat_map(|queue| &queue.entries)
+    }
+
     pub fn list_batches(&self, stream: StreamId) -> impl Iterator<Item = &Batch> {
         self.queues.get(&stream).into_iter().flat_map(|queue| &queue.entries).filter_map(|entry| match entry {
             Entry::Batch(batch) => Some(batch),

@@ -10,7 +10,7 @@ mod lookahead;
 mod pace;
 mod range;
 mod tree;
-mod write_ahead;
+pub(crate) mod write_ahead;
 
 use std::collections::BTreeMap;
 

@@ -3,7 +3,7 @@
 //! That holds once this replica has synced the entry, or a member of its region has applied it. Otherwise a crash of this
 //! region could forget an answer or a watermark that rests on the entry. `tools/models/src/remote_entries.rs` has the model.
 
-use latchdb_command::{Frontier, RegionId, StreamId};
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_stream::Entry;
 
 use crate::view::ClusterView;
@@ -50,6 +50,17 @@ impl WriteAheadState {
     pub fn clear_positions(&mut self) {
         (self.written, self.durable) = Default::default();
     }
+}
+
+/// Returns the positions that are durable because `peer`, a member of this region, has applied `frontier`. A spanning
+/// member in another site may be lost together with the streams of that site.
+pub(crate) fn select_durable_positions(view: &ClusterView, peer: ReplicaId, frontier: &Frontier) -> Frontier {
+    let mut positions = frontier.clone();
+    if !view.is_same_site(peer) {
+        let site = view.membership.get_site(peer);
+        positions.retain(|stream, _| view.membership.get_site(stream.get_origin()) != site);
+    }
+    positions
 }
 
 fn join_unapplied_positions(view: &ClusterView, frontier: &mut Frontier, positions: &Frontier) {

@@ -207,6 +207,11 @@ impl Replicator {
         self.inbox.collect_write_ahead_entries(&self.view, entries)
     }
 
+    /// Returns the entries in the inbox. Those of one stream are in order.
+    pub fn list_queued_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.inbox.list_entries()
+    }
+
     /// Reports that a start from this replica's disk would apply the entries up to `positions`.
     pub fn handle_remote_sync(&mut self, positions: &Frontier) {
         self.inbox.record_durable_positions(&self.view, positions);

@@ -7,6 +7,7 @@ use super::Replicator;
 use super::probing::ReportRequest;
 use crate::broadcast::router::SharedRouter;
 use crate::fetch::gossip::build_gossip_reply;
+use crate::fetch::write_ahead::select_durable_positions;
 use crate::fetch::{CHUNK_BYTES, FetchRange, FetchReply};
 use crate::message::{Gossip, Hop, Message};
 use crate::recovery::refill::read_chunk;
@@ -264,7 +265,8 @@ impl Replicator {
         }
         self.handle_frontier(source, &gossip.frontier);
         if self.view.is_local(source) {
-            self.inbox.record_durable_positions(&self.view, &gossip.frontier);
+            let durable = select_durable_positions(&self.view, source, &gossip.frontier);
+            self.inbox.record_durable_positions(&self.view, &durable);
         }
         self.gossiper.record_progress(&self.view, source, &gossip.frontier, gossip.region_bytes);
         if gossip.reply_to == Some(self.view.status.incarnation) {
