@@ -18,6 +18,9 @@ uncommitted byte, up to 1 s. The same load then had 67,000 `OK`, 312 `UNKNOWN` a
 **Cost.** After a pause, a burst starts with about 200 KB, and doubles with each commit. Large batches that a broken connection has lost are sent again up to 1 s later,
 unless the other mirror has them. The peak throughput was not measured.
 
+**Open.** Six later runs acknowledged 65,000 to 79,000 updates, but two of them sealed only 3 and 5 rounds, so the script still fails sometimes. The cause was not traced.
+The window does not limit the backlog of the broadcast lane, for which seals may wait.
+
 **Limit.** A batch still takes a whole request, so one `BATCH` or HTTP request of megabytes occupies a slow link for its duration.
 
 **Test.** `limits/saturated_links_refuse_all_updates`.

@@ -460,6 +460,12 @@ impl Origin {
         if let Some(appended_at) = first_append_time {
             sender.schedule_retransmission(view, RESPONSE_TIMEOUT / 2);
             sender.commit_window.record_commit(view.now, batches.iter().map(|batch| batch.payload.len()).sum());
+            // While the probes of this mirror are fast, its link has no queue, and the latency is that of its disk.
+            let are_probes_fast = !view.detector.is_silent(source, view.now)
+                && view.detector.get_last_round_trip(source).is_some_and(|round_trip| round_trip < SLOW_ROUND_TRIP);
+            sender
+                .commit_window
+                .record_disk_latency(view.now, if are_probes_fast { view.now - appended_at } else { 0 });
             sender.commit_latency = (7 * sender.commit_latency + (view.now - appended_at).min(SLOW_COMMIT)) / 8;
         }
         batches
