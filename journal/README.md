@@ -706,6 +706,7 @@ A file in this directory records one design decision: the problem, each option w
 - [The recorded histories of release 0.4.0](histories-of-0.4.0.md)
 - [Recorded fault runs](fault-runs.md)
 - [Independent checks of release 0.4.0](release-checks.md)
+- [Tests that had become less strict](restored-tests.md), [those of the members](restored-tests-members.md), and [a review of changed tests](test-review.md)
 - [Fuzzing a replica](fuzzing.md)
 - [Making a simulated schedule cheap and sharp](simulator.md)
 - [Grouping the code by subject](structure.md)
@@ -733,15 +734,21 @@ A file in this directory records one design decision: the problem, each option w
 
 <details><summary>Bugs</summary>
 
+- [accept_loss_after_rollback_covers_later_loss](bugs/accept_loss_after_rollback_covers_later_loss.md)
 - [accept_loss_covers_later_loss](bugs/accept_loss_covers_later_loss.md)
 - [accept_loss_covers_other_shards](bugs/accept_loss_covers_other_shards.md)
+- [accept_loss_ends_restore_in_one_old_shard](bugs/accept_loss_ends_restore_in_one_old_shard.md)
+- [accept_loss_precedes_missing_member](bugs/accept_loss_precedes_missing_member.md)
 - [accepted_late_updates_raise_alarm_again](bugs/accepted_late_updates_raise_alarm_again.md)
 - [acknowledged_prizes_stay_in_memory](bugs/acknowledged_prizes_stay_in_memory.md)
 - [active_sink_without_one_shard_keeps_its_role](bugs/active_sink_without_one_shard_keeps_its_role.md)
 - [backfill_stalls_with_parts_at_several_replicas](bugs/backfill_stalls_with_parts_at_several_replicas.md)
+- [backfill_stops_without_all_consumers](bugs/backfill_stops_without_all_consumers.md)
 - [ban_misses_hash_tag_before_colon](bugs/ban_misses_hash_tag_before_colon.md)
+- [ban_misses_player_after_hash_tag](bugs/ban_misses_player_after_hash_tag.md)
 - [ban_recipe_fails_for_rotated_quest](bugs/ban_recipe_fails_for_rotated_quest.md)
 - [ban_recipe_ignores_hash_tags](bugs/ban_recipe_ignores_hash_tags.md)
+- [ban_recipe_pays_after_quest_move](bugs/ban_recipe_pays_after_quest_move.md)
 - [batch_of_fills_stays_in_dark_region](bugs/batch_of_fills_stays_in_dark_region.md)
 - [brace_in_name_escapes_ban](bugs/brace_in_name_escapes_ban.md)
 - [cancel_move_fails_at_shards_of_0_4_0](bugs/cancel_move_fails_at_shards_of_0_4_0.md)
@@ -749,26 +756,33 @@ A file in this directory records one design decision: the problem, each option w
 - [changing_token_delays_other_sessions](bugs/changing_token_delays_other_sessions.md)
 - [check_restart_ignores_idle_failed_disk](bugs/check_restart_ignores_idle_failed_disk.md)
 - [chosen_event_ids_collide_in_old_keyspace](bugs/chosen_event_ids_collide_in_old_keyspace.md)
+- [cold_pipeline_starves_other_updates](bugs/cold_pipeline_starves_other_updates.md)
 - [concurrent_changes_void_each_other](bugs/concurrent_changes_void_each_other.md)
 - [corrupt_kafka_record_counts](bugs/corrupt_kafka_record_counts.md)
+- [corruption_of_large_or_open_value](bugs/corruption_of_large_or_open_value.md)
 - [current_schema_after_restore_pays_twice](bugs/current_schema_after_restore_pays_twice.md)
+- [cut_off_first_region_hides_prizes](bugs/cut_off_first_region_hides_prizes.md)
 - [cut_off_replica_hides_stalled_seals](bugs/cut_off_replica_hides_stalled_seals.md)
 - [dark_region_hides_new_keyspace](bugs/dark_region_hides_new_keyspace.md)
 - [dark_region_pages_for_acknowledged_event](bugs/dark_region_pages_for_acknowledged_event.md)
 - [dashboard_hides_failures_of_one_shard](bugs/dashboard_hides_failures_of_one_shard.md)
+- [dead_disk_restores_old_address](bugs/dead_disk_restores_old_address.md)
 - [dead_first_postgres_host_stops_ledger](bugs/dead_first_postgres_host_stops_ledger.md)
 - [dead_letter_is_truncated](bugs/dead_letter_is_truncated.md)
 - [dead_letters_at_connector_start_raise_no_alert](bugs/dead_letters_at_connector_start_raise_no_alert.md)
 - [dead_letters_have_one_replica](bugs/dead_letters_have_one_replica.md)
 - [dead_member_is_unremovable_after_addition](bugs/dead_member_is_unremovable_after_addition.md)
 - [declaration_hangs_without_initial_members](bugs/declaration_hangs_without_initial_members.md)
+- [declaration_omits_second_check](bugs/declaration_omits_second_check.md)
 - [declaration_stays_in_other_region](bugs/declaration_stays_in_other_region.md)
 - [default_budgets_exceed_cgroup_with_full_store](bugs/default_budgets_exceed_cgroup_with_full_store.md)
+- [default_readiness_gates_block_full_restart](bugs/default_readiness_gates_block_full_restart.md)
 - [disk_loss_during_removal_raises_logs_lost](bugs/disk_loss_during_removal_raises_logs_lost.md)
 - [disruption_budget_counts_failed_replica](bugs/disruption_budget_counts_failed_replica.md)
 - [divided_finishers_commit_one_by_one](bugs/divided_finishers_commit_one_by_one.md)
 - [earlier_command_line_seals_one_shard](bugs/earlier_command_line_seals_one_shard.md)
 - [edited_rotation_file_splits_period](bugs/edited_rotation_file_splits_period.md)
+- [ended_race_blocks_move_after_division](bugs/ended_race_blocks_move_after_division.md)
 - [events_that_time_out_delay_others](bugs/events_that_time_out_delay_others.md)
 - [evicted_key_is_shipped_whole](bugs/evicted_key_is_shipped_whole.md)
 - [explain_accepts_oversized_key](bugs/explain_accepts_oversized_key.md)
@@ -776,8 +790,11 @@ A file in this directory records one design decision: the problem, each option w
 - [export_splits_unfinished_move](bugs/export_splits_unfinished_move.md)
 - [extended_declaration_omits_added_names](bugs/extended_declaration_omits_added_names.md)
 - [failed_finisher_lets_later_key_win](bugs/failed_finisher_lets_later_key_win.md)
+- [failing_events_hide_prize_from_standby](bugs/failing_events_hide_prize_from_standby.md)
 - [fallback_backup_is_ignored_for_emptied_shard](bugs/fallback_backup_is_ignored_for_emptied_shard.md)
+- [fallback_shard_lacks_retired_names](bugs/fallback_shard_lacks_retired_names.md)
 - [finished_seal_accepts_no_replay](bugs/finished_seal_accepts_no_replay.md)
+- [first_audit_raises_false_single_copy](bugs/first_audit_raises_false_single_copy.md)
 - [flipped_bit_changes_final_value](bugs/flipped_bit_changes_final_value.md)
 - [foreign_open_state_drops_apostrophe](bugs/foreign_open_state_drops_apostrophe.md)
 - [forwarded_feedack_ranks_by_clock_skew](bugs/forwarded_feedack_ranks_by_clock_skew.md)
@@ -793,10 +810,17 @@ A file in this directory records one design decision: the problem, each option w
 - [heartbeats_prevent_digest_comparison](bugs/heartbeats_prevent_digest_comparison.md)
 - [held_updates_restart_lag_timeouts](bugs/held_updates_restart_lag_timeouts.md)
 - [idle_feed_consumer_splits_session](bugs/idle_feed_consumer_splits_session.md)
+- [import_accepts_foreign_placeholder](bugs/import_accepts_foreign_placeholder.md)
+- [import_accepts_rounded_identifier](bugs/import_accepts_rounded_identifier.md)
+- [import_into_started_round_drops_conflict](bugs/import_into_started_round_drops_conflict.md)
+- [import_misreads_tsv_of_databases](bugs/import_misreads_tsv_of_databases.md)
+- [import_with_stale_schema_pays_again](bugs/import_with_stale_schema_pays_again.md)
+- [import_writes_unvalidated_rows_of_changed_file](bugs/import_writes_unvalidated_rows_of_changed_file.md)
 - [interrupted_rekeying_refuses_replay](bugs/interrupted_rekeying_refuses_replay.md)
 - [interrupted_removal_raises_logs_lost](bugs/interrupted_removal_raises_logs_lost.md)
 - [invalid_addition_changes_one_shard](bugs/invalid_addition_changes_one_shard.md)
 - [invalid_message_counts_before_its_keyspace_exists](bugs/invalid_message_counts_before_its_keyspace_exists.md)
+- [invented_token_delays_shared_request](bugs/invented_token_delays_shared_request.md)
 - [ioredis_closes_connections_in_large_shard](bugs/ioredis_closes_connections_in_large_shard.md)
 - [ioredis_seal_passes_earlier_updates](bugs/ioredis_seal_passes_earlier_updates.md)
 - [ioredis_slot_refresh_lets_seal_pass](bugs/ioredis_slot_refresh_lets_seal_pass.md)
@@ -806,12 +830,16 @@ A file in this directory records one design decision: the problem, each option w
 - [isolated_replica_never_replies_lagging](bugs/isolated_replica_never_replies_lagging.md)
 - [kafka_consumer_protocol_stops_source](bugs/kafka_consumer_protocol_stops_source.md)
 - [kafka_offset_beyond_log_end_skips_messages](bugs/kafka_offset_beyond_log_end_skips_messages.md)
+- [key_layout_ignores_ban_of_tagged_player](bugs/key_layout_ignores_ban_of_tagged_player.md)
+- [key_layout_pays_banned_player_after_move](bugs/key_layout_pays_banned_player_after_move.md)
 - [lagging_owner_misses_ranked_finisher](bugs/lagging_owner_misses_ranked_finisher.md)
 - [lagging_spanning_waits_stall_replica](bugs/lagging_spanning_waits_stall_replica.md)
 - [large_failed_fills_let_seal_pass](bugs/large_failed_fills_let_seal_pass.md)
+- [large_minority_exceeds_limit_after_restart](bugs/large_minority_exceeds_limit_after_restart.md)
 - [large_schema_stops_connectors_and_imports](bugs/large_schema_stops_connectors_and_imports.md)
 - [large_token_with_two_races_stalls_replica](bugs/large_token_with_two_races_stalls_replica.md)
 - [late_result_counts_after_retirement](bugs/late_result_counts_after_retirement.md)
+- [late_update_after_forwarded_seal_changes_winner](bugs/late_update_after_forwarded_seal_changes_winner.md)
 - [late_update_at_learner_fails_other_keys](bugs/late_update_at_learner_fails_other_keys.md)
 - [late_update_at_learner_splits_client_session](bugs/late_update_at_learner_splits_client_session.md)
 - [late_updates_fill_forward_window](bugs/late_updates_fill_forward_window.md)
@@ -828,13 +856,16 @@ A file in this directory records one design decision: the problem, each option w
 - [many_update_tokens_stall_replica](bugs/many_update_tokens_stall_replica.md)
 - [merge_drops_increments_of_state_deltas](bugs/merge_drops_increments_of_state_deltas.md)
 - [missing_kafka_topic_is_healthy](bugs/missing_kafka_topic_is_healthy.md)
+- [mistyped_field_is_hash_tag](bugs/mistyped_field_is_hash_tag.md)
 - [move_across_cut_is_rejected_but_happens](bugs/move_across_cut_is_rejected_but_happens.md)
 - [move_loads_abandoned_rounds](bugs/move_loads_abandoned_rounds.md)
 - [move_loads_sealed_race_losers](bugs/move_loads_sealed_race_losers.md)
 - [move_loads_unswept_events](bugs/move_loads_unswept_events.md)
 - [move_turns_messages_into_dead_letters](bugs/move_turns_messages_into_dead_letters.md)
+- [move_waits_for_first_member_in_minority](bugs/move_waits_for_first_member_in_minority.md)
 - [moved_bans_stop_sinks](bugs/moved_bans_stop_sinks.md)
 - [moved_number_reads_as_pending](bugs/moved_number_reads_as_pending.md)
+- [moved_writer_of_lost_region_gets_no_verdict](bugs/moved_writer_of_lost_region_gets_no_verdict.md)
 - [nested_json_exceeds_buffer_budget](bugs/nested_json_exceeds_buffer_budget.md)
 - [new_dead_letter_subject_stops_source](bugs/new_dead_letter_subject_stops_source.md)
 - [new_session_keeps_positions_of_dark_region](bugs/new_session_keeps_positions_of_dark_region.md)
@@ -848,6 +879,7 @@ A file in this directory records one design decision: the problem, each option w
 - [partial_cut_destroys_running_replica](bugs/partial_cut_destroys_running_replica.md)
 - [partial_cut_refuses_rounds](bugs/partial_cut_refuses_rounds.md)
 - [partial_retirement_strands_prizes](bugs/partial_retirement_strands_prizes.md)
+- [pause_lengthens_delta_timeout](bugs/pause_lengthens_delta_timeout.md)
 - [paused_first_postgres_host_stops_ledger](bugs/paused_first_postgres_host_stops_ledger.md)
 - [pipelined_finisher_passes_unclaimed_keys](bugs/pipelined_finisher_passes_unclaimed_keys.md)
 - [pooler_sends_rows_to_other_table](bugs/pooler_sends_rows_to_other_table.md)
@@ -859,6 +891,8 @@ A file in this directory records one design decision: the problem, each option w
 - [python_own_dot_stays_in_dark_region](bugs/python_own_dot_stays_in_dark_region.md)
 - [python_request_timeout_splits_other_sessions](bugs/python_request_timeout_splits_other_sessions.md)
 - [python_threads_fail_behind_balancer](bugs/python_threads_fail_behind_balancer.md)
+- [race_of_moved_keyspace_pays_position_twice](bugs/race_of_moved_keyspace_pays_position_twice.md)
+- [race_without_home_is_never_decided](bugs/race_without_home_is_never_decided.md)
 - [read_only_connections_stop_ledger](bugs/read_only_connections_stop_ledger.md)
 - [read_only_host_displaces_slow_primary](bugs/read_only_host_displaces_slow_primary.md)
 - [readded_region_hides_refusing_keyspace](bugs/readded_region_hides_refusing_keyspace.md)
@@ -868,6 +902,8 @@ A file in this directory records one design decision: the problem, each option w
 - [redis_py_stays_at_isolated_replica](bugs/redis_py_stays_at_isolated_replica.md)
 - [refusal_by_barrier_blocks_no_seal](bugs/refusal_by_barrier_blocks_no_seal.md)
 - [refused_acknowledgement_lets_import_fire_event](bugs/refused_acknowledgement_lets_import_fire_event.md)
+- [refused_feedack_loses_position](bugs/refused_feedack_loses_position.md)
+- [refused_region_removal_changes_one_shard](bugs/refused_region_removal_changes_one_shard.md)
 - [refused_retirement_deletes_moved_keys](bugs/refused_retirement_deletes_moved_keys.md)
 - [region_is_added_to_one_shard](bugs/region_is_added_to_one_shard.md)
 - [region_outage_stops_cold_file_checks](bugs/region_outage_stops_cold_file_checks.md)
@@ -876,11 +912,13 @@ A file in this directory records one design decision: the problem, each option w
 - [rejected_rulings_stall_replica](bugs/rejected_rulings_stall_replica.md)
 - [rekeyed_tally_blocks_seal](bugs/rekeyed_tally_blocks_seal.md)
 - [reloaded_asynchronous_commit_loses_rows](bugs/reloaded_asynchronous_commit_loses_rows.md)
+- [remote_status_hides_unadmitted_home](bugs/remote_status_hides_unadmitted_home.md)
 - [removal_after_addition_is_refused](bugs/removal_after_addition_is_refused.md)
 - [remove_discards_last_copy_of_unseen_member](bugs/remove_discards_last_copy_of_unseen_member.md)
 - [removed_address_is_refused_for_other_shard](bugs/removed_address_is_refused_for_other_shard.md)
 - [removed_initial_members_block_other_region](bugs/removed_initial_members_block_other_region.md)
 - [removed_replica_redirects_clients](bugs/removed_replica_redirects_clients.md)
+- [repair_keeps_race_losers_in_memory](bugs/repair_keeps_race_losers_in_memory.md)
 - [repair_loads_abandoned_rounds](bugs/repair_loads_abandoned_rounds.md)
 - [repeated_no_backfill_delivers_old_event](bugs/repeated_no_backfill_delivers_old_event.md)
 - [replaced_dot_blocks_seal_forever](bugs/replaced_dot_blocks_seal_forever.md)
@@ -888,12 +926,20 @@ A file in this directory records one design decision: the problem, each option w
 - [replay_after_restore_pays_banned_player](bugs/replay_after_restore_pays_banned_player.md)
 - [replay_counts_forgotten_increments_twice](bugs/replay_counts_forgotten_increments_twice.md)
 - [replay_gives_race_position_twice](bugs/replay_gives_race_position_twice.md)
+- [replay_to_source_exceeds_old_cap](bugs/replay_to_source_exceeds_old_cap.md)
+- [replayed_delta_blocks_sessions](bugs/replayed_delta_blocks_sessions.md)
 - [replayed_feedack_reorders_cold_winners](bugs/replayed_feedack_reorders_cold_winners.md)
 - [replayed_feedack_skips_acknowledged_winner](bugs/replayed_feedack_skips_acknowledged_winner.md)
+- [replayed_increment_expires_after_move](bugs/replayed_increment_expires_after_move.md)
+- [replayed_no_backfill_reassigns_race_position](bugs/replayed_no_backfill_reassigns_race_position.md)
+- [replayed_no_backfill_skips_later_rounds](bugs/replayed_no_backfill_skips_later_rounds.md)
+- [replayed_seal_delivers_skipped_events](bugs/replayed_seal_delivers_skipped_events.md)
 - [requested_seal_gives_wrongtype](bugs/requested_seal_gives_wrongtype.md)
+- [restart_forgets_removal_in_other_shard](bugs/restart_forgets_removal_in_other_shard.md)
 - [restart_loads_paid_tallies](bugs/restart_loads_paid_tallies.md)
 - [restart_raises_false_single_copy](bugs/restart_raises_false_single_copy.md)
 - [restart_with_group_down_in_region_cut_fills_log](bugs/restart_with_group_down_in_region_cut_fills_log.md)
+- [restart_with_inactive_group_scans_own_keyspace](bugs/restart_with_inactive_group_scans_own_keyspace.md)
 - [restarted_destroyed_region_raises_no_alarm](bugs/restarted_destroyed_region_raises_no_alarm.md)
 - [restarted_minority_counts_writes_before_cut](bugs/restarted_minority_counts_writes_before_cut.md)
 - [restarted_source_ships_whole_nested_value](bugs/restarted_source_ships_whole_nested_value.md)
@@ -901,18 +947,24 @@ A file in this directory records one design decision: the problem, each option w
 - [restore_accepts_records_of_other_type](bugs/restore_accepts_records_of_other_type.md)
 - [restore_loads_all_abandoned_rounds](bugs/restore_loads_all_abandoned_rounds.md)
 - [restore_procedure_fails_after_move](bugs/restore_procedure_fails_after_move.md)
+- [restored_acceptance_hides_late_updates](bugs/restored_acceptance_hides_late_updates.md)
 - [restored_cluster_omits_lost_writer_from_replay](bugs/restored_cluster_omits_lost_writer_from_replay.md)
 - [restored_cluster_stalls_seals_without_page](bugs/restored_cluster_stalls_seals_without_page.md)
+- [restored_local_cluster_cannot_resume](bugs/restored_local_cluster_cannot_resume.md)
 - [restored_move_of_one_shard_refuses_replay](bugs/restored_move_of_one_shard_refuses_replay.md)
 - [restored_region_misdirects_lost_writer](bugs/restored_region_misdirects_lost_writer.md)
 - [resumed_region_rejects_new_keyspace](bugs/resumed_region_rejects_new_keyspace.md)
 - [resumed_replica_rejects_new_keyspace](bugs/resumed_replica_rejects_new_keyspace.md)
 - [retired_round_drops_win_of_accepted_result](bugs/retired_round_drops_win_of_accepted_result.md)
+- [retirement_precedes_lossy_close](bugs/retirement_precedes_lossy_close.md)
 - [retirement_with_shard_down_deletes_moved_keys](bugs/retirement_with_shard_down_deletes_moved_keys.md)
 - [retiring_keyspace_accepts_no_replay](bugs/retiring_keyspace_accepts_no_replay.md)
 - [retried_finisher_keeps_unconfirmed_rank](bugs/retried_finisher_keeps_unconfirmed_rank.md)
 - [retried_nats_messages_starve_other_shards](bugs/retried_nats_messages_starve_other_shards.md)
+- [retry_after_retirement_drops_win](bugs/retry_after_retirement_drops_win.md)
 - [retry_confirms_unreplicated_row](bugs/retry_confirms_unreplicated_row.md)
+- [retry_with_earlier_clock_reorders_finishers](bugs/retry_with_earlier_clock_reorders_finishers.md)
+- [returning_region_exceeds_memory_limit](bugs/returning_region_exceeds_memory_limit.md)
 - [rotation_ignores_failed_schema_fetch](bugs/rotation_ignores_failed_schema_fetch.md)
 - [rotation_retires_with_unreachable_replica](bugs/rotation_retires_with_unreachable_replica.md)
 - [rotation_skips_missed_period](bugs/rotation_skips_missed_period.md)
@@ -926,11 +978,15 @@ A file in this directory records one design decision: the problem, each option w
 - [rust_spanning_increment_fails_whole_batch](bugs/rust_spanning_increment_fails_whole_batch.md)
 - [saturated_links_refuse_all_updates](bugs/saturated_links_refuse_all_updates.md)
 - [saturated_tally_forgets_counted_event](bugs/saturated_tally_forgets_counted_event.md)
+- [saturated_tally_rejects_absent_event](bugs/saturated_tally_rejects_absent_event.md)
 - [seal_after_fallback_restore_hides_unmoved_keys](bugs/seal_after_fallback_restore_hides_unmoved_keys.md)
 - [seal_after_move_is_rejected_elsewhere](bugs/seal_after_move_is_rejected_elsewhere.md)
 - [seal_guard_expires](bugs/seal_guard_expires.md)
 - [seal_on_other_connection_omits_unknown_increment](bugs/seal_on_other_connection_omits_unknown_increment.md)
 - [seal_stalls_in_split_region](bugs/seal_stalls_in_split_region.md)
+- [sealed_keyspace_blocks_region_removal](bugs/sealed_keyspace_blocks_region_removal.md)
+- [sealed_keyspace_without_home_rejects_retries](bugs/sealed_keyspace_without_home_rejects_retries.md)
+- [second_late_updates_raise_no_alarm](bugs/second_late_updates_raise_no_alarm.md)
 - [second_move_of_bans_stops_sink](bugs/second_move_of_bans_stops_sink.md)
 - [second_restore_drops_part_of_cold_counter](bugs/second_restore_drops_part_of_cold_counter.md)
 - [second_sink_overrides_ban](bugs/second_sink_overrides_ban.md)
@@ -944,18 +1000,26 @@ A file in this directory records one design decision: the problem, each option w
 - [sink_without_verdict_shard_keeps_its_role](bugs/sink_without_verdict_shard_keeps_its_role.md)
 - [slash_in_name_escapes_ban](bugs/slash_in_name_escapes_ban.md)
 - [slow_link_stalls_state_delta](bugs/slow_link_stalls_state_delta.md)
+- [slow_mirror_refuses_updates](bugs/slow_mirror_refuses_updates.md)
+- [slow_syncs_starve_audits](bugs/slow_syncs_starve_audits.md)
 - [small_machine_refuses_allowed_http_body](bugs/small_machine_refuses_allowed_http_body.md)
+- [small_machine_refuses_http_body_with_paths](bugs/small_machine_refuses_http_body_with_paths.md)
 - [source_of_empty_replica_exceeds_cgroup_limit](bugs/source_of_empty_replica_exceeds_cgroup_limit.md)
 - [source_rejects_constant_hash_tag](bugs/source_rejects_constant_hash_tag.md)
 - [sources_with_one_consumer_divide_messages](bugs/sources_with_one_consumer_divide_messages.md)
 - [spanning_default_gives_one_name_two_definitions](bugs/spanning_default_gives_one_name_two_definitions.md)
+- [spanning_member_forgets_lost_region](bugs/spanning_member_forgets_lost_region.md)
 - [split_regions_reorder_finishers_of_new_race](bugs/split_regions_reorder_finishers_of_new_race.md)
 - [stale_nats_acknowledgement_drops_message](bugs/stale_nats_acknowledgement_drops_message.md)
 - [standby_repeats_calls_during_backlog](bugs/standby_repeats_calls_during_backlog.md)
+- [standby_repeats_slow_calls](bugs/standby_repeats_slow_calls.md)
 - [status_hides_refused_rounds](bugs/status_hides_refused_rounds.md)
 - [stopped_nats_server_blocks_source_start](bugs/stopped_nats_server_blocks_source_start.md)
 - [successive_disk_losses_raise_logs_lost](bugs/successive_disk_losses_raise_logs_lost.md)
+- [survivors_in_two_regions_drop_lesser_sum](bugs/survivors_in_two_regions_drop_lesser_sum.md)
+- [survivors_lack_different_streams_of_dark_region](bugs/survivors_lack_different_streams_of_dark_region.md)
 - [survivors_with_slow_disks_forget_lost_region](bugs/survivors_with_slow_disks_forget_lost_region.md)
+- [third_disk_fault_raises_logs_lost](bugs/third_disk_fault_raises_logs_lost.md)
 - [timeouts_exhaust_postgres_connections](bugs/timeouts_exhaust_postgres_connections.md)
 - [tokens_after_large_session_stall_connections](bugs/tokens_after_large_session_stall_connections.md)
 - [truncated_count_fires_paid_prize](bugs/truncated_count_fires_paid_prize.md)
@@ -970,6 +1034,7 @@ A file in this directory records one design decision: the problem, each option w
 - [update_behind_query_passes_failed_seal](bugs/update_behind_query_passes_failed_seal.md)
 - [url_with_secret_is_quoted_in_errors](bugs/url_with_secret_is_quoted_in_errors.md)
 - [waiting_feed_follows_moved_trigger](bugs/waiting_feed_follows_moved_trigger.md)
+- [write_only_batch_stays_in_dark_region](bugs/write_only_batch_stays_in_dark_region.md)
 - [writer_of_dark_region_is_refused_elsewhere](bugs/writer_of_dark_region_is_refused_elsewhere.md)
 
 </details>
