@@ -1,12 +1,13 @@
 //! The connection to the cluster, and a copy of the schema of each shard.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use latchdb_client::{Client, ClientOptions, ConnectError};
-use latchdb_schema::Schema;
+use latchdb_schema::{Schema, parse_move_sources};
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -42,6 +43,8 @@ pub struct Cluster {
     client: Client,
     /// `None` for a shard that has not replied yet.
     schemas: watch::Receiver<Vec<Option<Arc<Schema>>>>,
+    /// The source of each finished move, by its destination. A move is added before a schema has its destination.
+    move_sources: watch::Receiver<BTreeMap<String, String>>,
     region_clients: watch::Receiver<RegionClients>,
 }
 
@@ -63,8 +66,9 @@ impl Cluster {
             backoff.wait_for_retry().await;
         };
         let (sender, mut schemas) = watch::channel(vec![None; client.get_shard_count()]);
+        let (move_sender, move_sources) = watch::channel(BTreeMap::new());
         for shard_index in 0..client.get_shard_count() {
-            tokio::spawn(poll_schema(client.clone(), shard_index, sender.clone(), health.clone()));
+            tokio::spawn(poll_schema(client.clone(), shard_index, sender.clone(), move_sender.clone(), health.clone()));
         }
         schemas.changed().await?;
         tracing::info!("connected to the cluster");
@@ -72,7 +76,7 @@ impl Cluster {
         if needs_region_clients {
             tokio::spawn(connect_regions(options, sender));
         }
-        Ok(Cluster { client, schemas, region_clients })
+        Ok(Cluster { client, schemas, move_sources, region_clients })
     }
 
     /// Sessions are short, because one that has used both sides of a partition cannot read until the heal.
@@ -105,6 +109,12 @@ impl Cluster {
         let default_schema = schemas.iter().flatten().next().expect("connect has waited for a schema");
         schemas.iter().map(|schema| schema.as_ref().unwrap_or(default_schema).clone()).collect()
     }
+
+    /// Returns the names that the keyspace `name` had before its moves, newest first. No name is used twice, so moves have no cycle.
+    pub fn list_previous_names(&self, name: &str) -> Vec<String> {
+        let move_sources = self.move_sources.borrow();
+        std::iter::successors(move_sources.get(name), |name| move_sources.get(*name)).cloned().collect()
+    }
 }
 
 /// `health` is shared, so it fails only if no shard replies.
@@ -112,6 +122,7 @@ async fn poll_schema(
     client: Client,
     shard_index: usize,
     sender: watch::Sender<Vec<Option<Arc<Schema>>>>,
+    move_sender: watch::Sender<BTreeMap<String, String>>,
     health: Arc<Health>,
 ) {
     let (mut reader, mut previous_text) = (SchemaReader::new(client, shard_index), None);
@@ -120,6 +131,7 @@ async fn poll_schema(
             let text = reader.fetch_text().await?;
             if previous_text.as_ref() != Some(&text) {
                 let schema = Arc::new(Schema::parse_formatted(&text)?);
+                move_sender.send_modify(|sources| sources.extend(parse_move_sources(&text)));
                 sender.send_modify(|schemas| schemas[shard_index] = Some(schema));
                 previous_text = Some(text);
             }

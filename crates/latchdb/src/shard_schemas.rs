@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::bail;
 use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_schema::{Keyspace, KeyspaceDefinition, Schema, SchemaChange};
+use latchdb_schema::{Keyspace, KeyspaceDefinition, Schema, SchemaChange, parse_move_sources};
 
 use crate::connection::{Connection, build_response_error};
 use crate::shards::{ShardResults, Shards, format_shards};
 
 const RETIRED_PREFIX: &str = "# retired: ";
-const MOVE_PREFIX: &str = "# moved: ";
 const DESTINATION_PREFIX: &str = "# destination of an unfinished move: ";
 
 /// The reply of one shard to `GetSchema`.
@@ -36,8 +35,7 @@ impl ShardSchema {
     fn parse_text(text: String, group_count: Option<u32>) -> anyhow::Result<ShardSchema> {
         let [retired_names, destination_names] = [RETIRED_PREFIX, DESTINATION_PREFIX]
             .map(|prefix| text.lines().filter_map(|line| line.strip_prefix(prefix)).map(str::to_owned).collect());
-        let moves = text.lines().filter_map(|line| line.strip_prefix(MOVE_PREFIX)?.split_once(" to "));
-        let move_sources = moves.map(|(source, destination)| (destination.to_owned(), source.to_owned())).collect();
+        let move_sources = parse_move_sources(&text);
         Ok(ShardSchema {
             schema: Schema::parse_formatted(&text)?,
             text,

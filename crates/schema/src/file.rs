@@ -198,6 +198,14 @@ impl Keyspace {
     }
 }
 
+const MOVE_PREFIX: &str = "# moved: ";
+
+/// Returns the source of each finished move by its destination. `text` is a result of `Schema::format_toml`.
+pub fn parse_move_sources(text: &str) -> BTreeMap<String, String> {
+    let moves = text.lines().filter_map(|line| line.strip_prefix(MOVE_PREFIX)?.split_once(" to "));
+    moves.map(|(source, destination)| (destination.to_owned(), source.to_owned())).collect()
+}
+
 impl Schema {
     /// Returns a schema file with every definition. A retired keyspace appears only as a comment.
     pub fn format_toml(&self) -> String {
@@ -216,7 +224,8 @@ impl Schema {
 
     fn format_keyspace(&self, keyspace: &Keyspace, has_spanning_keyspace: bool) -> String {
         if keyspace.is_retired {
-            let move_comment = keyspace.moved_to.as_ref().map(|name| format!("# moved: {} to {name}\n", keyspace.name));
+            let move_comment =
+                keyspace.moved_to.as_ref().map(|name| format!("{MOVE_PREFIX}{} to {name}\n", keyspace.name));
             return format!("# retired: {}\n{}", keyspace.name, move_comment.unwrap_or_default());
         }
         if keyspace.is_receiving_keys() {

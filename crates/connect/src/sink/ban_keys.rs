@@ -105,13 +105,26 @@ impl BanKeyTemplate {
     }
 
     /// Returns at least one candidate. Keys that are too long or have no name are omitted, since no ban can have them.
-    /// `keyspace_tag` is the setting `hash_tag` of the event's keyspace.
-    pub fn list_candidates(&self, event_key: &[u8], keyspace_tag: Option<&[u8]>) -> Vec<CandidateKeys> {
-        let mut candidates = match self.layouts.iter().find_map(|layout| layout.find_player(event_key)) {
+    /// `keyspace_tag` is the setting `hash_tag` of the event's keyspace, and `previous_names` are its names before its moves.
+    pub fn list_candidates(
+        &self,
+        event_key: &[u8],
+        keyspace_tag: Option<&[u8]>,
+        previous_names: &[String],
+    ) -> Vec<CandidateKeys> {
+        let name = skip_prefix(event_key, b':');
+        let mut equivalent_keys = vec![event_key.to_vec()];
+        equivalent_keys.extend(previous_names.iter().map(|keyspace| [keyspace.as_bytes(), b":", name].concat()));
+        let player =
+            self.layouts.iter().find_map(|layout| equivalent_keys.iter().find_map(|key| layout.find_player(key)));
+        let readings = [true, false].map(|is_player| TagReading { is_player, keyspace_tag });
+        let mut candidates = match player {
+            Some(player) if find_hash_tag(player) == find_hash_tag(name) => {
+                Vec::from(readings.map(|reading| self.render_names(&list_interpretations(player, reading))))
+            }
+            // The hash tag is outside `player`, so any braces in it are part of the player's name.
             Some(player) => vec![vec![self.render_key(player, player)]],
-            None => Vec::from_iter([true, false].into_iter().flat_map(|is_player| {
-                self.infer_candidates(skip_prefix(event_key, b':'), TagReading { is_player, keyspace_tag })
-            })),
+            None => readings.into_iter().flat_map(|reading| self.infer_candidates(name, reading)).collect(),
         };
         for keys in &mut candidates {
             keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
@@ -131,7 +144,11 @@ impl BanKeyTemplate {
         // The slash can precede the tag, as in `09/{ada}`, or be inside it, as in `{09/ada}`.
         let suffix_keys = (names.iter().zip(&suffixes))
             .flat_map(|(name, suffix)| [suffix, skip_prefix(name, b'/')].map(|suffix| self.render_key(name, suffix)));
-        [names.iter().map(|name| self.render_key(name, name)).collect(), suffix_keys.collect()]
+        [self.render_names(&names), suffix_keys.collect()]
+    }
+
+    fn render_names(&self, names: &[Vec<u8>]) -> CandidateKeys {
+        names.iter().map(|name| self.render_key(name, name)).collect()
     }
 
     fn render_key(&self, name: &[u8], suffix: &[u8]) -> Vec<u8> {
@@ -173,11 +190,17 @@ mod tests {
             ("b:{suffix}", "quests:09/{ada}", "b:09/ b:09/{ada} | b:ada b:{ada}"),
             ("b:{suffix}", "quests:09/", " | b:09/"),
             ("b:{suffix}", "daily:team/eve", "b:team/eve"),
-            ("b:{name}", "monthly:09/{team}/eve", "b:{team}/eve"),
+            ("b:{name}", "monthly:09/{team}/eve", "b:/eve b:{team}/eve"),
+            ("b:{name}", "monthly:09/{eve}", "b:eve b:{eve}"),
+            ("b:{name}", "monthly:09/{cup}:eve", "b::eve b:eve b:{cup}:eve"),
+            ("b:{name}", "monthly:{09}/{team}eve", "b:{team}eve"),
+            ("b:{name}", "monthly_v3:09/eve", "b:eve"),
         ] {
             let layouts = ["daily:{player}", "monthly:{day}/{player}"].map(str::to_owned);
             let template = BanKeyTemplate::parse_text(template, &layouts).unwrap();
-            let candidates = template.list_candidates(event_key.as_bytes(), Some(b"cup"));
+            let previous_names = ["monthly_v2", "monthly"].map(str::to_owned);
+            let previous_names = if event_key.starts_with("monthly_v3:") { &previous_names[..] } else { &[] };
+            let candidates = template.list_candidates(event_key.as_bytes(), Some(b"cup"), previous_names);
             let texts = Vec::from_iter(candidates.iter().map(|keys| String::from_utf8(keys.join(&b' ')).unwrap()));
             assert_eq!(texts.join(" | "), expected);
         }

@@ -122,7 +122,9 @@ impl VerdictDecider {
         let Some(template) = &self.ban_key else { return Ok(Some(false)) };
         let (arrival_time, keyspaces) = (Instant::now(), moves.create_resolver());
         let keyspace = keyspaces.find_keyspace(&event.key).context("the schema lacks the keyspace of the event")?;
-        let mut candidates = template.list_candidates(&event.key, keyspace.hash_tag.as_deref().map(str::as_bytes));
+        let (keyspace_tag, previous_names) =
+            (keyspace.hash_tag.as_deref().map(str::as_bytes), cluster.list_previous_names(&keyspace.name));
+        let mut candidates = template.list_candidates(&event.key, keyspace_tag, &previous_names);
         for keys in &mut candidates {
             keys.retain_mut(|key| {
                 *key = keyspaces.resolve_key(key);
