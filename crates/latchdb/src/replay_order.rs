@@ -22,7 +22,8 @@ pub fn check_no_replay_is_pending(shards: &Shards<'_>, text: &str) -> anyhow::Re
                     || current.schema.find_group(&trigger.name, &group.name).is_some(),
                 "nothing was changed: this cluster is restored, and group {:?} of trigger {:?} would receive the events of \
                  all updates that are replayed later. First send those that preceded the group in the lost cluster, and then \
-                 repeat this command with --earlier-updates-replayed",
+                 repeat this command with --earlier-updates-replayed. If `schema seal` of its keyspace preceded the group, add \
+                 it after `replica accept-loss` and that seal instead",
                 group.name,
                 trigger.name
             );
