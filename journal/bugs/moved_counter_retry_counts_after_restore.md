@@ -6,7 +6,7 @@
 
 **Cause.** A restore drops the aliases of the regions that it omits, so their dots looked unused.
 
-**Fix.** In the destination of a move, a writer from before both the move and a restore gets `DUPLICATE` for a known dot, and `EXPIRED` for any other.
+**Fix.** In the destination of a move, a writer from before a move that had finished in the backup gets `DUPLICATE` for a known dot, and `EXPIRED` for any other.
 
 **Rejected.** Raising the horizon of the restored table would bar old writers from every keyspace with a home region.
 

@@ -8,4 +8,8 @@ forever. After `remove-region`, the same command is refused. Before `24ceb717`, 
 **Cause.** `is_destroyed_home` in `crates/replica/src/membership/region_departure.rs` returns false for a region that the catalog lacks, so
 `check_home_regions` accepts the race. No origin can log its claims.
 
+**Fix.** `check_home_regions` refuses a race whose keyspace has a home region that the catalog lacks.
+
+**Cost.** None.
+
 **Test.** `backup/race_without_home_is_never_decided`.

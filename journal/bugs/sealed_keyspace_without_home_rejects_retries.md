@@ -5,7 +5,12 @@
 **Symptom.** A retry of an update that the final value contains, and a late update, both get `WRONGREGION` with the reason `home_region_unreachable`,
 instead of `OK` and `SEALED`. After a restore without that region, they get `REFUSED`. Before `24ceb717`, the removal was refused.
 
-**Cause.** Not traced in the code. The replies indicate that an update is routed to the home region before the final value of the sealed keyspace is
-consulted.
+**Cause.** `prepare_update` routes an update to the home region before it reads the value.
+
+**Fix.** Once the home of a sealed keyspace is gone, any origin answers from the final value, and logs nothing. It looks up an increment in the windows
+of all regions.
+
+**Cost.** An increment that has counted gets `DUPLICATE` instead of `OK` where its fingerprint is unknown.
+An unknown dot gets `EXPIRED` instead of `SEALED` if its writer precedes a restore or a move of the keyspace. A `RULE` and an import still need the home.
 
 **Test.** `membership/sealed_keyspace_without_home_rejects_retries`.

@@ -2,7 +2,7 @@
 
 Steps: a writer of eu increments `shots`, whose home region is us. `schema move` moves it to `shots_v2`, whose home
 region is eu. A backup is restored to eu alone. The client retries the increment in `shots_v2`, with the same dot.
-In the second check, the loss is accepted and the replicas restart before that.
+In the second check, the loss is accepted and the replicas restart before that. In the third, the restored cluster moves the keyspace again.
 CONTROL=1 restores both regions.
 Promises: G6 and Q7 (a retry never counts twice), O11, O15.
 Expected: `DUPLICATE` or `EXPIRED`, and a total of 5.
@@ -22,7 +22,7 @@ SCHEMA = '[keyspaces]\nshots = { type = "counter", progress_cap = 1000, home_reg
 MOVED_SCHEMA = '[keyspaces]\nshots_v2 = { type = "counter", progress_cap = 1000, home_region = "eu" }\n'
 
 
-def check_retry(cluster: Cluster, is_loss_accepted: bool) -> Verdict:
+def check_retry(cluster: Cluster, is_loss_accepted: bool = False, is_moved_again: bool = False) -> Verdict:
     cluster.start_regions("eu,us", schema=SCHEMA)
     writer_id = cluster.execute_command("eu-1", "WRITER")
     require_equal(type(writer_id), str, "WRITER")
@@ -37,17 +37,22 @@ def check_retry(cluster: Cluster, is_loss_accepted: bool) -> Verdict:
         cluster.run_latchdb("replica", "accept-loss", "--yes", "--timeout-seconds", 60, at="eu-1")
         restart_after_kill(cluster, *RESTORED_NAMES)
         cluster.require_readiness(*RESTORED_NAMES)
-    cluster.require_replies(["eu-1"], ("PROGRESS", "shots_v2:ada"), 5)
+    key = "shots_v2:ada"
+    if is_moved_again:
+        cluster.write_file("move.toml", MOVED_SCHEMA.replace("shots_v2", "shots_v3"))
+        cluster.run_latchdb("schema", "move", "shots_v2", "shots_v3", *options, at="eu-1")
+        key = "shots_v3:ada"
+    cluster.require_replies(["eu-1"], ("PROGRESS", key), 5)
     connection, replies = cluster.open_session("eu-1"), []
 
     def send_retry() -> bool:
-        replies.append(connection.execute_command("INCRBY", "shots_v2:ada", 5, "DOT", writer_id, 1))
+        replies.append(connection.execute_command("INCRBY", key, 5, "DOT", writer_id, 1))
         return replies[-1] not in map(Error, ("REFUSED", "UNKNOWN", "LAGGING"))
 
     require_equal(wait_until(send_retry, 20), True, "a definite reply to the retry")
-    total = connection.execute_command("PROGRESS", "shots_v2:ada")
+    total = connection.execute_command("PROGRESS", key)
     require_equal(type(total), int, "PROGRESS")
-    return Verdict(total == 5, f"the retry got {replies[-1]!r}; shots_v2:ada is {total}, expected 5")
+    return Verdict(total == 5, f"the retry got {replies[-1]!r}; {key} is {total}, expected 5")
 
 
-run_checks(partial(check_retry, is_loss_accepted=False), partial(check_retry, is_loss_accepted=True))
+run_checks(check_retry, partial(check_retry, is_loss_accepted=True), partial(check_retry, is_moved_again=True))

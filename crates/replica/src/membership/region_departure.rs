@@ -37,7 +37,8 @@ pub(crate) fn find_other_region(state: &ReplicatedState, name: &str) -> Result<R
 }
 
 /// Fails if `changes` add a keyspace or a race to a home region that was declared destroyed. Its regional watermark stays
-/// infinite even if it gets new members, so no key could close there and no race could be decided.
+/// infinite even if it gets new members, so no key could close there and no race could be decided. Also fails if they add a race
+/// to a sealed keyspace whose home region a restore has omitted, since no origin could log its claims.
 pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChange]) -> Result<(), CommandError> {
     for (index, change) in changes.iter().enumerate() {
         let is_race = matches!(changes.get(index + 1), Some(SchemaChange::LimitTrigger { .. }));
@@ -52,6 +53,11 @@ pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChang
             }
             _ => continue,
         };
+        if let Some(name) = home_region.filter(|name| is_race && !state.get_catalog().get_regions().contains(name)) {
+            return Err(CommandError::new_malformed(format!(
+                "keyspace {keyspace:?}: this cluster lacks its home_region {name:?}, which must decide a trigger with `first`"
+            )));
+        }
         if let Some(name) = home_region.filter(|name| is_destroyed_home(state, name)) {
             return Err(CommandError::new_malformed(format!(
                 "keyspace {keyspace:?}: home_region {name:?} was declared destroyed, and cannot be a home region again. \

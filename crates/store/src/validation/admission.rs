@@ -215,7 +215,7 @@ pub(super) fn check_keyspace_writable(
 }
 
 #[cold]
-fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> ValidationOutcome {
+pub(super) fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> ValidationOutcome {
     let problem = match cell.value.get_path(keyspace.get_type(), update.path.iter()) {
         lattice::Value::Tally(tally) if tally.is_frozen() => {
             "was sealed by a release that dropped its event IDs: an earlier delivery of this event may have counted"

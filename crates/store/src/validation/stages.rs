@@ -43,6 +43,7 @@ impl<'a> Preparation<'a> {
     /// 4. **Type** precedes routing, so that an invalid update is rejected without its home region. It precedes containment,
     ///    which assumes the type, and can add a writer's registration to the batch.
     /// 5. **Routing** precedes containment, because the dots and the `OriginContext` of the home region decide the reply.
+    ///    If a sealed keyspace has lost that region, its final value decides it.
     /// 6. **Containment** precedes admission, so that the retry of an applied update succeeds after a seal or at the memory
     ///    limit. `SEALED` would tell the client that it has not counted.
     /// 7. **Admission** precedes race order, so that an update of a final key is rejected instead of deferred.
@@ -68,7 +69,10 @@ impl<'a> Preparation<'a> {
             }
         };
         check_update_type(update, &lattice_update, keyspace)?;
-        self.route_update(update, keyspace, target)?;
+        let is_sealed_without_home = self.is_sealed_without_home(keyspace);
+        if !is_sealed_without_home {
+            self.route_update(update, keyspace, target)?;
+        }
         let mut is_rekeying = false;
         if self.store.has_two_event_hashes(keyspace)
             && let (Operation::Tally { event_id, .. }, lattice::Update::Tally { event_hash, .. }) =
@@ -78,6 +82,9 @@ impl<'a> Preparation<'a> {
             let tally = cell.value.get_path(keyspace.get_type(), update.path.iter());
             *event_hash = self.store.select_event_hash(keyspace, tally, event_id);
             is_rekeying = self.store.is_rekeying() && !self.store.is_replaying_unkeyed_events();
+        }
+        if is_sealed_without_home {
+            return self.check_final_containment(update, &lattice_update, keyspace, target);
         }
         let Containment { is_contained, logged_dot } =
             self.find_containment(update, &lattice_update, keyspace, target)?;

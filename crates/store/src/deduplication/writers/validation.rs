@@ -10,6 +10,7 @@ use std::cell::Cell;
 use latchdb_command::{
     CommandError, Dot, ErrorCode, ReasonCode, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId,
 };
+use latchdb_schema::Schema;
 
 use super::Writers;
 use super::other_regions::OtherRegions;
@@ -91,6 +92,7 @@ struct OpenRun {
 /// Validates the dots of one request. It looks up only the first dot of a run.
 pub struct DotValidator<'a> {
     writers: &'a Writers,
+    schema: &'a Schema,
     context: &'a OriginContext<'a>,
     run: Option<OpenRun>,
 }
@@ -151,8 +153,8 @@ fn reject_unjudged_dot() -> ValidationOutcome {
 }
 
 impl<'a> DotValidator<'a> {
-    pub fn new(writers: &'a Writers, context: &'a OriginContext<'a>) -> DotValidator<'a> {
-        DotValidator { writers, context, run: None }
+    pub fn new(writers: &'a Writers, schema: &'a Schema, context: &'a OriginContext<'a>) -> DotValidator<'a> {
+        DotValidator { writers, schema, context, run: None }
     }
 
     /// Returns the dot under which this origin may log the increment, or `None` if the same increment is applied.
@@ -252,6 +254,11 @@ impl<'a> DotValidator<'a> {
                 return Err(reject_unjudged_dot());
             }
             match self.writers.find_source_dot(self.context.region, logged_dot, issued_at) {
+                DotState::Unused { .. }
+                    if self.writers.may_lack_source_alias(self.schema, &keyspace.definition, issued_at) =>
+                {
+                    return Err(reject_forgotten_dot(dot));
+                }
                 DotState::Unused { last_unused } => last_unused,
                 DotState::Applied { .. } => return Err(reject_duplicate_dot(dot)),
                 DotState::Forgotten => return Err(reject_forgotten_dot(dot)),
@@ -268,6 +275,42 @@ impl<'a> DotValidator<'a> {
         let has_home_region = (!is_issued_here).then_some(has_home_region);
         let copy_timestamp = keyspace.find_copy_timestamp();
         Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region, copy_timestamp }))
+    }
+
+    /// Returns whether the increment with `dot` and `fingerprint` has counted in `keyspace`, which is sealed and whose home region
+    /// is gone. Fails if the windows of its writer cannot tell.
+    #[cold]
+    pub fn has_counted_before_seal(
+        &self,
+        dot: Dot,
+        keyspace: &Keyspace,
+        fingerprint: u64,
+    ) -> Result<bool, ValidationOutcome> {
+        let alias_id = WriterId(dot.writer_id.0 | ALIAS_FLAG);
+        let writers = Vec::from_iter(
+            self.writers
+                .tables
+                .iter()
+                .flat_map(|table| [dot.writer_id, alias_id].map(|id| table.find_writer(id)))
+                .flatten(),
+        );
+        let states = Vec::from_iter(writers.iter().map(|writer| writer.window.find_dot(dot.sequence)));
+        let issued_at = writers.iter().map(|writer| writer.issued_at).min().unwrap_or(0);
+        let may_be_copied = keyspace.may_have_copied_increments(issued_at);
+        if states.contains(&DotState::Applied { fingerprint: Some(fingerprint) }) {
+            return Ok(true);
+        }
+        match states.iter().find(|state| matches!(state, DotState::Applied { .. })) {
+            Some(DotState::Applied { fingerprint: Some(_) }) if !may_be_copied => return Err(reject_reused_dot(dot)),
+            Some(_) => return Err(reject_duplicate_dot(dot)),
+            None => {}
+        }
+        // `find_source_dot` omits the alias in this region, which only the source of a move can have used.
+        let state = self.writers.find_source_dot(self.context.region, Dot { writer_id: alias_id, ..dot }, issued_at);
+        match state {
+            DotState::Unused { .. } if !may_be_copied && !self.writers.is_issued_before_backup(issued_at) => Ok(false),
+            _ => Err(reject_forgotten_dot(dot)),
+        }
     }
 
     /// Returns the sequence up to which no other region is known to have logged the dots from `dot` on, or `None` if one
