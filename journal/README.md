@@ -763,6 +763,7 @@ A file in this directory records one design decision: the problem, each option w
 - [current_schema_after_restore_pays_twice](bugs/current_schema_after_restore_pays_twice.md)
 - [cut_off_first_region_hides_prizes](bugs/cut_off_first_region_hides_prizes.md)
 - [cut_off_replica_hides_stalled_seals](bugs/cut_off_replica_hides_stalled_seals.md)
+- [damaged_counter_block_stalls_stream](bugs/damaged_counter_block_stalls_stream.md)
 - [dark_region_hides_new_keyspace](bugs/dark_region_hides_new_keyspace.md)
 - [dark_region_pages_for_acknowledged_event](bugs/dark_region_pages_for_acknowledged_event.md)
 - [dashboard_hides_failures_of_one_shard](bugs/dashboard_hides_failures_of_one_shard.md)
@@ -838,6 +839,7 @@ A file in this directory records one design decision: the problem, each option w
 - [large_minority_exceeds_limit_after_restart](bugs/large_minority_exceeds_limit_after_restart.md)
 - [large_schema_stops_connectors_and_imports](bugs/large_schema_stops_connectors_and_imports.md)
 - [large_token_with_two_races_stalls_replica](bugs/large_token_with_two_races_stalls_replica.md)
+- [late_increments_exceed_memory_limit](bugs/late_increments_exceed_memory_limit.md)
 - [late_result_counts_after_retirement](bugs/late_result_counts_after_retirement.md)
 - [late_update_after_forwarded_seal_changes_winner](bugs/late_update_after_forwarded_seal_changes_winner.md)
 - [late_update_at_learner_fails_other_keys](bugs/late_update_at_learner_fails_other_keys.md)

@@ -39,3 +39,19 @@ Partial retirements are not rare when the command races with a keyspace's first 
 
 Rule Q35 of `promise_check` accepts an acknowledged `SEAL` after an `UNKNOWN` whose retry got `SEALED`, once the seal of the keyspace has begun. The library has then finished that
 update, so the `SEAL` passes nothing. A history cannot tell which of the two seals rejected the retry. `ordering/seal_passes_unknown_update_in_sealed_keyspace` tests the server's part.
+
+## Tests that the later fixes changed
+
+Three independent testers (models) compared these with their forms at `a5dcd6eb`.
+
+| Test | Verdict |
+|---|---|
+| The three scripts of a move after a restore, and `pipelined_update_*` | As strict or stricter. The former no longer cover a move after `accept-loss`. |
+| The simulator's tests of the end of a seal or a move | Mostly as strict. One dropped its cut-off member, and one accepts a replay that was refused, and checks that it is copied. |
+| `survivors_with_slow_disks_forget_lost_region` | It passes without a yes while syncs block, which the fix requires. |
+| The power loss of cold files | It requires their survival only with a checkpoint, which the fix intends. |
+| `slowest_replica_urgent_backlog_grows` | Weaker. It bounds the memory instead of the backlog, and checks `LAGGING` only if the backlog reaches 3 million. The old bound contradicted `slow_replica_refuses_no_urgent_update`. |
+| `disk_loss_during_removal_raises_logs_lost` | Weaker. It allows a refusal. Its journal entry argues that the old expectation was unsafe. |
+| `region_without_remote_entries_refuses_rounds` | Weaker. It cuts the power instead of deleting every copy. |
+| `slash_in_name_escapes_ban`, `isolated_replica_hides_ban` and three ban tests | Weaker. They set `key_layouts`, the first only after the sink has asked for it. |
+| Two removal tests of the simulator | They run only under wire version 6. `fences.rs` covers version 7. |

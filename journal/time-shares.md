@@ -78,3 +78,18 @@ Release 0.4.0 ran alternately with each commit, three times. The first column is
 
 The engine's share is 2 to 4 points higher than in the runs of 0.4.0 beside it. No other cost shows. At 6 million a second, 0.4.0 acknowledged 4.3 (4.1)
 million, and fd29a4d1 4.4 (4.3). The workload has no race, no shards and no connector, so it does not measure the fixes for those.
+
+Since e8f10cc4, each replica writes the batches of other regions to disk before it applies them. That commit ran alternately with a5dcd6eb, three times:
+
+| | a5dcd6eb | e8f10cc4 |
+|---|---|---|
+| Preload | 8.8 (11.8) s | 8.9 (9.4) s |
+| Peak: acknowledgement, p99 | 28 (68) ms | 50 (123) ms |
+| Threshold excess, p50 | 16 (20) ms | 21 (26) ms |
+| Threshold excess, p99 | 194 (201) ms | 203 (261) ms |
+| Sealed answer, p99 | 614 (656) ms | 637 (965) ms |
+| Engine thread | 50% (51%) | 52% (53%) |
+| Log thread | 41% (50%) | 68% (78%) |
+| CPU time of the whole run | 1,482 (1,578) s | 1,610 (1,643) s |
+
+No update failed in any run. The log thread is much busier, and all fifteen replicas share one disk here. Rates beyond the peak were not run.

@@ -11,4 +11,6 @@ Two damaged replicas also stall, and stay so until an operator acts.
 `apply_urgent_sections` postpones the batch and the rest of its stream. The replica repairs itself only once the rest of its region is healthy.
 [The fix that added this wait](outage_keeps_closed_keys_in_memory.md) names the cost, but `docs/operations.md` promises that only the keys of the block fail.
 
+**It is open,** and no fix has been attempted. The change that causes it stays, because without it the outage of one region alone fills the memory of the others.
+
 **Test.** `cold/damaged_counter_block_stalls_stream`.
