@@ -1006,6 +1006,7 @@ A file in this directory records one design decision: the problem, each option w
 - [slow_syncs_starve_audits](bugs/slow_syncs_starve_audits.md)
 - [small_machine_refuses_allowed_http_body](bugs/small_machine_refuses_allowed_http_body.md)
 - [small_machine_refuses_http_body_with_paths](bugs/small_machine_refuses_http_body_with_paths.md)
+- [source_layout_shadows_layout_of_destination](bugs/source_layout_shadows_layout_of_destination.md)
 - [source_of_empty_replica_exceeds_cgroup_limit](bugs/source_of_empty_replica_exceeds_cgroup_limit.md)
 - [source_rejects_constant_hash_tag](bugs/source_rejects_constant_hash_tag.md)
 - [sources_with_one_consumer_divide_messages](bugs/sources_with_one_consumer_divide_messages.md)
@@ -1038,5 +1039,6 @@ A file in this directory records one design decision: the problem, each option w
 - [waiting_feed_follows_moved_trigger](bugs/waiting_feed_follows_moved_trigger.md)
 - [write_only_batch_stays_in_dark_region](bugs/write_only_batch_stays_in_dark_region.md)
 - [writer_of_dark_region_is_refused_elsewhere](bugs/writer_of_dark_region_is_refused_elsewhere.md)
+- [writer_of_omitted_region_cannot_replay](bugs/writer_of_omitted_region_cannot_replay.md)
 
 </details>

@@ -55,3 +55,4 @@ Three independent testers (models) compared these with their forms at `a5dcd6eb`
 | `region_without_remote_entries_refuses_rounds` | Weaker. It cuts the power instead of deleting every copy. |
 | `slash_in_name_escapes_ban`, `isolated_replica_hides_ban` and three ban tests | Weaker. They set `key_layouts`, the first only after the sink has asked for it. |
 | Two removal tests of the simulator | They run only under wire version 6. `fences.rs` covers version 7. |
+| `replayed_seal_delivers_skipped_events` | Weaker, by a fourth tester. It follows the corrected procedure, since the fix changes only the manual and a message. |

@@ -10,4 +10,6 @@ and also without a move, if the backup has no alias of the writer in eu. Keyspac
 `crates/store/src/deduplication/writers/validation.rs` therefore requires an alias, but `find_foreign_writer` searches only the tables of other regions.
 `is_complete_since` would also reject an alias with `issued_at = 0`.
 
+It is open, and no fix has been attempted.
+
 **Test.** `backup/writer_of_omitted_region_cannot_replay`.

@@ -115,17 +115,21 @@ impl BanKeyTemplate {
         let name = skip_prefix(event_key, b':');
         let mut equivalent_keys = vec![event_key.to_vec()];
         equivalent_keys.extend(previous_names.iter().map(|keyspace| [keyspace.as_bytes(), b":", name].concat()));
-        let player =
-            self.layouts.iter().find_map(|layout| equivalent_keys.iter().find_map(|key| layout.find_player(key)));
-        let readings = [true, false].map(|is_player| TagReading { is_player, keyspace_tag });
-        let mut candidates = match player {
-            Some(player) if find_hash_tag(player) == find_hash_tag(name) => {
-                Vec::from(readings.map(|reading| self.render_names(&list_interpretations(player, reading))))
-            }
-            // The hash tag is outside `player`, so any braces in it are part of the player's name.
-            Some(player) => vec![vec![self.render_key(player, player)]],
-            None => readings.into_iter().flat_map(|reading| self.infer_candidates(name, reading)).collect(),
+        let find_player = |keys: &'_ [Vec<u8>]| {
+            self.layouts.iter().find_map(|layout| keys.iter().find_map(|key| layout.find_player(key))).map(Vec::from)
         };
+        let readings = [true, false].map(|is_player| TagReading { is_player, keyspace_tag });
+        // An earlier layout of a previous name can disagree with a later one of the current name.
+        let players = [find_player(&equivalent_keys), find_player(&equivalent_keys[..1])];
+        let list_player_candidates = |player: &Vec<u8>| match find_hash_tag(player) == find_hash_tag(name) {
+            true => Vec::from(readings.map(|reading| self.render_names(&list_interpretations(player, reading)))),
+            // The hash tag is outside `player`, so any braces in it are part of the player's name.
+            false => vec![vec![self.render_key(player, player)]],
+        };
+        let mut candidates = Vec::from_iter(players.iter().flatten().flat_map(list_player_candidates));
+        if candidates.is_empty() {
+            candidates.extend(readings.into_iter().flat_map(|reading| self.infer_candidates(name, reading)));
+        }
         for keys in &mut candidates {
             keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
             keys.sort();
