@@ -56,3 +56,11 @@ Three independent testers (models) compared these with their forms at `a5dcd6eb`
 | `slash_in_name_escapes_ban`, `isolated_replica_hides_ban` and three ban tests | Weaker. They set `key_layouts`, the first only after the sink has asked for it. |
 | Two removal tests of the simulator | They run only under wire version 6. `fences.rs` covers version 7. |
 | `replayed_seal_delivers_skipped_events` | Weaker, by a fourth tester. It follows the corrected procedure, since the fix changes only the manual and a message. |
+
+## Two mutations that survived at `e8f10cc4`
+
+Nobody independent has checked these changes.
+
+- `spanning_admission_needs_global_watermark`: its test cut only sites 0 and 1. It now cuts site 0 from each other site in turn, and the cut from site 2 detects it.
+- `reply_without_catalog_version`: `origin_with_an_old_disk_learns_of_the_seal_from_its_mirror` is unchanged, and passes with the mutation, probably because the origin now
+  learns of the seal from its mirror's remote entries. The mutation names `addition_in_a_partition_makes_no_second_majority` instead. Six other tests and early schedules detect it too.

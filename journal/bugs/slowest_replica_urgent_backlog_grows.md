@@ -17,3 +17,6 @@ make its region refuse wins. The script now requires, under the same load, that 
 That needed no change: with 8.5 million updates missing, its process had 26 MiB less than a peer's beyond the store.
 
 **Tests.** `repair/slowest_replica_urgent_backlog_grows` and `repair/slow_replica_refuses_no_urgent_update`.
+
+**Still open.** In one of two full runs, `slowest_replica_urgent_backlog_grows` got nil instead of `LAGGING` from the unready replica, which lacked at least 3 million updates. Its memory
+stayed within the bound. That was not traced, and the script is listed as expected to fail.

@@ -123,11 +123,13 @@ fn others_seal_within_two_seconds_of_a_one_way_cut() {
 
 #[test]
 fn every_site_seals_while_two_do_not_reach_each_other() {
-    let script = &mut start_cluster(&build_settings());
-    let [[left, _], [right, _]] = [0, 1].map(|cut_site| script.cluster.split_by_site(|site| site == cut_site));
-    script.cut(&left, &right);
-    let delay = seal_rounds(script, &Vec::from_iter(0..SITE_COUNT), 4 * SECOND, |_| {});
-    assert!(delay <= 2 * SECOND, "a seal took {delay} us");
+    for cut_sites in (1..SITE_COUNT).map(|site| [0, site]) {
+        let script = &mut start_cluster(&build_settings());
+        let [[left, _], [right, _]] = cut_sites.map(|cut_site| script.cluster.split_by_site(|site| site == cut_site));
+        script.cut(&left, &right);
+        let delay = seal_rounds(script, &Vec::from_iter(0..SITE_COUNT), 4 * SECOND, |_| {});
+        assert!(delay <= 2 * SECOND, "a seal took {delay} us with cut_sites {cut_sites:?}");
+    }
 }
 
 /// One spanning origin owns every writer of an ordinary region, so each pair of sites is cut in turn.
