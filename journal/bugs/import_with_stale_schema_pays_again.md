@@ -20,3 +20,6 @@ two requests would miss the one in flight.
 field in wire version 7. Before that is active, a forwarded request is not checked for later groups, and a replica of release 0.4.0 confirms nothing.
 
 **Tests.** `import/import_with_stale_schema_pays_again`, `import/import_misses_group_added_meanwhile`.
+
+The first script once failed in its setup: `schema apply` stayed undecided on the majority's side. It had cut off both replicas at once, and if they hold one stream, seals wait for them by design.
+That cause was inferred from the error. The script now cuts them off one at a time, like the other scripts with a minority.

@@ -12,7 +12,7 @@ Tags: wrong
 import time
 from collections.abc import Callable
 
-from fault_steps import IS_CONTROL, MAJORITY_NAMES, PAIR_NAMES, partition_network, read_events
+from fault_steps import IS_CONTROL, MAJORITY_NAMES, PAIR_NAMES, isolate_pair, read_events
 from harness import Cluster, Verdict, run_checks
 from region_outages import cut_off_regions, start_spanning_cluster
 
@@ -52,9 +52,7 @@ def check_dark_region(cluster: Cluster) -> Verdict:
 
 def check_minority(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu", schema=SCHEMA, replica_count=6)
-    return check_import(
-        cluster, MAJORITY_NAMES[0], PAIR_NAMES[0], lambda: partition_network(cluster, PAIR_NAMES, MAJORITY_NAMES)
-    )
+    return check_import(cluster, MAJORITY_NAMES[0], PAIR_NAMES[0], lambda: isolate_pair(cluster))
 
 
 run_checks(check_dark_region, check_minority)
