@@ -50,3 +50,6 @@ Both of those seeds, traced at `b21f303e`, spent most of their time in the backo
 
 Both seeds then passed, but a seed gives another schedule after any change of the code. The backoff after a real conflict remains, so proposers in different
 regions of a cluster without spanning members can still wait for it.
+
+**At 75e620e8,** 20,448 schedules from seed 95000000, and 1,802 from seed 1095000000 with a spanning region, had no safety failure and no hang. Six took 10.2 to 12.6 s, and were
+not traced: 95001961, 95003501, 95004905, 95008225, 1095000356 and 1095000624. Four of them add a replica beside a keyspace seal and other changes.
