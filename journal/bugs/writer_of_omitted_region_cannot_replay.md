@@ -1,15 +1,21 @@
-# A writer of an omitted region cannot replay increments in the region that received it
+# A writer of an omitted region could not replay increments in a home region
 
 **Found by** an independent tester (a model), at `ca4a6120`.
 
-**Symptom.** A writer of us is in the backup, which is restored on eu alone. Its replayed increment of a keyspace whose home is eu gets `EXPIRED`
-("never issued, or has been forgotten") without `not_counted`, so the final value is 1 instead of 11. That happens at the destination of a repeated move,
-and also without a move, if the backup has no alias of the writer in eu. Keyspaces without a home region accept the same writer.
+**Symptom.** A writer of us is in the backup, which is restored on eu alone. Its replayed increment of a keyspace whose home is eu got `EXPIRED`
+("never issued, or has been forgotten") without `not_counted`, so the final value was 1 instead of 11. That happened in every home region in which
+the backup had no alias of the writer.
 
-**Cause.** `WriterTable::reassign_writers` puts the writer into the table of eu with `issued_at = 0`. `DotValidator::open_run` in
-`crates/store/src/deduplication/writers/validation.rs` therefore requires an alias, but `find_foreign_writer` searches only the tables of other regions.
-`is_complete_since` would also reject an alias with `issued_at = 0`.
+**Cause.** A restore marked a moved writer with `issued_at = 0`, so that it would keep using its aliases. `find_foreign_writer` searched only the tables of
+other regions, and `is_complete_since` took the alias of a writer of time 0 for one that may have been forgotten.
 
-It is open, and no fix has been attempted.
+**Fix.** A moved writer keeps its `issued_at`, and has a flag instead. It gets an alias by the usual rule, also in the region that has received it. One table
+can then have the writer and its alias, so a dot that either has is rejected for the other. A writer that an earlier release has moved counts as
+issued at time 1.
 
-**Test.** `backup/writer_of_omitted_region_cannot_replay`.
+**Rejected.** Time 1 for every moved writer. It needs no flag, but gives no alias in a cluster that has ever forgotten a writer.
+
+**Cost.** One bit in the encoding of a moved writer, which releases before 0.5.0 cannot read. They cannot run a cluster that this release has restored either.
+As for any writer after a restore, the first increment to a home region gets `EXPIRED` if that region's table has forgotten a writer that was used after the issue.
+
+**Tests.** `backup/writer_of_omitted_region_cannot_replay`, and the four tests of a `moved_writer` in `crates/store/tests/store/writers.rs`.

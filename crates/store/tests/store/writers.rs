@@ -308,6 +308,74 @@ fn restore_gives_the_writers_of_a_missing_region_to_one_substitute() {
     assert_eq!(added.validate_update(create_item("shots:a", 1)), Outcome::Forwarded(0));
 }
 
+/// Returns `region` of a cluster with `region_names` that is restored from `source`.
+fn restore_replica(source: &mut Replica, region_names: &[&str], region: u8) -> Replica {
+    let regions = Vec::from_iter(region_names.iter().map(|&name| (name.to_owned(), STREAM)));
+    let chunks = source.take_snapshot(0);
+    let chunks = Vec::from_iter(chunks.iter().flat_map(|chunk| source.convert_chunk(chunk, &regions).unwrap()));
+    Replica::from_snapshot(region, &chunks)
+}
+
+/// Returns a replica that has forgotten writers of region 0, and has applied the later issue of writer 2 of region 2.
+fn create_replica_with_recent_writer() -> Replica {
+    let mut replica = Replica::new(0);
+    fill_writer_table(&mut replica, 0, 2);
+    replica.apply_batches([&create_registration(2, 2, 2000)]);
+    replica
+}
+
+fn create_recent_increment(key: &str, sequence: u64) -> TestUpdate {
+    let dot = Dot { writer_id: WriterId::new(ReplicaId(2), 2), sequence };
+    create_update(key, Operation::Increment { amount: 1, dot })
+}
+
+#[test]
+fn moved_writer_counts_once_in_any_home_region() {
+    for (region, key) in [(0, "spend_eu:a"), (1, "spend_us:a")] {
+        let mut replica = restore_replica(&mut create_replica_with_recent_writer(), &["eu", "us"], region);
+        replica.extend_schema("keyspaces.spend_us = { type = 'counter', home_region = 'us' }", None);
+        replica.commit_updates(&[create_recent_increment(key, 1)], 2001);
+        assert_eq!(replica.validate_update(create_recent_increment(key, 1)), Outcome::Contained);
+        replica.assert_total(key, 1);
+    }
+}
+
+#[test]
+fn moved_writer_keeps_its_alias_in_a_second_restore() {
+    let mut first = restore_replica(&mut create_replica_with_recent_writer(), &["eu"], 0);
+    let update = create_recent_increment("spend_eu:a", 1);
+    first.commit_updates(std::slice::from_ref(&update), 2001);
+    assert_eq!(
+        restore_replica(&mut first, &["eu"], 0).validate_update(update),
+        Outcome::Rejected(ErrorCode::Duplicate)
+    );
+}
+
+#[test]
+fn moved_writer_gets_no_second_alias_after_the_first_is_forgotten() {
+    let (mut source, update) = (create_replica_with_recent_writer(), create_recent_increment("spend_eu:a", 1));
+    source.commit_updates(std::slice::from_ref(&update), 2001);
+    for number in 2002..3500 {
+        source.apply_batches([&create_registration(1, number, number)]);
+        let dot = Dot { writer_id: WriterId::new(ReplicaId(1), number), sequence: 1 };
+        source.commit_update("spend_eu:b", Operation::Increment { amount: 1, dot }, number);
+    }
+    assert_eq!(restore_replica(&mut source, &["eu"], 0).validate_update(update), Outcome::Rejected(ErrorCode::Expired));
+}
+
+#[test]
+fn dot_counts_only_once_for_a_moved_writer_and_its_alias() {
+    for keys in [["spend_eu:a", "shots:a"], ["shots:a", "spend_eu:a"]] {
+        let mut replica = restore_replica(&mut create_replica_with_recent_writer(), &["eu"], 0);
+        let updates = keys.map(|key| create_recent_increment(key, 1));
+        let (batch, exceptions) = replica.prepare_batch(&updates, 2001);
+        assert_eq!(exceptions, [(1, ValidationOutcome::Undecided(WriterOwner::UnappliedBatch))]);
+        replica.apply_batches([&batch]);
+        assert_eq!(replica.validate_update(updates[1].clone()), Outcome::Rejected(ErrorCode::Malformed));
+        assert_eq!(replica.validate_update(create_recent_increment(keys[1], 2)), Outcome::Added);
+    }
+}
+
 #[test]
 fn preview_skips_the_dots_that_a_successor_has_logged_again() {
     let create_batch = |sequences: [u64; 2]| {

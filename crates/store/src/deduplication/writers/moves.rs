@@ -62,7 +62,7 @@ impl Writers {
             let is_other = |&id: &WriterId| other_region != region || id != alias_id && id != logged_dot.writer_id;
             for id in [writer_id, alias_id].into_iter().filter(is_other) {
                 let Some(writer) = table.find_writer(id) else {
-                    // A restore sets `issued_at` to 0, which is the horizon of a table that has forgotten nothing.
+                    // An `issued_at` of 0 is unknown, and is the horizon of a table that has forgotten nothing.
                     is_complete &= id == writer_id || table.is_complete_since(id, issued_at.max(1));
                     continue;
                 };

@@ -25,6 +25,8 @@ const PIECE_BYTES: usize = 4 << 10;
 const ALIAS_HORIZON_ID: WriterId = WriterId(u64::MAX);
 /// In the stream count of an encoded writer, it means that a `creator` follows the streams. Wire version 7 introduces it.
 const CREATOR_FLAG: u8 = 0x80;
+/// In the same byte, it is `Writer::is_moved`. Only a restore sets it, whose cluster starts with wire version 7 or later.
+const MOVED_FLAG: u8 = 0x40;
 
 /// The fields that every applied run accesses come first, in one cache line.
 #[derive(Debug, Default)]
@@ -34,7 +36,7 @@ pub struct Writer {
     /// The timestamp of the writer's latest batch. It is at least `issued_at`.
     used_at: Timestamp,
     pub window: DotWindow,
-    /// The timestamp of the batch that issued the writer, or 0 if a restore moved it to another region.
+    /// The timestamp of the batch that issued the writer, or 0 if a restore before release 0.5.0 moved it to another region.
     pub issued_at: Timestamp,
     /// The stream that owns the writer, or one from which applied `Close` entries lead to it. `None` if this replica
     /// has not applied the writer's registration, or may have forgotten some of its dots.
@@ -44,6 +46,8 @@ pub struct Writer {
     pub alias_stream: Option<StreamId>,
     /// `None` for a writer that was issued without an access token, or before wire version 7. Every token may use that.
     pub creator: Option<CreatorId>,
+    /// Whether a restore moved the writer to another region, and kept its `issued_at`.
+    pub is_moved: bool,
 }
 
 #[derive(Debug, Default)]
@@ -93,6 +97,12 @@ fn modify_window(window: &mut DotWindow, total_size: &mut WindowSize, modify: im
 }
 
 impl Writer {
+    /// Whether the region of this table is known to have issued the writer. Otherwise it can also have an alias of it.
+    #[inline]
+    pub fn is_issued_in_region(&self) -> bool {
+        self.issued_at > 0 && !self.is_moved
+    }
+
     /// Returns a value that rises with every record that changes the writer.
     fn get_progress(&self) -> impl Ord + use<> {
         (self.window.get_progress(), self.stream.get().is_some())
@@ -103,7 +113,8 @@ impl Writer {
         put_varint(output, self.issued_at);
         put_varint(output, self.used_at - self.issued_at);
         let streams = [self.stream.get(), self.stream.get().and(self.alias_stream)].into_iter().flatten();
-        output.push(streams.clone().count() as u8 | self.creator.map_or(0, |_| CREATOR_FLAG));
+        let flags = self.creator.map_or(0, |_| CREATOR_FLAG) | if self.is_moved { MOVED_FLAG } else { 0 };
+        output.push(streams.clone().count() as u8 | flags);
         streams.for_each(|stream| put_fixed(output, stream.0));
         self.creator.into_iter().for_each(|creator| put_fixed(output, creator.0));
         self.window.encode(fingerprint_divisor, output);
@@ -113,12 +124,12 @@ impl Writer {
         let (id, issued_at) = (WriterId(reader.read_fixed()?), reader.read_varint()?);
         let used_at = issued_at.checked_add(reader.read_varint()?)?;
         let header = reader.read_byte()?;
-        let stream_count = header & !CREATOR_FLAG;
+        let (stream_count, is_moved) = (header & !(CREATOR_FLAG | MOVED_FLAG), header & MOVED_FLAG != 0);
         let stream = if stream_count == 0 { None } else { Some(StreamId(reader.read_fixed()?)) };
         let alias_stream = if stream_count < 2 { None } else { Some(StreamId(reader.read_fixed()?)) };
         let creator = if header & CREATOR_FLAG == 0 { None } else { Some(CreatorId(reader.read_fixed()?)) };
         let window = DotWindow::decode(reader)?;
-        Some(Writer { id, used_at, window, issued_at, stream: stream.into(), alias_stream, creator })
+        Some(Writer { id, used_at, window, issued_at, stream: stream.into(), alias_stream, creator, is_moved })
     }
 }
 
@@ -241,9 +252,7 @@ impl WriterTable {
         for writer in &mut self.writers {
             writer.stream.set(writer.stream.get().and(Some(genesis_stream)));
             writer.alias_stream = None;
-            if is_moved {
-                writer.issued_at = 0;
-            }
+            writer.is_moved |= is_moved;
         }
     }
 

@@ -4,6 +4,7 @@
 //! *alias*: a second writer, which the successor of the home region's genesis stream registers at its first use.
 //! A writer that is issued while that stream is stalled names another one, its `alias_stream`. The right to register the
 //! alias returns to the successor of the genesis stream once that has applied the `Close` of the named stream.
+//! A writer that a restore has moved keeps using aliases, also in the region that has received it.
 
 use std::cell::Cell;
 
@@ -204,7 +205,7 @@ impl<'a> DotValidator<'a> {
         let has_home_region = keyspace.home_region.is_some();
         let table = &self.writers.tables[usize::from(self.context.region.0)];
         let (mut logged_dot, mut writer) = (dot, table.find_writer(dot.writer_id));
-        let is_issued_here = writer.is_some_and(|writer| writer.issued_at > 0);
+        let is_issued_here = writer.is_some_and(Writer::is_issued_in_region);
         if has_home_region && !is_issued_here {
             logged_dot.writer_id = WriterId(dot.writer_id.0 | ALIAS_FLAG);
             writer = table.find_writer(logged_dot.writer_id);
@@ -229,11 +230,12 @@ impl<'a> DotValidator<'a> {
             Some((stream, cache)) => self.check_ownership(dot, stream, cache).map(|()| None)?,
             None => {
                 let foreign_writer = self.find_foreign_writer(dot, keyspace)?;
-                let issued_at = foreign_writer.issued_at;
+                // If the time of the issue is unknown, the earliest one is assumed. A registration cannot have 0.
+                let issued_at = foreign_writer.issued_at.max(1);
                 if !table.is_complete_since(logged_dot.writer_id, issued_at) {
                     return Err(reject_forgotten_dot(dot));
                 }
-                self.check_replication(dot, issued_at, keyspace)?;
+                self.check_replication(dot, foreign_writer, keyspace)?;
                 if let Some(alias_stream) = self.find_open_alias_stream(foreign_writer) {
                     self.check_ownership(dot, alias_stream, &Cell::default())?;
                 } else {
@@ -264,7 +266,16 @@ impl<'a> DotValidator<'a> {
                 DotState::Forgotten => return Err(reject_forgotten_dot(dot)),
             }
         } else {
-            self.find_last_unused_elsewhere(logged_dot).ok_or_else(|| reject_reused_dot(dot))?
+            // The table of this region can have both a moved writer and its alias.
+            let other_dot = Dot { writer_id: WriterId(logged_dot.writer_id.0 ^ ALIAS_FLAG), ..dot };
+            let other_writer = (!is_issued_here).then(|| table.find_writer(other_dot.writer_id)).flatten();
+            let last_absent = match is_issued_here {
+                true => u64::MAX,
+                false => (builder.get_unapplied_dots().find_last_absent(other_dot))
+                    .ok_or(ValidationOutcome::Undecided(WriterOwner::UnappliedBatch))?,
+            };
+            last_absent
+                .min(self.find_last_unused_elsewhere(logged_dot, other_writer).ok_or_else(|| reject_reused_dot(dot))?)
         });
         // This comes last, so that the retry of an increment that has counted keeps its reply.
         let creator = registration.map_or_else(|| writer?.creator, |registration| registration.creator);
@@ -313,10 +324,11 @@ impl<'a> DotValidator<'a> {
         }
     }
 
-    /// Returns the sequence up to which no other region is known to have logged the dots from `dot` on, or `None` if one
-    /// has logged `dot`. Only the owner may ask: a compacted window also has the dots of this region.
-    fn find_last_unused_elsewhere(&self, dot: Dot) -> Option<u64> {
-        let mut windows = OtherRegions::new(&*self.writers.tables, self.context.region).iter_windows(dot.writer_id);
+    /// Returns the sequence up to which neither another region nor `other_writer` is known to have the dots from `dot` on, or
+    /// `None` if one has `dot`. Only the owner may ask: a compacted window also has the dots of this region.
+    fn find_last_unused_elsewhere(&self, dot: Dot, other_writer: Option<&'a Writer>) -> Option<u64> {
+        let windows = OtherRegions::new(&*self.writers.tables, self.context.region).iter_windows(dot.writer_id);
+        let mut windows = windows.chain(other_writer.map(|writer| &writer.window));
         windows.try_fold(u64::MAX, |minimum, window| match window.find_dot(dot.sequence) {
             DotState::Applied { .. } => None,
             DotState::Unused { last_unused } => Some(minimum.min(last_unused)),
@@ -350,7 +362,7 @@ impl<'a> DotValidator<'a> {
             return Err(reject_reused_dot(dot));
         }
         if let Some(writer) = own_table.find_writer(dot.writer_id) {
-            self.check_replication(dot, writer.issued_at, keyspace)?;
+            self.check_replication(dot, writer, keyspace)?;
         }
         let issuer = dot.writer_id.get_issuer();
         let is_in_region = |region| self.has_writer_or_alias(region, dot.writer_id);
@@ -363,9 +375,11 @@ impl<'a> DotValidator<'a> {
 
     /// An increment of a spanning keyspace starts only if another site knows its writer. Otherwise no replica could settle it
     /// during an outage of this site.
-    fn check_replication(&self, dot: Dot, issued_at: Timestamp, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
-        let issuer = dot.writer_id.get_issuer();
+    fn check_replication(&self, dot: Dot, writer: &Writer, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
+        let (issuer, issued_at) = (dot.writer_id.get_issuer(), writer.issued_at);
         let is_replicated = !keyspace.definition.is_spanning()
+            // Every site has the writers of the backup.
+            || writer.is_moved
             || self.context.streams.is_batch_in_two_sites(issuer, issued_at)
             || keyspace.home_region.is_some_and(|home| self.has_writer_or_alias(home, dot.writer_id));
         if is_replicated {
@@ -391,7 +405,7 @@ impl<'a> DotValidator<'a> {
         }
     }
 
-    /// Returns the writer of `dot`, which is not registered in this region, if it may get an alias.
+    /// Returns the writer of `dot`, which this region has not issued, if it may get an alias.
     #[cold]
     fn find_foreign_writer(&self, dot: Dot, keyspace: &Keyspace) -> Result<&'a Writer, ValidationOutcome> {
         let (own_region, streams) = (self.context.region, self.context.streams);
@@ -399,7 +413,8 @@ impl<'a> DotValidator<'a> {
         let can_decide = |region| region != own_region && !streams.is_restored() && !streams.is_region_closed(region);
         let find_in_region = |region: RegionId| {
             let writer = self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id)?;
-            (region != own_region && writer.stream.get().is_some()).then_some((region, writer))
+            let is_foreign = region != own_region || !writer.is_issued_in_region();
+            (is_foreign && writer.stream.get().is_some()).then_some((region, writer))
         };
         let issuer = dot.writer_id.get_issuer();
         let issuer_region = self.context.replica_regions.get(usize::from(issuer.0));
@@ -412,7 +427,7 @@ impl<'a> DotValidator<'a> {
                 Err(reject_dot_of_closed_region(dot, writer, keyspace))
             }
             // The client cannot know to which region a restore has moved its writer.
-            Some((region, writer)) if writer.issued_at == 0 => Err(ValidationOutcome::Forward(region)),
+            Some((region, writer)) if !writer.is_issued_in_region() => Err(ValidationOutcome::Forward(region)),
             Some(_) => Err(reject_foreign_dot(dot)),
             None if self.writers.has_legacy_dot(dot) => Err(reject_duplicate_dot(dot)),
             None if !has_home_region && issuer_region.copied().is_some_and(can_decide) => Err(reject_foreign_dot(dot)),
