@@ -16,6 +16,11 @@ streams that a stale one has retired.
 
 **Tests.** Three in `table/retirement.rs`. They build the stream tables directly. No test runs such a sequence on a cluster.
 
-**Limit.** An undetectable rollback does not mark a stream again that an earlier loss has made stale, once that stream is retired. Such a rollback already [breaks every guarantee](../rollback-witnesses.md#what-has-no-fix) for the lost updates.
-That needs two lost disks, and later two rolled-back ones. `token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired` is expected to fail.
-The hash cannot cover the length of an intact stream, because replicas forget those at different times, and would then disagree on which streams are stale.
+**A rollback after a loss.** An undetected rollback did not mark a stream again that an earlier loss had made stale, so the stream that retired it was
+not marked either. The hash could not cover the length of every intact stream, because replicas forget those at different times, and would then disagree on which
+streams are stale. A batch that finds a retired stream shorter than its fingerprint now records that stream a second time, under the alias of its `Close`. The hash
+covers the lengths of the streams that are recorded so. Both follow from the applied entries alone, since the length of an unverified `Close` outlives its stream.
+
+That changes no format, and takes up to 18 bytes for each shortened stream. Release 0.4.0 computes another hash after an undetected rollback, so during an upgrade
+such a rollback can end sessions that have lost nothing. The tests are `token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired`
+and `replicas_agree_on_stale_streams_if_only_one_has_forgotten_a_shortened_stream`.

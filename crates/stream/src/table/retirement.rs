@@ -7,19 +7,25 @@
 //! Later tokens name a stale stream under an alias, so a stale position under the stream's own ID is never covered.
 //!
 //! The batch records a **fingerprint** of each stream that it retires. That also reveals a second loss in the same streams, and
-//! a shorter `Close` after an undetected rollback.
+//! a shorter `Close` after an undetected rollback. Such a shortened stream counts as intact, and can be forgotten, so the stream
+//! that has retired it keeps a record of it.
 
 use std::collections::BTreeMap;
 
 use latchdb_command::{RegionId, StreamId};
 
-use super::{StreamState, StreamTable};
+use super::{StreamState, StreamTable, get_close_alias};
 use crate::entry::Control;
 
 /// The wire version since which `Control::retired` has fingerprints.
 pub const RETIREMENT_FINGERPRINT_WIRE_VERSION: u16 = 6;
 /// The low bits of a fingerprint are the length of its stream, and the others are `compute_loss_hash`.
 const FINGERPRINT_LENGTH_BITS: u32 = 40;
+
+/// Whether a stream with `length` batches had more where it had `fingerprint`.
+fn is_shortened(length: u64, fingerprint: u64) -> bool {
+    length < fingerprint % (1 << FINGERPRINT_LENGTH_BITS)
+}
 
 impl StreamState {
     /// Whether this stream has no lossy `Close`, and is not stale.
@@ -63,7 +69,14 @@ impl StreamTable {
         let mut hasher = crc32fast::Hasher::new();
         // An intact stream may be forgotten at another replica.
         for (stream, state) in self.collect_affected_streams([state]).iter().filter(|(_, state)| !state.is_intact()) {
-            hasher.update([stream.0, state.sequence].map(u64::to_le_bytes).as_flattened());
+            let shortened = state.retirements.iter().filter_map(|&(_, id)| {
+                let retired = get_close_alias(id);
+                Some((retired, self.find_unverified_length(retired)?))
+            });
+            // Forgetting reorders `retirements`.
+            for (stream, sequence) in [(*stream, state.sequence)].into_iter().chain(BTreeMap::from_iter(shortened)) {
+                hasher.update([stream.0, sequence].map(u64::to_le_bytes).as_flattened());
+            }
         }
         (u64::from(hasher.finalize()) % (1 << (u64::BITS - FINGERPRINT_LENGTH_BITS))).max(1)
     }
@@ -73,7 +86,7 @@ impl StreamTable {
         let state = self.get_stream(stream);
         let length = state.map(StreamState::get_batch_count).or_else(|| self.find_unverified_length(stream));
         let loss_hash = state.map_or(0, |state| self.compute_loss_hash(state));
-        length.is_some_and(|length| length < fingerprint % (1 << FINGERPRINT_LENGTH_BITS))
+        length.is_some_and(|length| is_shortened(length, fingerprint))
             || (loss_hash != 0 && loss_hash != fingerprint >> FINGERPRINT_LENGTH_BITS)
     }
 
@@ -82,6 +95,11 @@ impl StreamTable {
         for (retired, fingerprint) in control.list_retirements() {
             if fingerprint.is_some_and(|fingerprint| self.has_loss_since(retired, fingerprint)) {
                 self.streams[index].first_stale_sequence.get_or_insert(sequence);
+            }
+            if let Some((fingerprint, length)) = fingerprint.zip(self.find_unverified_length(retired))
+                && is_shortened(length, fingerprint)
+            {
+                self.streams[index].retirements.push((sequence, get_close_alias(retired)));
             }
             let Some(&retired_index) = self.indexes.get(&retired) else { continue };
             self.streams[index].retirements.push((sequence, retired));
@@ -220,10 +238,8 @@ mod tests {
         assert_token_is_refused(&mut tables[1..]);
     }
 
-    /// A known issue: see `journal/bugs/second_loss_hides_behind_retirement.md`.
-    #[test]
-    #[should_panic(expected = "before generation")]
-    fn token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired() {
+    /// Returns a table without a loss, one that has lost the first stream, and one in which a rollback has also shortened the second.
+    fn build_tables_with_loss_and_rollback() -> [StreamTable; 3] {
         let mut tables = [(1, None), (0, Some(Loss::Detected)), (0, Some(Loss::Detected))]
             .map(|(batch_count, loss)| build_shortened_table(batch_count, loss));
         let (membership, descriptor) = (build_membership(), build_descriptor(2));
@@ -239,7 +255,23 @@ mod tests {
             table.apply_entry(&Entry::Close(close), &membership);
         }
         (3..5).for_each(|generation| append_stream(&mut tables, generation));
-        assert_token_is_refused(&mut tables[1..]);
+        tables
+    }
+
+    #[test]
+    fn token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired() {
+        assert_token_is_refused(&mut build_tables_with_loss_and_rollback()[1..]);
+    }
+
+    #[test]
+    fn replicas_agree_on_stale_streams_if_only_one_has_forgotten_a_shortened_stream() {
+        let (genesis, shortened) = (build_membership().get_genesis_descriptor(REGION), build_descriptor(2).stream);
+        let mut tables = [(); 2].map(|()| build_tables_with_loss_and_rollback().into_iter().last().unwrap());
+        tables.iter_mut().for_each(|table| table.apply_entry(&build_close(genesis, 0, None), &build_membership()));
+        tables[1].forget_streams(REGION, &[shortened].into());
+        assert!(tables[1].is_forgotten(shortened));
+        append_stream(&mut tables, 5);
+        assert!(tables.iter().all(|table| table.get_stream(build_descriptor(5).stream).unwrap().is_intact()));
     }
 
     /// Such a batch does not tell whether it was written before or after the loss.

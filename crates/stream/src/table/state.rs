@@ -28,7 +28,8 @@ pub struct StreamState {
     pub(super) byte_count: u64,
     /// The streams that this one admitted, with its bounds at that batch.
     pub(super) admissions: Vec<(StreamId, [StreamBounds; 2])>,
-    /// The streams that this one retired, with the sequence of that batch.
+    /// The streams that this one retired, with the sequence of that batch. One that a rollback has shortened since is also
+    /// listed under the alias of its `Close`.
     pub(super) retirements: Vec<(u64, StreamId)>,
     /// The first batch that has retired a stream of which updates were lost afterwards, or whose increments a merge may
     /// have dropped.
