@@ -22,21 +22,35 @@ pub(crate) enum GateState {
 }
 
 #[derive(Default)]
+pub(crate) struct MissingEntries {
+    count: u64,
+    /// The last missing entry of each stream that a snapshot describes. Any other ID may be an alias.
+    positions: Frontier,
+}
+
+#[derive(Default)]
 pub(crate) struct InstallGate {
     /// The fewest missing entries so far, and when that count was reached.
     progress: Option<(u64, Micros)>,
+    /// The positions that were last reported to the repairer.
+    requested: Frontier,
 }
 
 impl InstallGate {
-    /// `has_open_request` says that another delta has no source yet.
+    /// Fetches the `missing` entries. `has_open_request` says that another delta has no source yet.
     pub fn poll_state(
         &mut self,
-        host: &impl Host,
+        host: &mut impl Host,
         source: ReplicaId,
-        missing_count: u64,
+        missing: MissingEntries,
         has_open_request: bool,
     ) -> GateState {
-        let now = host.get_time();
+        // Gossip omits closed streams, so nothing else may reveal these gaps.
+        if missing.positions != self.requested {
+            host.handle_frontier(source, &missing.positions);
+            self.requested = missing.positions;
+        }
+        let (now, missing_count) = (host.get_time(), missing.count);
         let progress = self.progress.filter(|&(count, _)| count <= missing_count);
         let (_, progressed_at) = *self.progress.insert(progress.unwrap_or((missing_count, now)));
         let is_reachable =
@@ -46,7 +60,8 @@ impl InstallGate {
         // may wait at a gate of its own.
         let replicator = host.get_replicator();
         let is_contended = has_open_request || replicator.get_inbox_bytes() >= replicator.get_delta_buffer_bytes();
-        let should_stop_waiting = is_contended || now >= progressed_at + FETCH_TIMEOUT;
+        let is_evicted = self.requested.get_positions().iter().any(|&(stream, _)| replicator.is_gap_evicted(stream));
+        let should_stop_waiting = is_contended || is_evicted || now >= progressed_at + FETCH_TIMEOUT;
         if missing_count == 0 || (should_stop_waiting && members.iter().any(is_reachable)) {
             GateState::Open
         } else if now >= progressed_at + REPAIR_PERIOD {
@@ -57,14 +72,15 @@ impl InstallGate {
     }
 }
 
-/// Counts the entries within `visible` that this replica could not apply without another region. `find_snapshot` returns
+/// Finds the entries within `visible` that this replica could not apply without another region. `find_snapshot` returns
 /// the snapshot that will be adopted for a region, if its chunks need no other region either.
-pub(crate) fn count_missing_entries<'a>(
+pub(crate) fn find_missing_entries<'a>(
     host: &impl Host,
     visible: &Frontier,
     find_snapshot: impl Fn(RegionId) -> Option<&'a SnapshotPosition>,
-) -> u64 {
+) -> MissingEntries {
     let table = host.get_table();
+    let mut positions = Vec::new();
     let count_entries = |&(id, last): &(StreamId, u64)| {
         let applied = table.get_sequence(id);
         if applied >= last || table.is_lost_position(id, last) || table.is_foreign_recovery_dependency(id, last) {
@@ -84,7 +100,10 @@ pub(crate) fn count_missing_entries<'a>(
         let adopted = state.map_or_else(|| snapshot.visible.get_sequence(id), |state| state.sequence).max(applied);
         let is_received =
             |&sequence: &u64| streams.iter().any(|&stream| host.get_replicator().has_entry(stream, sequence));
-        (adopted + 1..=last).find(|sequence| !is_received(sequence)).map_or(0, |first| last - first + 1)
+        let Some(first) = (adopted + 1..=last).find(|sequence| !is_received(sequence)) else { return 0 };
+        positions.extend(state.map(|state| (state.descriptor.stream, last)));
+        last - first + 1
     };
-    visible.get_positions().iter().map(count_entries).fold(0, u64::saturating_add)
+    let count = visible.get_positions().iter().map(count_entries).fold(0, u64::saturating_add);
+    MissingEntries { count, positions: Frontier::from_iter(positions) }
 }

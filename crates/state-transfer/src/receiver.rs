@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::base::is_base_wasteful;
 use crate::download::{ChunkRequests, Download};
-use crate::gate::{GateState, InstallGate, count_missing_entries};
+use crate::gate::{GateState, InstallGate, find_missing_entries};
 use crate::host::Host;
 use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
@@ -412,7 +412,7 @@ impl DeltaReceiver {
     }
 
     /// Tokens must cover what is installed, so a transfer that then fails leaves every session here waiting for the next one.
-    fn poll_gate(&mut self, host: &impl Host, position: usize) -> GateState {
+    fn poll_gate(&mut self, host: &mut impl Host, position: usize) -> GateState {
         let transfer = &self.transfers[position];
         let Phase::Downloading(download) = &transfer.phase else { return GateState::Open };
         let source = download.offer.id.source;
@@ -425,12 +425,12 @@ impl DeltaReceiver {
         } else if !transfer.is_in_region() {
             return GateState::Waiting;
         }
-        let missing_count = count_missing_entries(host, &download.get_visible_frontier(), |region| {
+        let missing = find_missing_entries(host, &download.get_visible_frontier(), |region| {
             let adopting = self.transfers.iter().find(|other| other.regions.contains(region) && other.is_in_region());
             Some(&adopting?.get_offer()?.position)
         });
         let has_open_request = self.transfers.iter().any(|other| other.get_offer().is_none());
-        self.transfers[position].gate.poll_state(host, source, missing_count, has_open_request)
+        self.transfers[position].gate.poll_state(host, source, missing, has_open_request)
     }
 
     /// Permits the installation of the transfer at `position`, and ends its download, as soon as each is due.

@@ -243,6 +243,10 @@ impl Repairer {
         evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
+    pub fn is_gap_evicted(&self, view: &ClusterView, stream: StreamId) -> bool {
+        self.gaps.get(&stream).is_some_and(|gap| gap.is_evicted(view))
+    }
+
     /// Returns each peer that has a recovery dependency which this replica lacks, with that recovery dependency.
     pub fn list_recovery_dependency_sources(&self, view: &ClusterView) -> Vec<(ReplicaId, StreamId)> {
         let gaps = self.gaps.values().filter(|gap| gap.is_recovery_dependency());

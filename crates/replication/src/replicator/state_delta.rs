@@ -1,6 +1,6 @@
 //! What the receiver of a state delta needs from the protocol.
 
-use latchdb_command::{RegionSet, ReplicaId};
+use latchdb_command::{RegionSet, ReplicaId, StreamId};
 use latchdb_stream::StreamState;
 
 use super::Replicator;
@@ -27,6 +27,11 @@ impl Replicator {
     pub fn find_lagging_regions(&self, cost: StateDeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
         self.build_lag_rule(cost).find_lagging_regions(peers, self.find_evicted_regions(), excluded)
+    }
+
+    /// Whether the peers have reported that their caches lack the next missing entry of `stream`.
+    pub fn is_gap_evicted(&self, stream: StreamId) -> bool {
+        self.repairer.is_gap_evicted(&self.view, stream)
     }
 
     pub(super) fn find_evicted_regions(&self) -> RegionSet {

@@ -69,6 +69,11 @@ impl Cluster {
             return;
         }
         if let Input::Message { message, .. } = &mut input {
+            if self.links_without_gossip.contains(&(source, destination))
+                && describe_message(message).contains("Replication(Gossip(")
+            {
+                return;
+            }
             self.message_corrupter.iter_mut().for_each(|corrupt_message| corrupt_message(message));
             self.trace_event(destination, || format!("<- n{source} {}", describe_message(message)));
             let recent_messages = &mut self.nodes[destination].recent_messages;

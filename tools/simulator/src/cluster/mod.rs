@@ -149,6 +149,8 @@ pub struct Cluster {
     pub message_corrupter: Option<MessageCorrupter>,
     /// The links on whose repair lane a keepalive has been sent.
     pub keepalive_links: BTreeSet<Link>,
+    /// The links that lose every gossip message.
+    pub links_without_gossip: Vec<Link>,
     pub traffic: Option<TrafficMeter>,
     pub coverage: Coverage,
 }
@@ -179,6 +181,7 @@ impl Cluster {
             turn_count: 0,
             repair_message_count: 0,
             keepalive_links: BTreeSet::new(),
+            links_without_gossip: Vec::new(),
             logged_batch_count: 0,
             traffic: None,
             coverage: Coverage::default(),

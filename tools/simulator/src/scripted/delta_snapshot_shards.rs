@@ -6,7 +6,7 @@ use latchdb_replica::{Lane, Settings};
 
 use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
-use crate::cluster::{Conditions, NodeIndex, StopKind};
+use crate::cluster::{Conditions, NodeIndex, StopKind, list_links};
 use crate::random::Random;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -282,6 +282,33 @@ fn second_cut_after_a_delta_with_keys_of_a_third_region_blocks_no_session() {
         assert_sessions_continue(script);
         script.heal(&RECEIVERS, &[SOURCES, third].concat());
         script.wait_for_keys();
+    });
+}
+
+#[test]
+fn receiver_fetches_the_entries_of_a_secondary_source_that_no_gossip_reveals() {
+    let (source, other_members, receivers) = (2, [0, 1, 3, 4], [5, 6, 7]);
+    run_scripts(&[5, 3], &build_delta_settings(), |script| {
+        let sending_region = Vec::from_iter(0..5);
+        script.cut(&sending_region, &receivers);
+        write_backlog(script, &[0]);
+        let stall_end = script.cluster.get_time() + 9 * SECOND;
+        for link in list_links(&other_members, &[source]) {
+            script.cluster.network.stall_lane(link, Lane::Broadcast, stall_end);
+            script.cluster.network.stall_lane(link, Lane::Repair, stall_end);
+        }
+        let id = script.submit_scores(0, 10);
+        script.wait_for_acknowledgement(id);
+        script.run_for(300 * MILLISECOND);
+        script.heal(&sending_region, &receivers);
+        // Gossip omits a retired stream, which has the same effect.
+        script.cluster.links_without_gossip = list_links(&other_members, &receivers);
+        for link in list_links(&other_members, &receivers) {
+            script.cluster.network.stall_lane(link, Lane::Broadcast, stall_end);
+        }
+        let duration =
+            script.wait_until(|script| receivers.iter().all(|&node| script.get_status(node).counters.state_deltas > 0));
+        assert!(duration < 4 * SECOND, "the installation began after {duration} us");
     });
 }
 
