@@ -1,6 +1,6 @@
 # Some schedules miss a deadline by a few seconds (open)
 
-**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. No fix has been tried, and no test shows it.
+**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. Three waits have been removed, and the others remain.
 
 | Seeds | Commit | Time | What took that long |
 |---|---|---|---|
@@ -51,5 +51,12 @@ Both of those seeds, traced at `b21f303e`, spent most of their time in the backo
 Both seeds then passed, but a seed gives another schedule after any change of the code. The backoff after a real conflict remains, so proposers in different
 regions of a cluster without spanning members can still wait for it.
 
-**At 75e620e8,** 20,448 schedules from seed 95000000, and 1,802 from seed 1095000000 with a spanning region, had no safety failure and no hang. Six took 10.2 to 12.6 s, and were
-not traced: 95001961, 95003501, 95004905, 95008225, 1095000356 and 1095000624. Four of them add a replica beside a keyspace seal and other changes.
+**At 75e620e8,** 20,448 schedules from seed 95000000, and 1,802 from seed 1095000000 with a spanning region, had no safety failure and no hang. Six took 10.2 to 12.6 s:
+
+| Seed | What the trace shows |
+|---|---|
+| 95004905 | [A wait for entries that nobody had requested](install_gate_waits_for_unrequested_entries.md), which is fixed |
+| 95008225 | With an inbox of 3,109 bytes and caches of 397, secondary sources released their snapshot shards unscanned, and each replacement took a second. Some replicas also waited for missing entries. |
+| 95003501 | Nine catalog versions in turn, for four operator requests. Each took 0.7 to 1.1 s, and one 3.3 s. |
+| 1095000356, 1095000624 | Catalog versions 2.3 to 2.8 s apart, after the addition of a replica. The cause of those pauses was not traced. |
+| 95001961 | After a double loss, empty batches filled a log of 22 kB faster than the checkpoints truncated it. |
