@@ -1,0 +1,14 @@
+# A Rust query never leaves a large dark region
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A client listed six replicas of eu, and then three of us. eu was cut off. Its updates of a keyspace with `survives = "region"`
+succeeded in us, but each later read of the session got `LAGGING` after 10 s. With three replicas of eu, each read took 4 to 6 s. The
+Python library took 4 s for the first read of each session, with either list.
+
+**Cause.** `Pool::find_preferred_route` in `crates/client/src/transport/pool.rs` prefers every untried, unpenalized replica of the first
+region to those of the next. Each holds the query for 2 s, so five use up `request_timeout`. `REFUSAL_PENALTY` is 500 ms, and the session
+does not record that it has left the region, so the next read repeats this. The concurrent requests of a connector kept enough replicas
+penalized for it to deliver, but each prize with a verdict took 14 to 19 s.
+
+**Test.** `regions/rust_query_stays_in_large_dark_region`.
