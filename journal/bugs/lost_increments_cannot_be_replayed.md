@@ -12,12 +12,20 @@ has counted, and `not_counted` to any other, which the operator sends again with
 The old dot gets `not_counted` forever. The runbook's "return to step 1" therefore sent such an increment under a third dot, and counted it
 twice. It now says to record the new dot, and to use only that from then on. No replica can enforce this.
 
-**A handover was designed, and not built.** The region with the oldest genesis stream would register the writer under its own ID, as after a restore.
+**A handover was built, and rejected.** It is `experiments/adopt-writers-of-lost-region.patch`, against `3ede97bd`. Its invariant: the dots of a writer are final once
+its chain of successors has ended. The *heir*, which is the first region whose genesis stream has an open successor, then logs the unused ones under an alias.
+A region with one failure group names no successor in a `Close`. Both clusters of the script then count 20, on real processes. But the handover causes worse bugs than it fixes:
 
-- The heir's table is bounded, so it may adopt a writer only while it has forgotten none since the loss. After 20,000 new writers, the reply would be
-  a plain `EXPIRED`, where the lost region's final table still gives `not_counted`. Increments that can be replayed today would be lost, unless
-  adopted writers are never forgotten, which needs another table format and a bound on invented IDs.
-- In the script's second cluster, one failure group survives. Its stream is the successor in the lossy `Close`, and resumes the writers once the
-  region has new members. It can commit nothing, so it cannot log a handover. That needs a `Close` whose successor is in another region.
+| Case | Result with the patch | Without it | Shown by |
+|---|---|---|---|
+| A restore omits the heir, and the operator replays an adopted increment. | It counts twice: the restore drops the alias, and revives the writer with the window of the lost region. | It was never counted under that dot. | `adopted_increment_does_not_count_again_after_a_restore`, in the patch |
+| The restore keeps the heir. | `ERR`, which tells the client to take a new sequence, and so to count it twice | It was never counted under that dot. | The same test |
+| The heir has forgotten any alias since the writer's issue. | A plain `EXPIRED`, so the increment is lost for good. | `not_counted`, so it can be replayed. | `adopted_writer_keeps_its_verdict_after_the_heir_has_forgotten_an_alias`, in the patch |
+| The region with one failure group gets new members. | Its genesis stream has no successor, so it registers no alias again. | It resumes its writers and aliases. | Reading `check_ownership` |
+| The heir is lost too. | The next heir counts a dot twice if it has forgotten the first heir's alias. | Nothing is adopted. | Reading `find_last_unused_elsewhere` |
+
+A restore cannot just disown the writers of an ended chain: streams of different regions are applied in any order, so a backup can have the heir's batch without that `Close`.
+A safe handover needs a `Close` that names the heir and keeps its successor, and a third kind of table entry that is never forgotten, and that restores, moves and later heirs
+all consult. The writer ID has no free bit for that kind. A writer whose registration was lost would still get `not_counted`, so the runbook's second step would remain.
 
 **Tests.** `recovery/lost_writer_is_redirected_to_destroyed_region`, and `recovery/lost_increments_cannot_be_replayed`, which is expected to fail.
