@@ -376,6 +376,24 @@ fn dot_counts_only_once_for_a_moved_writer_and_its_alias() {
     }
 }
 
+/// No merge of the survivors' states can therefore be exact. See `journal/bugs/survivors_in_two_regions_drop_lesser_sum.md`.
+#[test]
+fn survivors_of_histories_with_different_totals_have_equal_snapshots() {
+    let [first, second] = [([1, 4, 2], 7), ([2, 3, 1], 6)].map(|(amounts, total)| {
+        let mut origin = Replica::new(1);
+        let batches = [1, 2, 3].map(|sequence| {
+            origin.commit_update("shots:a", create_increment(1, sequence, amounts[sequence as usize - 1]), 2)
+        });
+        origin.assert_total("shots:a", total);
+        [(0, &batches[1]), (2, &batches[2])].map(|(region, batch)| {
+            let mut survivor = Replica::new(region);
+            survivor.apply_batches([&batches[0], batch]);
+            (survivor.take_snapshot(0), batch.payload.len())
+        })
+    });
+    assert_eq!(first, second);
+}
+
 #[test]
 fn preview_skips_the_dots_that_a_successor_has_logged_again() {
     let create_batch = |sequences: [u64; 2]| {
