@@ -22,6 +22,14 @@ would count a forgotten one twice.
 **Cost.** The first increment of a new ordinary writer in such a keyspace takes one or two more round trips between regions. The libraries' own dots,
 which come from spanning members, are not affected.
 
-**What remains.** A client that loses its connection before it reads that `REFUSED` still cannot settle the increment elsewhere until the region returns.
+**What remains (open).** A client that loses its connection before it reads that `REFUSED` still cannot settle the increment elsewhere until the region returns.
 
-**Tests.** `regions/writer_of_dark_region_is_refused_elsewhere`.
+No rule of the spanning region can settle it. Take two histories in which the writer's region is dark. In the first, it issued the writer behind the cut. In the second, it
+issued the writer long ago, the increment counted, and the bounded tables have since forgotten the writer. A writer ID is random and has no time, so the other regions get the same request in the same
+state. `OK` without a new record loses the increment in the first history. A new record, or `not_counted`, counts it twice in the second. Accepting unknown writers only until
+the first one is forgotten would also accept invented ones, and skip the check of the writer's access token, which only the registration has.
+
+So the writer's region would have to withhold the writer. It cannot know at `WRITER` for which keyspaces that is, so every ordinary counter would be unavailable to new clients in a
+cut-off region. The other way is an ID with an authenticated time and creator, which does not fit its 63 bits. A writer from a spanning member, as the libraries use, has no such window.
+
+**Tests.** `regions/writer_of_dark_region_is_refused_elsewhere`, and `regions/unread_refusal_leaves_increment_unsettled`, which is expected to fail.
