@@ -12,6 +12,11 @@ since it has one response.
 
 **Cost.** A real finisher is refused after 0.3 s, and not 2 s, if both this replica and the origin of its token's batch have yet to apply that batch.
 
-**What remains.** A new invented token still costs its request 0.3 s and two round trips, or 2 s if it names a member that is removed or does not answer.
+**A removed or silent member.** Such a member cannot be asked, so an invented stream of it still cost 2 s. A stream that is unknown here after 0.3 s now counts as
+invented if its origin is removed, or its probe is overdue. A known one is still awaited, because its `Close` ends the wait. The cost is one more case of the early refusal:
+the first batch of a real stream, whose origin fails before that batch arrives here.
 
-**Tests.** `clients/invented_token_delays_shared_request`.
+**What remains.** A new invented token still costs its request 0.3 s and two round trips. Some wait is unavoidable: until the origin of the position answers, the replica
+has the same state as for a real token whose batch is on its way, for which it promises to wait, and the request has one response.
+
+**Tests.** `clients/invented_token_delays_shared_request`, and `invented_stream_of_a_silent_or_removed_member_delays_a_shared_request_only_briefly`.

@@ -82,14 +82,18 @@ impl<'a> ObservedPositions<'a> {
 /// The catalog must be confirmed since `time`. A wrong `true` only causes a refusal.
 fn is_position_invented(state: &ReplicatedState, (id, sequence): Position, time: Micros) -> Option<bool> {
     let (origin, replicator, table) = (id.get_origin(), state.get_replicator(), state.get_table());
+    // The last batches of a removed or silent member can still arrive, and a `Close` ends the wait for them. No `Close` follows
+    // for an invented stream.
+    let is_unknown_stream = table.resolve_stream(id).is_none();
     if !state.get_membership().is_member(origin) {
-        // The last batches of a removed member can still arrive.
-        return Some(!state.get_membership().is_known(origin));
+        return Some(is_unknown_stream);
     }
     if origin == state.get_id() {
         return Some(!replicator.has_applicable_entries());
     }
-    let positions = replicator.find_own_positions_since(origin, time)?;
+    let Some(positions) = replicator.find_own_positions_since(origin, time) else {
+        return (is_unknown_stream && replicator.is_silent(origin)).then_some(true);
+    };
     let stream = table.resolve_stream(id).map_or(id, |stream| stream.descriptor.stream);
     Some([stream, get_urgent_alias(stream)].iter().all(|&stream| positions.get_sequence(stream) < sequence))
 }

@@ -38,6 +38,11 @@ impl Replicator {
         (progress.sent_after > time).then_some(&progress.own_positions)
     }
 
+    /// Whether a probe of `replica` is overdue. Unlike the opposite of `is_responsive`, it is `false` for one that is not probed.
+    pub fn is_silent(&self, replica: ReplicaId) -> bool {
+        self.view.detector.is_silent(replica, self.view.now)
+    }
+
     /// Asks `origin` for the report of `find_own_positions_since`: first for a probe reply, and then for gossip.
     pub fn request_own_positions(&mut self, origin: ReplicaId, time: Micros) {
         if self.has_answered_probe_since(origin, time) {

@@ -17,6 +17,7 @@ mod final_changes;
 mod forwards;
 mod heavy_requests;
 mod history;
+mod invented_tokens;
 mod loss_recovery;
 mod lost_logs;
 mod member_changes;
