@@ -90,13 +90,17 @@ impl FromRequestParts<Arc<Gateway>> for Identity {
     }
 }
 
-/// A parsed JSON body and its size in bytes.
-pub(super) struct JsonBody<T>(pub T, pub usize);
+/// A parsed JSON body and its size in bytes. See `JsonElementCounter::estimate_item_list_bytes` for `IS_ITEM_LIST`.
+pub(super) struct JsonBody<T, const IS_ITEM_LIST: bool = false>(pub T, pub usize);
 
-impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Gateway>> for JsonBody<T> {
+pub(super) type ItemListBody<T> = JsonBody<T, true>;
+
+impl<T: DeserializeOwned + Send + 'static, const IS_ITEM_LIST: bool> FromRequest<Arc<Gateway>>
+    for JsonBody<T, IS_ITEM_LIST>
+{
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<JsonBody<T>, ApiError> {
+    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self, ApiError> {
         // A browser sends this type to another origin only after a preflight request, which is never granted.
         let content_type = get_header(request.headers(), "content-type").unwrap_or_default();
         let media_type = content_type.split(|&byte| byte == b';').next().unwrap_or_default();
@@ -105,7 +109,8 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Gateway>> for JsonBod
             return Err(ApiError::new_malformed(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
         }
         let mut reservation = Reservation::new(&gateway.client_buffers);
-        let body = tokio::time::timeout(BODY_TIMEOUT, read_body(request, &mut reservation)).await.map_err(|_| {
+        let reading = read_body(request, &mut reservation, IS_ITEM_LIST);
+        let body = tokio::time::timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
             ApiError::new_malformed(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}"))
         })??;
         let byte_count = body.len();
@@ -134,7 +139,7 @@ fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     deserializer.end().map(|()| value).map_err(|error| build_body_error(describe_json_error(body, error)))
 }
 
-async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Vec<u8>, ApiError> {
+async fn read_body(request: Request, reservation: &mut Reservation, is_item_list: bool) -> Result<Vec<u8>, ApiError> {
     let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
     let mut elements = JsonElementCounter::default();
     while let Some(chunk) = chunks.next().await {
@@ -145,7 +150,9 @@ async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Ve
             let message = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
             return Err(ApiError::new_malformed(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
-        let parsed_bytes = elements.estimate_parsed_bytes().max(PARSED_SIZE_FACTOR * body.len());
+        let element_bytes =
+            if is_item_list { elements.estimate_item_list_bytes() } else { elements.estimate_parsed_bytes() };
+        let parsed_bytes = element_bytes.max(PARSED_SIZE_FACTOR * body.len());
         if body.len() > SMALL_BODY_BYTES
             && !reservation.try_resize_item(
                 parsed_bytes - PARSED_SIZE_FACTOR * SMALL_BODY_BYTES,

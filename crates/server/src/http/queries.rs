@@ -17,7 +17,7 @@ use utoipa::openapi::{Ref, RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context};
-use super::guard::{JsonBody, build_reserved_response};
+use super::guard::{ItemListBody, JsonBody, build_reserved_response};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
 use crate::budget::Reservation;
 use crate::gateway::{Gateway, build_shutdown_error};
@@ -434,7 +434,7 @@ pub(super) async fn execute_queries(
 pub(super) async fn answer_queries(
     State(gateway): State<Arc<Gateway>>,
     identity: Identity,
-    JsonBody(request, _): JsonBody<QueriesRequest>,
+    JsonBody(request, _): ItemListBody<QueriesRequest>,
 ) -> Result<Response, ApiError> {
     let after = parse_session(&gateway, request.after.as_deref())?;
     let wait_ms = validate_wait_ms(request.wait_ms)?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context, get_status_code};
-use super::guard::{JsonBody, build_forced_response, reserve_reply};
+use super::guard::{ItemListBody, JsonBody, build_forced_response, reserve_reply};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
 use crate::budget::Reservation;
 use crate::gateway::{Gateway, combine_errors, join_response_token, list_update_results};
@@ -122,7 +122,7 @@ impl UpdateItem {
 pub(super) async fn apply_updates(
     State(gateway): State<Arc<Gateway>>,
     identity: Identity,
-    JsonBody(request, _): JsonBody<UpdatesRequest>,
+    JsonBody(request, _): ItemListBody<UpdatesRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
     let after = parse_session(&gateway, request.after.as_deref().or(Some("new")))?;
     let (mut packer, mut path_buffer) = (UpdatePacker::default(), Vec::new());
