@@ -14,7 +14,6 @@ probably because all of them were waiting. The inbox must now be nearly empty to
 
 **Cost.** While memory is short, the region's sessions and seals lag for longer after its return.
 
-**What remains.** A replica that serves never delays the entries of its own region, since its clients wait for those. By reading, one that restarts
-alone can therefore still jump by the acknowledgements that its region has committed during its catch-up.
+A replica that restarts alone had [the same jump](restarted_replica_exceeds_memory_limit.md).
 
 **Tests.** `cold/returning_region_exceeds_memory_limit`.

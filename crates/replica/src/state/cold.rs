@@ -59,7 +59,8 @@ impl ReplicatedState {
         self.store.track_recovery(is_replaying || self.is_installing || !self.unapplied_positions.is_empty());
     }
 
-    /// Makes a replay wait for eviction. A replica that serves keeps applying the entries of its own region.
+    /// Makes a replay wait for eviction. A replica that serves keeps applying the entries of its own region, for which its
+    /// clients wait, unless they have taken the store beyond its memory limit.
     pub(super) fn throttle_replay(&mut self) {
         let is_replaying = !self.replicator.is_caught_up() || self.is_in_replay_period();
         let has_backlog =
@@ -69,6 +70,7 @@ impl ReplicatedState {
             is_replaying || throttle.has_replay_backlog && (throttle.is_throttled || has_backlog);
         let regions = match self.replicator.is_caught_up() {
             false => RegionSet::ALL,
+            true if throttle.has_replay_backlog && self.store.is_far_above_install_ceiling() => RegionSet::ALL,
             true if throttle.has_replay_backlog => RegionSet::ALL.difference(RegionSet::from_iter([self.region])),
             true => RegionSet::EMPTY,
         };

@@ -9,6 +9,8 @@ use crate::keyspace::Keyspace;
 
 /// More than the chunks of one turn add to the store.
 const TURN_BYTES: u64 = 8 << 20;
+/// A store that exceeds the install ceiling by this fraction of it is above its memory limit.
+const CEILING_EXCESS_DIVISOR: u64 = 4;
 /// See `Store::find_bulk_window_bytes`. The minimum holds one step of a move.
 const BULK_WINDOW_DIVISOR: u64 = 32;
 const MIN_BULK_WINDOW_BYTES: u64 = 1 << 20;
@@ -128,6 +130,12 @@ impl Store {
     /// Whether a replay should wait, because the store has reached the install ceiling and memory is being freed.
     pub fn must_replay_wait(&self) -> bool {
         (1..=self.cold.memory_bytes).contains(&self.cold.pacing.max_install_bytes) && self.is_freeing_memory()
+    }
+
+    /// Returns `false` in a store without a memory limit.
+    pub fn is_far_above_install_ceiling(&self) -> bool {
+        let max_bytes = self.cold.pacing.max_install_bytes;
+        (1..=self.cold.memory_bytes).contains(&max_bytes.saturating_add(max_bytes / CEILING_EXCESS_DIVISOR))
     }
 
     /// Whether the chunks of one turn could exceed the ceiling, so that the caller should install them one at a time.
