@@ -13,14 +13,13 @@ outcome trigger. A sweep leaves keys that are not final on disk while memory is 
 Until then `FEED` replies with an empty page, since no event is due.
 
 A closed key with counters can still get an increment, which is not a join and needs the record. From wire version 7 on, such a key leaves memory above the
-threshold, and a batch that increments it is postponed until it is loaded. The keys of a waiting batch are pinned. A backup that includes logged batches, and a merge
-of two states, wait for the same loads. Batches are searched only while a keyspace with counters has a cold key that is not final.
+threshold, and its increments are [deferred](damaged_counter_block_stalls_stream.md) until it is loaded. A backup that includes logged batches, and a merge
+of two states, wait for the loads of their incremented keys.
 
 **Rejected designs.** Evicting only the columns of reachable regions is unsafe, because the replay after a loss adds to those. A blocking read leaves no way to
 continue if the block is damaged.
 
-**Cost.** After the outage, those events arrive at the pace of a backfill, and the group's cursors restart. While such keys are on disk, each urgent section is decoded
-twice, and a late increment delays its stream by a read. If that block is damaged, the stream waits for the repair of the replica.
+**Cost.** After the outage, those events arrive at the pace of a backfill, and the group's cursors restart.
 
 **Tests.** `cold/outage_keeps_closed_keys_in_memory`, `rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes`,
 `late_increment_waits_for_the_load_of_its_closed_key` and `late_increment_counts_in_a_closed_key_that_has_left_memory`. No test aims at the waits of the backup and of the merge.

@@ -11,8 +11,7 @@ installation.
 position, no increment can follow for a key that is final there, so that key may leave. The same holds for the keys of a keyspace that is sealed
 there, and for a restore. No answer uses that finality. A loss that the replica has not seen accepted limits it.
 
-**Still open.** The compressed chunks with counters are queued until the download is complete, outside the store: 160 MB in this script. The
-destination of a move keeps its keys with counters in memory until the move ends.
+**Still open.** The compressed chunks with counters are queued until the download is complete, outside the store: 160 MB in this script.
 
 That queue has the script `repair/repair_queues_all_counter_chunks`, which is expected to fail. Installing counters early is no fix: if the source then fails,
 the raised columns cannot be taken back, and the replica could only restart from its checkpoint. Writing the queue to disk would be one, and was not built.

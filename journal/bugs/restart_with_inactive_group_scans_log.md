@@ -6,4 +6,4 @@
 - **Wrong guess:** that the overloaded machine caused it. The CPU time in the log line of a slow turn refuted that, and a profile showed the function.
 - **Cause:** `collect_common_marks` put every record of the unapplied batches into a `BTreeMap`, also those of keyspaces without an inactive group.
 - **Fix:** it skips the records of those keyspaces. The script's longest turn fell to 0.27 s, on a busy machine.
-- **Limit:** that turn still decodes all unapplied batches, and collects the keys of the group's own keyspace.
+- **Limit:** that turn still collected the keys of the group's own keyspace, which had [its own fix](restart_with_inactive_group_scans_own_keyspace.md).

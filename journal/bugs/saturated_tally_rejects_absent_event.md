@@ -12,6 +12,11 @@ taken as a proof, even in a cluster where that release cannot start.
 show when it saturated. Only the keyspaces that were created after the activation of wire version 7 could be exempted, and they are not. A replica that ran 0.4.0 when
 the tally saturated has dropped all IDs, so it replies `ERR` even for an event that an upgraded replica still has.
 
+**Why no fix exists for a tally that release 0.4.0 may have saturated.** That release replaces the events by `State::Capped`, which has only the total, and
+`Tally::contains` then holds for every event, so an origin logs none. Take two histories. In both, event `a` saturates the tally. In only the first, a client then gets
+`OK` for event `b`. Every log, checkpoint and backup is the same in both. `CONTAINS b` must not reply nil or `NEVER` after the first, and must not reply 1 after the second.
+An error is the only reply that is right after both.
+
 **Cost.** None.
 
-**Tests.** `queries/saturated_tally_rejects_absent_event`, and `unknown_event_of_a_saturated_tally_fails_only_a_condition_that_depends_on_it`.
+**Tests.** `queries/saturated_tally_rejects_absent_event`, `tally_without_event_ids_answers_neither_yes_nor_never` and `unknown_event_of_a_saturated_tally_fails_only_a_condition_that_depends_on_it`.

@@ -32,7 +32,10 @@ pub use codec::DecodeError;
 pub use codec::packing::{pack_chunks, unpack_chunk};
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
-pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, InstallPreview, Spool, SpoolRange, Task};
+pub use cold::{
+    ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, DeferredIncrements, InstallPreview, Spool, SpoolRange,
+    Task,
+};
 pub use deduplication::writers::{StreamSuccession, UnappliedDots, WriterOwner};
 pub use feed::{Shard, find_redelivery_time};
 pub use finality::decision::{FinisherRanks, RankGroup, UnappliedIncrements};

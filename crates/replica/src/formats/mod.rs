@@ -63,6 +63,7 @@ fn stored_types_keep_their_encoding() {
         // The sections of `FirstChunk`. Each one that follows those of wire version 4 has its own line.
         format_values::<(CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest)>("checkpoint"),
         format_values::<latchdb_replication::CheckpointProvenance>("checkpoint_provenance"),
+        format_values::<std::collections::BTreeMap<u32, latchdb_store::DeferredIncrements>>("checkpoint_increments"),
         format_values::<BackupHeader>("backup"),
         format_values::<Identity>("identity"),
         format_values::<LogId>("log_id"),

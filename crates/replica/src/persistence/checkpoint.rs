@@ -1,10 +1,12 @@
 //! Writes point-in-time checkpoints while updates continue.
 
+use std::collections::BTreeMap;
+
 use latchdb_command::{Frontier, ReplicaId, Timestamp};
 use latchdb_disk::{CheckpointError, CheckpointReader};
 use latchdb_replication::{CheckpointProvenance, MILLISECOND, Micros, SECOND};
 use latchdb_state_transfer::{DeltaExchange, SavedHistory, SnapshotPosition};
-use latchdb_store::{ColdManifest, ScanId, SnapshotStep};
+use latchdb_store::{ColdManifest, DeferredIncrements, ScanId, SnapshotStep};
 use latchdb_stream::Batch;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -45,7 +47,8 @@ pub(crate) struct CheckpointHeader {
 }
 
 /// The sections of the first chunk. They take up to 10 MB, so the checkpoint thread encodes them.
-pub(crate) type FirstChunk = (CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest, CheckpointProvenance);
+pub(crate) type FirstChunk =
+    (CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest, CheckpointProvenance, BTreeMap<u32, DeferredIncrements>);
 
 impl CheckpointHeader {
     /// Reads the first chunk. A section that an earlier release did not write has its default value.
@@ -57,8 +60,9 @@ impl CheckpointHeader {
         let (recent_batches, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
         let (history, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
         let (cold_manifest, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        let (provenance, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        Ok((header, recent_batches, history, cold_manifest, provenance))
+        let (provenance, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        let (deferred_increments, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        Ok((header, recent_batches, history, cold_manifest, provenance, deferred_increments))
     }
 }
 
@@ -271,7 +275,8 @@ impl Checkpointer {
             outbox.rotate_log_files(state.get_catalog());
         }
         let (epochs, history) = deltas.save_history(state.get_time());
-        let cold_manifest = state.create_cold_manifest(&epochs);
+        let mut cold_manifest = state.create_cold_manifest(&epochs);
+        let deferred_increments = std::mem::take(&mut cold_manifest.deferred_increments);
         let (scan, position) = state.begin_stamped_snapshot(epochs);
         let header = CheckpointHeader {
             catalog: state.get_catalog().get_changes().to_vec(),
@@ -282,7 +287,8 @@ impl Checkpointer {
         recent_batches.retain(|batch| batch.payload.is_empty() || batch.timestamp > self.retirement_timestamp);
         let recent_batches = Vec::from_iter(recent_batches.into_iter().cloned());
         let provenance = state.get_replicator().build_checkpoint_provenance();
-        let first_chunk = Box::new((header, recent_batches, history, cold_manifest.clone(), provenance));
+        let first_chunk =
+            Box::new((header, recent_batches, history, cold_manifest.clone(), provenance, deferred_increments));
         let running = self.running.insert(RunningCheckpoint {
             scan: Some(scan),
             cold_manifest,

@@ -116,13 +116,14 @@ impl Loader<'_> {
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let is_deterministic = file_system.is_deterministic();
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let (header, recent_batches, history, cold_manifest, provenance) =
+        let (header, recent_batches, history, mut cold_manifest, provenance, deferred_increments) =
             CheckpointHeader::read(&mut reader, self.options.settings.wire_versions)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
             return Err(build_mismatch_error("it names unknown replicas or streams"));
         }
         state.remove_members(&header.removed);
+        cold_manifest.deferred_increments = deferred_increments;
         let cold_numbers = cold_manifest.list_file_numbers();
         state.open_cold_files(&cold_manifest).map_err(|error| match error {
             ColdError::Io(error) => CheckpointError::Io(error),

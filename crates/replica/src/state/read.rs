@@ -10,6 +10,9 @@ use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, UpdateBatch
 use super::ReplicatedState;
 use crate::membership::region_departure::is_empty_drained_stream;
 
+/// About 30 ms of `Store::track_unmarked_values`.
+const SCANNED_BYTES_PER_TURN: usize = 256 << 10;
+
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {
         let version = self.get_version();
@@ -77,29 +80,46 @@ impl ReplicatedState {
     pub fn list_old_events(&mut self, group_indexes: &[u32]) -> Option<PackedUpdates> {
         let is_decided =
             |frontier: &Frontier| frontier.get_positions().iter().all(|&position| self.is_decided(position));
-        let is_complete =
-            !self.store.has_untracked_groups() && self.store.iter_tracked_positions(group_indexes).all(is_decided);
+        let is_complete = !self.store.has_untracked_groups()
+            && !self.store.is_scanning_logged_keys()
+            && self.store.iter_tracked_positions(group_indexes).all(is_decided);
         self.store.list_old_events(group_indexes).filter(|updates| is_complete || updates.get_count() > 0)
     }
 
-    /// Calls `Store::track_unmarked_values` if the inactive groups have changed.
+    /// Does one step of the scan of the log that follows a change of the inactive groups.
     pub(super) fn track_unmarked_values(&mut self) {
-        if !self.store.has_untracked_groups() {
-            return;
+        if self.store.has_untracked_groups() {
+            self.begin_unmarked_values();
         }
+        let batches = &mut self.deferral.unscanned_batches;
+        if !self.store.is_scanning_logged_keys() {
+            return batches.clear();
+        }
+        let (mut start, mut byte_count) = (batches.len(), 0);
+        while start > 0 && byte_count < SCANNED_BYTES_PER_TURN {
+            start -= 1;
+            byte_count += batches[start].1.payload.len();
+        }
+        let step = batches[start..].iter().map(|(region, batch)| UpdateBatch {
+            region: *region,
+            timestamp: batch.timestamp,
+            payload: &batch.payload,
+        });
+        self.store.track_unmarked_values(&Vec::from_iter(step), start == 0);
+        batches.truncate(start);
+    }
+
+    fn begin_unmarked_values(&mut self) {
         let (held, table) = (self.replicator.get_held_streams(), self.replicator.get_table());
         let (positions, mut batches) = (held.get_lengths(), Vec::new());
         for &(stream, length) in positions.get_positions() {
             let region = self.replicator.get_membership().get_region(stream.get_origin());
             let logged = held.list_batches(stream, 1..=length).rev();
             let undecided = logged.take_while(|batch| !self.bulk.is_decided(table, (stream, batch.sequence)));
-            batches.extend(undecided.map(|batch| UpdateBatch {
-                region,
-                timestamp: batch.timestamp,
-                payload: &batch.payload,
-            }));
+            batches.extend(undecided.map(|batch| (region, batch.clone())));
         }
-        self.store.track_unmarked_values(&batches, &positions);
+        self.deferral.unscanned_batches = batches;
+        self.store.begin_unmarked_values(&positions);
     }
 
     /// Does a step of the store's deferred work, and returns whether more remains.

@@ -67,6 +67,8 @@ pub(super) struct DeferralState {
     is_paused: bool,
     replay: Option<ReplayPeriod>,
     pub throttle: ThrottleState,
+    /// The logged batches that `Store::track_unmarked_values` has yet to get. No entry is applied until it has them all.
+    pub unscanned_batches: Vec<(RegionId, Batch)>,
 }
 
 /// A batch, with the function that selects the part of its payload to join.
@@ -82,6 +84,9 @@ impl ReplicatedState {
     pub fn apply_entries(&mut self, is_yielding: bool) {
         self.throttle_replay();
         self.track_unmarked_values();
+        if self.store.is_scanning_logged_keys() {
+            return;
+        }
         let version = self.get_version();
         let is_behind = self.replicator.is_falling_behind() || self.bulk.has_unclaimed_sections();
         let max_bytes =
@@ -145,7 +150,7 @@ impl ReplicatedState {
         // No key is evicted before the join. The increments of a sealable keyspace are in urgent sections.
         let can_join = |region, batch: &Batch| {
             let payload = Sections::split_payload(&batch.payload).urgent;
-            self.store.load_incremented_keys(&[UpdateBatch { region, timestamp: batch.timestamp, payload }])
+            self.store.can_join_batch(UpdateBatch { region, timestamp: batch.timestamp, payload })
         };
         self.replicator.apply_joinable_entries(max_bytes, can_join, |region, entry| match entry {
             Entry::Batch(batch) => {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use latchdb_disk::ColdLookup;
+use latchdb_lattice::Lattice;
 
 use super::eviction::ENTRY_BYTES;
 use super::{ColdLane, Series, Task};
@@ -206,7 +207,7 @@ impl Store {
                 new_files.retain(|file| has_flushed && !file_numbers.contains(&file.get_id().number));
                 let queue = &mut self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize];
                 names[records.len()..].iter().rev().for_each(|name| queue.push_front(name.clone()));
-                for (name, record) in names.iter().zip(records) {
+                for (name, mut record) in names.iter().zip(records) {
                     let key = self.keyspaces.hash_name(name);
                     // An eviction may have moved a part of the value from memory to a newer record.
                     if new_files.iter().any(|file| file.may_contain(key.hash)) {
@@ -216,6 +217,11 @@ impl Store {
                     self.join_unmarked_record(keyspace_index, name, record.as_ref().map(|(cell, _)| cell));
                     let keyspace = &mut self.keyspaces[keyspace_index];
                     keyspace.cold.requests.get_mut().remove_name(name);
+                    let increments = keyspace.cold.deferred_increments.take_increments(name);
+                    if let Some((increments, (cell, _))) = increments.zip(record.as_mut()) {
+                        cell.value.set_stamp(self.observers.epoch);
+                        increments.apply_to_record(cell, keyspace.get_type());
+                    }
                     let heap_bytes = record.as_ref().map(|(cell, _)| cell.value.get_heap_size());
                     self.observers.decisions.resolve_reservations(
                         keyspace,

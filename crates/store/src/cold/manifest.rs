@@ -8,6 +8,7 @@ use latchdb_disk::{ColdError, ColdFile, ColdFileId};
 use latchdb_schema::SealState;
 use serde::{Deserialize, Serialize};
 
+use super::DeferredIncrements;
 use crate::keyspace::Layout;
 use crate::snapshot::scan::FIRST_EPOCH;
 use crate::{Epoch, Store};
@@ -95,6 +96,9 @@ pub struct ColdManifest {
     stamps: StampMap,
     /// The index, the totals and the files of each keyspace that has files.
     series: Vec<(u32, SeriesTotals, Vec<ColdFileId>)>,
+    /// By keyspace index. A checkpoint has them in a section of their own, which earlier releases lack.
+    #[serde(skip)]
+    pub deferred_increments: BTreeMap<u32, DeferredIncrements>,
 }
 
 impl ColdManifest {
@@ -122,7 +126,11 @@ impl Store {
         });
         let restored_stamps = epochs.iter().map(|&epoch| self.convert_to_stamp(epoch)).collect();
         let stamps = StampMap { restored_stamps, base: self.convert_to_stamp(self.observers.epoch) };
-        let manifest = ColdManifest { stamps, series: series.collect() };
+        let deferred_increments = (self.keyspaces.iter_with_cold_files())
+            .filter(|keyspace| !keyspace.cold.deferred_increments.is_empty())
+            .map(|keyspace| (keyspace.index, keyspace.cold.deferred_increments.clone()))
+            .collect();
+        let manifest = ColdManifest { stamps, series: series.collect(), deferred_increments };
         self.cold.files.checkpointed_numbers.extend(manifest.list_file_numbers());
         manifest
     }
@@ -150,6 +158,8 @@ impl Store {
                     if keyspace.layout == Layout::Cell || keyspace.definition.seal_state != SealState::Open =>
                 {
                     (keyspace.cold.files, keyspace.cold.totals) = (files, totals.clone());
+                    keyspace.cold.deferred_increments =
+                        manifest.deferred_increments.get(keyspace_index).cloned().unwrap_or_default();
                     self.cold.late_increments.track_keyspace(keyspace);
                 }
                 _ => return Err(reject_manifest().into()),

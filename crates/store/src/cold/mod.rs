@@ -1,7 +1,7 @@
 //! Keeps closed keys, their acknowledged events and the event IDs of tallies on disk, once they are idle or memory is short.
 //!
 //! **The value of a key is the join of its cell in memory and its newest cold record.** So batches and snapshots are
-//! joined into memory without a read, except for increments. Whatever judges a value (a query, validation or a trigger) first asks
+//! joined into memory without a read, and increments are repeated on the record later. Whatever judges a value (a query, validation or a trigger) first asks
 //! `Keyspace::request_if_cold`, and waits for the load. Each replica decides alone what it evicts.
 //!
 //! The store does no I/O itself. It queues [`ColdJob`]s, and `run_maintenance` collects their results.
@@ -12,7 +12,8 @@
 //! | `routine` | When and what to evict while memory is not short |
 //! | `flush` | Writes the selected keys to a new file |
 //! | `load` | Brings requested keys back |
-//! | `late_increments` | Loads the closed keys that a batch increments |
+//! | `late_increments` | Whether a batch that increments closed keys waits for loads |
+//! | `deferred_increments` | The increments that a record has yet to get |
 //! | `read_cache` | Bounds the keys that requests have loaded |
 //! | `files` | Merges, verifies and deletes files |
 //! | `manifest` | What a checkpoint records |
@@ -25,6 +26,7 @@
 //!
 //! See `journal/cold-data.md` for the alternatives.
 
+mod deferred_increments;
 mod eviction;
 mod files;
 mod flush;
@@ -44,6 +46,7 @@ mod sweep;
 
 use std::sync::Arc;
 
+pub use deferred_increments::{DeferredIncrements, KeyIncrements};
 use eviction::Eviction;
 use files::FileUpkeep;
 pub use install_preview::InstallPreview;

@@ -7,6 +7,7 @@ use latchdb_encoding::{Reader, put_varint};
 use latchdb_lattice::{Counter, Lattice, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 
+use super::DeferredIncrements;
 use super::manifest::StampMap;
 use super::stamped_payload::{StampedPiece, find_piece_list, read_pieces};
 use crate::keyspace::cell::Cell;
@@ -37,6 +38,8 @@ pub struct Series {
     pub keyspace_index: u32,
     pub definition: Definition,
     pub files: Vec<Arc<ColdFile>>,
+    /// Empty, except after `with_deferred_increments`.
+    pub deferred_increments: DeferredIncrements,
     /// With it, the elements of a decoded cell get the epochs of their stamped pieces.
     stamps: Option<StampMap>,
 }
@@ -44,7 +47,17 @@ pub struct Series {
 impl Series {
     pub fn new(keyspace: &Keyspace) -> Series {
         let (definition, files) = (keyspace.definition.clone(), keyspace.cold.files.clone());
-        Series { keyspace_index: keyspace.index, definition, files, stamps: None }
+        Series {
+            keyspace_index: keyspace.index,
+            definition,
+            files,
+            deferred_increments: Default::default(),
+            stamps: None,
+        }
+    }
+
+    pub fn with_deferred_increments(keyspace: &Keyspace) -> Series {
+        Series { deferred_increments: keyspace.cold.deferred_increments.clone(), ..Series::new(keyspace) }
     }
 
     pub(super) fn with_stamps(self, stamps: &StampMap) -> Series {

@@ -6,6 +6,7 @@ use std::task::Poll;
 use latchdb_disk::{ColdError, ColdLookup};
 
 use super::{ColdLane, Jobs, Record, Series, Task};
+use crate::keyspace::cell::Cell;
 
 /// What one job reads. A scan holds the results of at most two.
 const STEP_BYTES: usize = 1 << 20;
@@ -27,6 +28,7 @@ impl<T> Cursor<T> {
     fn skip_finished_files(&mut self) {
         while let Some(series) = self.series.front_mut() {
             match series.files.first() {
+                _ if !series.deferred_increments.is_empty() => return,
                 None => drop(self.series.pop_front()),
                 Some(file) if file.get_newest_stamp() >= self.since && self.block_index < file.get_block_count() => {
                     return;
@@ -37,7 +39,31 @@ impl<T> Cursor<T> {
         }
     }
 
+    /// Reads the records of keys with deferred increments, whatever their stamps, and adds those.
+    fn read_incremented_records(&mut self) -> Result<Vec<T>, ColdError> {
+        let (series, mut records, mut byte_count) = (&mut self.series[0], Vec::new(), 0);
+        let mut lookup = ColdLookup::new(&series.files);
+        while byte_count < STEP_BYTES
+            && let Some((hash, name, increments)) = series.deferred_increments.pop_key()
+        {
+            if (self.includes_name)(&name)
+                && let Some((mut record, mut cell)) = series.find_key(&mut lookup, hash, &name)?
+            {
+                increments.apply_to_record(&mut cell, &series.definition.lattice_type);
+                record.payload.clear();
+                Cell::put_header(cell.get_close_timestamp(), &mut record.payload);
+                cell.value.encode(&mut record.payload);
+                byte_count += record.payload.len();
+                records.push(record);
+            }
+        }
+        (self.convert_records)(series, records)
+    }
+
     fn read_step(&mut self) -> Result<Vec<T>, ColdError> {
+        if !self.series[0].deferred_increments.is_empty() {
+            return self.read_incremented_records();
+        }
         let series = &self.series[0];
         let (file, mut newer_records) = (&series.files[0], ColdLookup::new(&series.files[1..]));
         let (mut records, mut byte_count) = (Vec::new(), 0);
@@ -54,7 +80,8 @@ impl<T> Cursor<T> {
     }
 }
 
-/// Yields the converted newest record of each key, as of its creation.
+/// Yields the converted newest record of each key, as of its creation. It first yields a second record for each key of
+/// `Series::deferred_increments`, which includes those.
 #[derive(Default)]
 pub struct ColdScan<T> {
     /// `None` while a job has it, and after the last block.

@@ -99,6 +99,7 @@ impl Store {
             && !self.inactive_groups[index].marked_keys.contains(name)
             && !self.is_old_event(&self.inactive_groups[index], name)
         {
+            self.track_unscanned_key(index, name);
             self.inactive_groups[index].marked_keys.insert(name);
         }
     }

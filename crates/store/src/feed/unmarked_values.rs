@@ -16,7 +16,7 @@ use super::InactiveGroup;
 use crate::Store;
 use crate::codec::payload::{Change, UpdateBatch};
 use crate::codec::sections::iter_sections;
-use crate::cold::LoadPriority;
+use crate::cold::{KeyIncrements, LoadPriority};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Requirement, Target, is_firing_when_final};
 
@@ -25,9 +25,11 @@ use crate::keyspace::{Keyspace, Keyspaces, Layout, Requirement, Target, is_firin
 pub struct UnmarkedValues {
     /// The ends of the batches that named the keys.
     positions: Frontier,
+    /// Whether `track_unmarked_values` has yet to get some of those batches.
+    is_scanning: bool,
     cells: BTreeMap<Vec<u8>, Cell>,
-    /// The keys of `cells` whose cold record is being loaded.
-    loading_names: BTreeSet<Vec<u8>>,
+    /// The keys of `cells` whose cold record is being loaded, each with the unmarked increments that the record lacks.
+    loading_names: BTreeMap<Vec<u8>, KeyIncrements>,
 }
 
 impl UnmarkedValues {
@@ -36,7 +38,8 @@ impl UnmarkedValues {
         let target = keyspaces.locate_name(keyspace.index, name);
         if keyspace.request_if_cold(&target, Requirement::Value) {
             keyspace.request_load(name, LoadPriority::Request);
-            self.loading_names.insert(name.to_vec());
+            let increments = keyspace.cold.deferred_increments.find_increments(name);
+            self.loading_names.insert(name.to_vec(), increments.cloned().unwrap_or_default());
         }
         self.cells.insert(name.to_vec(), copy_value(keyspace, &target));
     }
@@ -78,25 +81,6 @@ fn collect_records<'a>(
     keyspaces
 }
 
-/// Returns by keyspace index and name the groups that have a mark wherever `batches` name the key. For those groups, the
-/// batches cannot make its event old. It covers only the keyspaces of `inactive_groups`.
-fn collect_common_marks(
-    batches: &[UpdateBatch<'_>],
-    inactive_groups: &[InactiveGroup],
-) -> BTreeMap<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>> {
-    let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>>::new();
-    let keyspace_indexes = collect_keyspace_indexes(inactive_groups);
-    for (keyspace_index, keys) in iter_sections(batches).flat_map(|section| collect_records(section, &keyspace_indexes))
-    {
-        for (name, KeyRecords { marked_groups, .. }) in keys {
-            (keyspaces.entry(keyspace_index).or_default().entry(name))
-                .and_modify(|groups| groups.retain(|group| marked_groups.contains(group)))
-                .or_insert(marked_groups);
-        }
-    }
-    keyspaces
-}
-
 /// Returns the value of `target` in memory, in a form that accepts the keyspace's updates.
 fn copy_value(keyspace: &Keyspace, target: &Target<'_>) -> Cell {
     let cell = keyspace.read_key(target).into_owned();
@@ -110,33 +94,60 @@ fn copy_value(keyspace: &Keyspace, target: &Target<'_>) -> Cell {
 }
 
 impl Store {
-    /// Whether a call of `track_unmarked_values` is due.
+    /// Whether a call of `begin_unmarked_values` is due.
     pub fn has_untracked_groups(&self) -> bool {
         let tracked = self.observers.feeds.unmarked_values.keys();
         !tracked.eq(self.inactive_groups.iter().map(|group| &group.group_index))
     }
 
-    /// Starts the unmarked values of each new inactive group, and drops those of the others. `batches` are the logged
-    /// ones that are not applied, and end at `positions`.
-    pub fn track_unmarked_values(&mut self, batches: &[UpdateBatch<'_>], positions: &Frontier) {
+    /// Whether a call of `track_unmarked_values` is due. Apply no further entry meanwhile.
+    pub fn is_scanning_logged_keys(&self) -> bool {
+        self.observers.feeds.unmarked_values.values().any(|values| values.is_scanning)
+    }
+
+    /// Starts the unmarked values of each new inactive group, and drops those of the others. The log ends at `positions`.
+    pub fn begin_unmarked_values(&mut self, positions: &Frontier) {
         let mut old_values = std::mem::take(&mut self.observers.feeds.unmarked_values);
-        let mut common_marks = None;
         for group in &self.inactive_groups {
-            let values = old_values.remove(&group.group_index).unwrap_or_else(|| {
-                let keyspace = &self.keyspaces[group.keyspace_index as usize];
-                let mut values = UnmarkedValues { positions: positions.clone(), ..UnmarkedValues::default() };
-                let keys = common_marks
-                    .get_or_insert_with(|| collect_common_marks(batches, &self.inactive_groups))
-                    .get(&keyspace.index);
-                for (name, _) in keys.into_iter().flatten().filter(|(_, groups)| !groups.contains(&group.group_index)) {
+            let create_values =
+                || UnmarkedValues { positions: positions.clone(), is_scanning: true, ..Default::default() };
+            let values = old_values.remove(&group.group_index).unwrap_or_else(create_values);
+            self.observers.feeds.unmarked_values.insert(group.group_index, values);
+        }
+    }
+
+    /// Tracks the keys that `batches` name without a mark. Pass each logged batch that is not applied, in any number of calls.
+    pub fn track_unmarked_values(&mut self, batches: &[UpdateBatch<'_>], is_last_call: bool) {
+        let keyspace_indexes = collect_keyspace_indexes(&self.inactive_groups);
+        for records in iter_sections(batches).map(|section| collect_records(section, &keyspace_indexes)) {
+            for group in &self.inactive_groups {
+                let values = self.observers.feeds.unmarked_values.get_mut(&group.group_index);
+                let Some(values) = values.filter(|values| values.is_scanning) else { continue };
+                for (name, key) in records.get(&group.keyspace_index).into_iter().flatten() {
+                    if key.marked_groups.contains(&group.group_index) || values.cells.contains_key(name) {
+                        continue;
+                    }
                     match group.marked_keys.contains(name) {
                         true => _ = values.cells.insert(name.clone(), Cell::default()),
-                        false => values.track_key(&self.keyspaces, keyspace, name),
+                        false => {
+                            values.track_key(&self.keyspaces, &self.keyspaces[group.keyspace_index as usize], name)
+                        }
                     }
                 }
-                values
-            });
-            self.observers.feeds.unmarked_values.insert(group.group_index, values);
+            }
+        }
+        self.observers.feeds.unmarked_values.values_mut().for_each(|values| values.is_scanning &= !is_last_call);
+    }
+
+    /// Call it before the key `name` gets its first mark for `inactive_groups[index]`. A state delta can bring that mark
+    /// before the scan of the log has reached the key.
+    pub(super) fn track_unscanned_key(&mut self, index: usize, name: &[u8]) {
+        let group = &self.inactive_groups[index];
+        if let Some(values) = self.observers.feeds.unmarked_values.get_mut(&group.group_index)
+            && values.is_scanning
+            && !values.cells.contains_key(name)
+        {
+            values.track_key(&self.keyspaces, &self.keyspaces[group.keyspace_index as usize], name);
         }
     }
 
@@ -163,7 +174,10 @@ impl Store {
             let (group_index, keyspace_index) =
                 (self.inactive_groups[index].group_index, self.inactive_groups[index].keyspace_index);
             let values = self.observers.feeds.unmarked_values.get_mut(&group_index);
-            let Some(UnmarkedValues { cells, .. }) = values.filter(|values| !values.cells.is_empty()) else { continue };
+            let Some(UnmarkedValues { cells, loading_names, .. }) = values.filter(|values| !values.cells.is_empty())
+            else {
+                continue;
+            };
             let records = records
                 .get_or_insert_with(|| collect_records(*batch, &collect_keyspace_indexes(&self.inactive_groups)));
             let keys = records.get(&keyspace_index).into_iter().flatten();
@@ -175,6 +189,7 @@ impl Store {
                 for (path, update) in &key.updates {
                     // `join_batches` rejects an invalid update.
                     _ = cells.get_mut(name).map(|cell| cell.value.apply_update(lattice_type, path.iter(), update));
+                    _ = loading_names.get_mut(name).map(|increments| increments.add_update(*path, update));
                 }
             }
             self.unmark_old_keys(index, unmarked_keys.iter().map(|(name, _)| name.as_slice()));
@@ -207,10 +222,12 @@ impl Store {
             let group = &self.inactive_groups[index];
             if group.keyspace_index as usize == keyspace_index
                 && let Some(values) = self.observers.feeds.unmarked_values.get_mut(&group.group_index)
-                && values.loading_names.remove(name)
+                && let Some(increments) = values.loading_names.remove(name)
                 && let Some((cell, record)) = values.cells.get_mut(name).zip(record)
             {
-                cell.join_cell(record.clone(), self.keyspaces[keyspace_index].get_type());
+                let (mut record, lattice_type) = (record.clone(), self.keyspaces[keyspace_index].get_type());
+                increments.apply_to_record(&mut record, lattice_type);
+                cell.join_cell(record, lattice_type);
                 self.unmark_old_keys(index, [name]);
             }
         }

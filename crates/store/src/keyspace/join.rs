@@ -137,6 +137,9 @@ impl Keyspace {
             is_valid = result.is_ok();
             result == Ok(true)
         });
+        if is_valid && self.cold.has_files() {
+            self.defer_late_increment(target, path, update);
+        }
         is_valid.then_some(())
     }
 

@@ -11,7 +11,7 @@ use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
 
 use super::{Keyspace, Layout, Observers, Target, get_cell_index};
-use crate::cold::{CachedKeys, LoadPriority, LoadRequests, SeriesTotals};
+use crate::cold::{CachedKeys, DeferredIncrements, LoadPriority, LoadRequests, SeriesTotals};
 use crate::finality::decision::Decisions;
 use crate::finality::outcome::RoundOutcome;
 use crate::keyspace::cell::Cell;
@@ -74,6 +74,7 @@ pub struct ColdKeys {
     pub overlap_count: u64,
     pub requests: RefCell<LoadRequests>,
     pub cached_keys: CachedKeys,
+    pub deferred_increments: DeferredIncrements,
     /// The selection of the running eviction, by cell index, each with the events that its tally has gained since.
     pub selected: BTreeMap<u32, Cell>,
     /// Increases when the entry IDs of the keyspace or of its feeds change.
@@ -118,6 +119,7 @@ impl ColdKeys {
             + self.residencies.get_memory_bytes()
             + self.requests.borrow().get_memory_bytes()
             + self.absent_names.1
+            + self.deferred_increments.get_memory_bytes() as usize
     }
 }
 
@@ -171,7 +173,7 @@ impl Keyspace {
         self.cold.requests.borrow_mut().add_name(name, priority, true);
     }
 
-    fn meets_requirement(&self, target: &Target<'_>, requirement: Requirement) -> bool {
+    pub fn meets_requirement(&self, target: &Target<'_>, requirement: Requirement) -> bool {
         let Some((_, entry)) = self.find_entry(target) else { return !self.cold.may_contain(target.key) };
         let cell = &self.read_entry(entry);
         match (self.get_residency(entry), requirement) {

@@ -12,7 +12,7 @@ use std::task::Poll;
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::shards::find_hash_tag;
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, UpdatePacker};
-use latchdb_lattice::{Counter, LatticeType, MAX_TOTAL, Splitter, Value};
+use latchdb_lattice::{Counter, Lattice, LatticeType, MAX_TOTAL, Splitter, Value};
 use latchdb_schema::{Keyspace as Definition, Trigger};
 
 use crate::cold::{ColdScan, Jobs, Record, Series};
@@ -227,7 +227,22 @@ impl Store {
                 continue;
             }
             if cursor.table_index == 0 {
-                cursor.value = cursor.read_entry(&keyspace.table).map(|entry| {
+                let (entry_id, entry) = (cursor.entry_id, cursor.read_entry(&keyspace.table));
+                // The total of a counter is not the join of the totals of its cell and of its record.
+                let is_partial = |entry: Entry<'_>| {
+                    keyspace.get_type().has_counter()
+                        && keyspace.get_residency(entry) == Residency::Unknown
+                        && !keyspace.read_entry(entry).value.is_bottom()
+                        && keyspace.request_if_cold(
+                            &self.keyspaces.locate_name(keyspace.index, entry.name),
+                            Requirement::Value,
+                        )
+                };
+                if entry.is_some_and(is_partial) {
+                    (cursor.table_index, cursor.entry_id) = (0, entry_id);
+                    break;
+                }
+                cursor.value = entry.map(|entry| {
                     let cell = keyspace.read_entry(entry);
                     let pieces = destination.split_copy(keyspace, cell.value.clone());
                     (destination.format_key(entry.name), cell.get_close_timestamp(), pieces)

@@ -268,8 +268,7 @@ fn old_event_stays_old_at_a_replica_that_applies_a_later_update_first() {
     assert!(replica.read_feed("ten", "new").is_empty());
 }
 
-#[test]
-fn logged_update_that_is_applied_after_a_mark_makes_the_event_old() {
+fn check_logged_update(is_marked_during_scan: bool) {
     let schema =
         "[keyspaces.shots]\ntype = 'counter'\nprogress_cap = 1000\ntriggers.ten = { at_least = 10, groups = ['new'] }";
     let (mut holder, mut majority) = (Replica::new(0), Replica::new(1));
@@ -279,13 +278,30 @@ fn logged_update_that_is_applied_after_a_mark_makes_the_event_old() {
     let (logged, _) = holder.prepare_batch(&updates[2..], 2);
     [&mut holder, &mut majority].into_iter().for_each(|replica| replica.extend_schema(schema, Some(false)));
     let batch = UpdateBatch { region: logged.region, timestamp: logged.timestamp, payload: &logged.payload };
-    holder.track_unmarked_values(&[batch], &Default::default());
+    holder.begin_unmarked_values(&Default::default());
     let later = [("shots:old", 1), ("shots:new", 2)]
         .map(|(key, sequence)| create_update(key, create_increment(1, sequence, 1)));
-    holder.apply_batches([&majority.commit_updates(&later, 3)]);
+    let marked = majority.commit_updates(&later, 3);
+    if is_marked_during_scan {
+        holder.install_snapshot(&majority.take_snapshot(0), RegionSet::from_iter([marked.region]));
+    }
+    holder.track_unmarked_values(&[batch], true);
+    if !is_marked_during_scan {
+        holder.apply_batches([&marked]);
+    }
     holder.apply_batches([&logged]);
     holder.assert_total("shots:new", 10);
     assert_eq!(list_old_keys(&mut holder), ["shots:old"]);
+}
+
+#[test]
+fn logged_update_that_is_applied_after_a_mark_makes_the_event_old() {
+    check_logged_update(false);
+}
+
+#[test]
+fn logged_update_makes_the_event_old_if_a_state_delta_marks_its_key_during_the_scan_of_the_log() {
+    check_logged_update(true);
 }
 
 #[test]

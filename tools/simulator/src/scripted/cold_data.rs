@@ -223,9 +223,8 @@ fn replicas_that_find_damage_together_keep_their_files() {
 }
 
 /// The end of the move deletes the damaged files. The replica that is slower at that may start its repair instead.
-#[test]
-fn move_finishes_although_the_first_member_and_another_have_damaged_files() {
-    run_scripts(&[3], &build_settings(), |script| {
+fn check_move_with_two_damaged_replicas(region_sizes: &[usize]) {
+    run_scripts(region_sizes, &build_settings(), |script| {
         commit_round(script, 0);
         wait_for_eviction(script);
         script.cut(&[0], &[1, 2]);
@@ -242,6 +241,16 @@ fn move_finishes_although_the_first_member_and_another_have_damaged_files() {
         });
         assert!((0..2).any(|node| !has_discarded_file(script, node)));
     });
+}
+
+#[test]
+fn move_finishes_although_the_first_member_and_another_have_damaged_files() {
+    check_move_with_two_damaged_replicas(&[3]);
+}
+
+#[test]
+fn move_in_two_regions_finishes_although_the_first_member_and_another_have_damaged_files() {
+    check_move_with_two_damaged_replicas(&[3, 3]);
 }
 
 #[test]
@@ -287,4 +296,34 @@ fn late_increment_counts_in_a_closed_key_that_has_left_memory() {
             }
         });
     }
+}
+
+/// Node 2 is down, so that node 0 keeps its damaged file. Its checkpoint is then the only record of the increment.
+#[test]
+fn late_increment_of_a_damaged_key_stalls_no_stream_and_survives_a_restart() {
+    run_scripts(&[3, 3], &build_settings(), |script| {
+        apply_schema(script, "keyspaces.hits = { type = 'counter', sealable = true }");
+        let (dot, regions) = (create_dot(script, 3), [[0, 1, 2], [3, 4, 5]]);
+        commit_increment(script, 3, dot);
+        script.run_for(SECOND);
+        script.cut(&regions[0], &regions[1]);
+        assert_eq!(script.run_update(0, "hits:a", Operation::Seal), None);
+        commit_increment(script, 3, Dot { sequence: 2, ..dot });
+        assert_eq!(script.run_update(3, "best:later", Operation::Max(1)), None);
+        script.wait_until(|script| regions[0].iter().all(|&node| script.get_status(node).cold_key_count == 1));
+        script.cluster.stop_process(2, StopKind::Kill).unwrap();
+        script.run_for(2 * SECOND);
+        damage_cold_files(script, 0);
+        script.heal(&regions[0], &regions[1]);
+        let later = Condition::Threshold { key: b"best:later", path: Path::ROOT, threshold: Threshold::AtLeast(1) };
+        script.wait_until(|script| script.run_query(0, &Query::Condition(later.clone())) == Ok(Answer::Yes));
+        let checkpoint_count = script.get_status(0).counters.checkpoints;
+        script.wait_until(|script| script.get_status(0).counters.checkpoints > checkpoint_count);
+        script.cluster.stop_process(0, StopKind::Kill).unwrap();
+        flip_cold_bits(script, 0);
+        [0, 2].into_iter().for_each(|node| script.cluster.start_process(node, 0).unwrap());
+        let query = Query::Final { key: b"hits:a", path: Path::ROOT, cursor: None, count: None };
+        script.wait_until(|script| matches!(script.run_query(0, &query), Ok(Answer::Final(_))));
+        assert_eq!(script.run_query(0, &query), Ok(Answer::Final(FinalValue::Integer(2))));
+    });
 }

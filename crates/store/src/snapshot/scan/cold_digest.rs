@@ -42,9 +42,12 @@ fn compute_correction(
     parts.sort_unstable_by_key(|part| part.hash);
     let (mut lookup, mut sum) = (ColdLookup::new(&series.files), 0u128);
     for MemoryPart { hash, name, mut cell, group_indexes } in parts {
-        if let Some((mut record, stored_cell)) = series.find_key(&mut lookup, hash, &name)? {
+        if let Some((mut record, mut stored_cell)) = series.find_key(&mut lookup, hash, &name)? {
             record.group_indexes.retain(|index| group_indexes.contains(index));
             sum = sum.wrapping_sub(hasher.hash_record(&record, &stored_cell));
+            if let Some(increments) = series.deferred_increments.find_increments(&name) {
+                increments.apply_to_record(&mut stored_cell, &series.definition.lattice_type);
+            }
             cell.join_cell(stored_cell, &series.definition.lattice_type);
         }
         sum = sum.wrapping_add(hasher.hash_cell(&name, &cell));
@@ -89,7 +92,7 @@ impl ColdDigest {
             ColdDigest { keyspaces: BTreeMap::new(), new_keys: Vec::new(), tasks: Vec::new(), keys_per_job, sum: 0 };
         for keyspace in keyspaces.iter_with_cold_files().filter(|keyspace| !excluded_indexes.contains(&keyspace.index))
         {
-            let series = Arc::new((Series::new(keyspace), KeyHasher::new(schema, keyspace)));
+            let series = Arc::new((Series::with_deferred_increments(keyspace), KeyHasher::new(schema, keyspace)));
             digest
                 .keyspaces
                 .insert(keyspace.index, KeyspaceParts { series, part_lists: Vec::new(), part_count: 0, heap_bytes: 0 });
