@@ -12,7 +12,6 @@ use latchdb_lattice::{LatticeType, MAX_TOTAL, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::keyspace::cell::Cell;
-use crate::table::HashedName;
 
 /// The memory of a key and of one of its counters, without the name and the path.
 const KEY_BYTES: u64 = 512;
@@ -43,7 +42,6 @@ impl KeyIncrements {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct DeferredKey {
-    hash: u64,
     byte_count: u64,
     increments: Arc<KeyIncrements>,
 }
@@ -64,12 +62,16 @@ impl DeferredIncrements {
         self.byte_count
     }
 
-    pub fn add_update(&mut self, key: HashedName<'_>, path: Path<'_>, update: &Update<'_>) {
-        let deferred = self.keys.entry(key.name.to_vec()).or_default();
-        let key_bytes = if deferred.byte_count == 0 { KEY_BYTES + key.name.len() as u64 } else { 0 };
+    pub fn add_update(&mut self, name: &[u8], path: Path<'_>, update: &Update<'_>) {
+        let deferred = self.keys.entry(name.to_vec()).or_default();
+        let key_bytes = if deferred.byte_count == 0 { KEY_BYTES + name.len() as u64 } else { 0 };
         let added_bytes = key_bytes + Arc::make_mut(&mut deferred.increments).add_update(path, update);
-        (deferred.hash, deferred.byte_count) = (key.hash, deferred.byte_count + added_bytes);
+        deferred.byte_count += added_bytes;
         self.byte_count += added_bytes;
+    }
+
+    pub fn iter_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.keys().map(Vec::as_slice)
     }
 
     pub fn find_increments(&self, name: &[u8]) -> Option<&KeyIncrements> {
@@ -80,12 +82,5 @@ impl DeferredIncrements {
         let deferred = self.keys.remove(name)?;
         self.byte_count -= deferred.byte_count;
         Some(deferred.increments)
-    }
-
-    /// Removes any key, and returns its hash, its name and its increments.
-    pub fn pop_key(&mut self) -> Option<(u64, Vec<u8>, Arc<KeyIncrements>)> {
-        let (name, deferred) = self.keys.pop_first()?;
-        self.byte_count -= deferred.byte_count;
-        Some((deferred.hash, name, deferred.increments))
     }
 }

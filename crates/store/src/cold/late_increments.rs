@@ -69,7 +69,7 @@ impl Keyspace {
             && may_get_late_increments(self)
             && !self.meets_requirement(target, Requirement::Value)
         {
-            self.cold.deferred_increments.add_update(target.key, path, update);
+            self.cold.deferred_increments.add_update(target.key.name, path, update);
         }
     }
 }

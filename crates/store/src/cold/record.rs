@@ -11,7 +11,7 @@ use super::DeferredIncrements;
 use super::manifest::StampMap;
 use super::stamped_payload::{StampedPiece, find_piece_list, read_pieces};
 use crate::keyspace::cell::Cell;
-use crate::keyspace::{Keyspace, Summary};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, Summary};
 
 /// A whole key. Its body is a list of `group_indexes`, followed by `payload`.
 pub struct Record {
@@ -40,6 +40,8 @@ pub struct Series {
     pub files: Vec<Arc<ColdFile>>,
     /// Empty, except after `with_deferred_increments`.
     pub deferred_increments: DeferredIncrements,
+    /// The hash, the name and the cell of each key that a `ColdScan` completes. Empty, except after `with_partial_keys`.
+    pub(super) partial_keys: Vec<(u64, Vec<u8>, Cell)>,
     /// With it, the elements of a decoded cell get the epochs of their stamped pieces.
     stamps: Option<StampMap>,
 }
@@ -52,12 +54,32 @@ impl Series {
             definition,
             files,
             deferred_increments: Default::default(),
+            partial_keys: Vec::new(),
             stamps: None,
         }
     }
 
     pub fn with_deferred_increments(keyspace: &Keyspace) -> Series {
         Series { deferred_increments: keyspace.cold.deferred_increments.clone(), ..Series::new(keyspace) }
+    }
+
+    /// Also has the cells of the keys with deferred increments. If `is_backup`, it has those of all keys whose counters are
+    /// partly in memory: a restore sums the columns of each record, so one record must have them all.
+    pub fn with_partial_keys(keyspaces: &Keyspaces, keyspace: &Keyspace, is_backup: bool) -> Series {
+        let find_partial_key = |name: &[u8]| {
+            let key = keyspaces.hash_name(name);
+            let (_, entry) = keyspace.table.find_entry(key)?;
+            let cell = keyspace.read_entry(entry);
+            (keyspace.get_residency(entry) == Residency::Unknown && !cell.value.is_bottom())
+                .then(|| (key.hash, name.to_vec(), cell.into_owned()))
+        };
+        let requests = keyspace.cold.requests.borrow();
+        let partial_keys = if is_backup && keyspace.layout == Layout::Cell && keyspace.get_type().has_counter() {
+            requests.iter_names().filter_map(find_partial_key).collect()
+        } else {
+            keyspace.cold.deferred_increments.iter_names().filter_map(find_partial_key).collect()
+        };
+        Series { partial_keys, ..Series::with_deferred_increments(keyspace) }
     }
 
     pub(super) fn with_stamps(self, stamps: &StampMap) -> Series {

@@ -28,7 +28,7 @@ impl<T> Cursor<T> {
     fn skip_finished_files(&mut self) {
         while let Some(series) = self.series.front_mut() {
             match series.files.first() {
-                _ if !series.deferred_increments.is_empty() => return,
+                _ if !series.partial_keys.is_empty() => return,
                 None => drop(self.series.pop_front()),
                 Some(file) if file.get_newest_stamp() >= self.since && self.block_index < file.get_block_count() => {
                     return;
@@ -39,17 +39,20 @@ impl<T> Cursor<T> {
         }
     }
 
-    /// Reads the records of keys with deferred increments, whatever their stamps, and adds those.
-    fn read_incremented_records(&mut self) -> Result<Vec<T>, ColdError> {
+    /// Reads the records of `Series::partial_keys`, whatever their stamps, and adds what memory had of them.
+    fn read_partial_keys(&mut self) -> Result<Vec<T>, ColdError> {
         let (series, mut records, mut byte_count) = (&mut self.series[0], Vec::new(), 0);
         let mut lookup = ColdLookup::new(&series.files);
         while byte_count < STEP_BYTES
-            && let Some((hash, name, increments)) = series.deferred_increments.pop_key()
+            && let Some((hash, name, partial_cell)) = series.partial_keys.pop()
         {
             if (self.includes_name)(&name)
                 && let Some((mut record, mut cell)) = series.find_key(&mut lookup, hash, &name)?
             {
-                increments.apply_to_record(&mut cell, &series.definition.lattice_type);
+                if let Some(increments) = series.deferred_increments.find_increments(&name) {
+                    increments.apply_to_record(&mut cell, &series.definition.lattice_type);
+                }
+                cell.join_cell(partial_cell, &series.definition.lattice_type);
                 record.payload.clear();
                 Cell::put_header(cell.get_close_timestamp(), &mut record.payload);
                 cell.value.encode(&mut record.payload);
@@ -61,8 +64,8 @@ impl<T> Cursor<T> {
     }
 
     fn read_step(&mut self) -> Result<Vec<T>, ColdError> {
-        if !self.series[0].deferred_increments.is_empty() {
-            return self.read_incremented_records();
+        if !self.series[0].partial_keys.is_empty() {
+            return self.read_partial_keys();
         }
         let series = &self.series[0];
         let (file, mut newer_records) = (&series.files[0], ColdLookup::new(&series.files[1..]));
@@ -81,7 +84,7 @@ impl<T> Cursor<T> {
 }
 
 /// Yields the converted newest record of each key, as of its creation. It first yields a second record for each key of
-/// `Series::deferred_increments`, which includes those.
+/// `Series::partial_keys`, which has its whole value.
 #[derive(Default)]
 pub struct ColdScan<T> {
     /// `None` while a job has it, and after the last block.

@@ -7,7 +7,7 @@ use latchdb_disk::{FileSystem, MemoryFileSystem};
 use latchdb_schema::SchemaChange;
 use latchdb_store::{MoveCursor, OriginContext, PayloadBuilder, UpdateBatch};
 
-use crate::harness::{Batch, REGION_NAMES, Replica, create_increment, create_update};
+use crate::harness::{Batch, REGION_NAMES, Replica, STREAM, create_increment, create_update};
 use crate::memory::create_replica;
 
 fn load_incremented_keys(replica: &mut Replica, batch: &Batch) -> bool {
@@ -89,6 +89,17 @@ fn state_delta_has_the_increments_of_a_key_that_is_not_loaded_yet() {
     replica.apply_batches([&origin.commit_update("spend:a", create_increment(1, 2, 1), 1)]);
     receiver.install_snapshot(&replica.take_snapshot(since), RegionSet::ALL);
     receiver.assert_total("spend:a", 11);
+}
+
+/// Memory has the column of region 1 from a state delta, and only the record has that of region 0. A restore sums columns.
+#[test]
+fn restore_has_the_total_of_a_key_that_a_state_delta_has_raised_before_its_load() {
+    let (mut replica, _, mut origin) = evict_closed_key();
+    let late = origin.commit_update("spend:a", create_increment(1, 2, 1), 1);
+    replica.install_snapshot(&origin.take_snapshot(0), RegionSet::from_iter([late.region]));
+    let (chunks, regions) = (replica.take_snapshot(0), [("eu".to_owned(), STREAM)]);
+    let chunks = Vec::from_iter(chunks.iter().flat_map(|chunk| replica.convert_chunk(chunk, &regions).unwrap()));
+    Replica::from_snapshot(0, &chunks).assert_total("spend:a", 11);
 }
 
 #[test]

@@ -165,7 +165,10 @@ impl SnapshotSink {
     /// Adds the cold records whose stamp is at least `since`, except to a stamped snapshot, which has a `ColdManifest`.
     pub fn add_cold_files(&mut self, keyspaces: &Keyspaces, since: u64) {
         let is_included = |keyspace: &&Keyspace| !self.is_stamped() && self.includes_keyspace(keyspace);
-        let series = keyspaces.iter_with_cold_files().filter(is_included).map(Series::with_deferred_increments);
+        let series = keyspaces
+            .iter_with_cold_files()
+            .filter(is_included)
+            .map(|keyspace| Series::with_partial_keys(keyspaces, keyspace, self.selection.is_none()));
         let (selection, groups) = (self.selection.clone(), self.inactive_groups.clone());
         self.cold_chunks =
             ColdScan::new(series, since, move |series, records| encode_records(series, &records, since, &groups))
