@@ -64,13 +64,29 @@ fn select_player(name: &[u8], end: Option<usize>, reading: TagReading<'_>, keeps
     }
 }
 
+/// Returns the index of the first opening brace of `text`, and those of the first and the last closing brace after it. A player's
+/// name can contain braces, so the text that a template has enclosed can extend to the last one.
+fn find_braces(text: &[u8]) -> (usize, [Option<usize>; 2]) {
+    let start = text.iter().position(|byte| *byte == b'{').unwrap_or(text.len());
+    let ends = (start..text.len()).filter(|index| text[*index] == b'}');
+    (start, [ends.clone().min(), ends.max()])
+}
+
+/// Returns the players that `layout` finds in `key` without the braces of its hash tag, such as `eve` in `w:{09/eve}`.
+/// If `key` itself matches, only a player that lacks one brace at its start or end is new: see `list_interpretations` for both.
+fn list_unbraced_players(layout: &KeyLayout, key: &[u8]) -> Vec<Vec<u8>> {
+    let ((start, ends), literal_player) = (find_braces(key), layout.find_player(key));
+    let keys = ends.into_iter().flatten().map(|end| [&key[..start], &key[start + 1..end], &key[end + 1..]].concat());
+    let is_new = |player: &Vec<u8>| {
+        literal_player.is_none_or(|text| [text.strip_prefix(b"{"), text.strip_suffix(b"}")].contains(&Some(player)))
+    };
+    keys.filter_map(|key| layout.find_player(&key).map(Vec::from)).filter(is_new).collect()
+}
+
 /// Returns `name` unchanged, and then each interpretation of its hash tag, always in the same order.
 fn list_interpretations(name: &[u8], reading: TagReading<'_>) -> Vec<Vec<u8>> {
     let mut names = vec![name.to_vec(), remove_hash_tag(name)];
-    // A player's name can contain braces, so the text that a template has enclosed can extend to the last one.
-    let start = name.iter().position(|byte| *byte == b'{').unwrap_or(name.len());
-    let ends = (start..name.len()).filter(|index| name[*index] == b'}');
-    for end in [ends.clone().min(), ends.max()] {
+    for end in find_braces(name).1 {
         names.extend([false, true].map(|keeps_braces| select_player(name, end, reading, keeps_braces)));
     }
     names
@@ -129,6 +145,14 @@ impl BanKeyTemplate {
         let mut candidates = Vec::from_iter(players.iter().flatten().flat_map(list_player_candidates));
         if candidates.is_empty() {
             candidates.extend(readings.into_iter().flat_map(|reading| self.infer_candidates(name, reading)));
+        }
+        // A hash tag can enclose several parts of a layout that does not mention it.
+        for layout in &self.layouts {
+            let players = equivalent_keys.iter().flat_map(|key| list_unbraced_players(layout, key));
+            candidates.extend(players.map(|player| vec![self.render_key(&player, &player)]));
+            if layout.find_player(event_key).is_some() {
+                break;
+            }
         }
         for keys in &mut candidates {
             keys.retain(|key| key.len() <= MAX_KEY_BYTES && !skip_prefix(key, b':').is_empty());
@@ -199,8 +223,22 @@ mod tests {
             ("b:{name}", "monthly:09/{cup}:eve", "b::eve b:eve b:{cup}:eve"),
             ("b:{name}", "monthly:{09}/{team}eve", "b:{team}eve"),
             ("b:{name}", "monthly_v3:09/eve", "b:eve"),
+            ("b:{name}", "monthly:{09}/eve", "b:eve"),
+            ("b:{name}", "monthly:{09/eve}", "b:eve | b:eve}"),
+            ("b:{name}", "monthly_v3:{09/eve}", "b:eve | b:eve}"),
+            ("b:{name}", "monthly:{09/e}ve}", "b:e}ve | b:e}ve}"),
+            ("b:{name}", "modes:{eve/solo}", "b:eve | b:{eve"),
+            ("b:{name}", "weekly:{w1/eve}", "b:eve | b:w1/eve b:{w1/eve}"),
+            ("b:{name}", "tagged:{09/eve}}", "b:eve}"),
         ] {
-            let layouts = ["daily:{player}", "monthly:{day}/{player}"].map(str::to_owned);
+            let layouts = [
+                "daily:{player}",
+                "monthly:{day}/{player}",
+                "modes:{player}/{mode}",
+                "weekly:w{week}/{player}",
+                "tagged:{{{day}/{player}}}",
+            ]
+            .map(str::to_owned);
             let template = BanKeyTemplate::parse_text(template, &layouts).unwrap();
             let previous_names = ["monthly_v2", "monthly"].map(str::to_owned);
             let previous_names = if event_key.starts_with("monthly_v3:") { &previous_names[..] } else { &[] };
