@@ -33,7 +33,7 @@ use self::destination::{Destination, KafkaSinkConfig, NatsSinkConfig};
 pub use self::election::FailoverConfig;
 use self::election::{Election, HEARTBEAT_INTERVAL};
 use self::event::EventSource;
-use self::event_states::Exclusion;
+use self::event_states::{Exclusion, REDELIVERY_TIMEOUT};
 use self::feed::FeedReader;
 use self::postgres::PostgresConfig;
 use self::standby::{FeedWatcher, OVERDUE_TIMEOUT, WatcherContext};
@@ -191,7 +191,9 @@ impl Sink {
                     let watcher = old_watchers.remove(&key).unwrap_or_else(|| {
                         let exclusion = if is_active { Exclusion::RunningTaskOrRetry } else { Exclusion::RunningTask };
                         let reader = create_reader().create_secondary(key.region.clone(), exclusion);
-                        FeedWatcher::spawn_task(&tasks, watcher_context.clone(), reader)
+                        // The leader's own watchers repeat none of its calls, because of `exclusion`.
+                        let takeover_delay = if is_active { Duration::ZERO } else { REDELIVERY_TIMEOUT };
+                        FeedWatcher::spawn_task(&tasks, watcher_context.clone(), reader, takeover_delay)
                     });
                     watchers.insert(key, watcher);
                 }

@@ -2,8 +2,8 @@
 //!
 //! A leader can send heartbeats although it does not receive the events of this region, or cannot reach their verdicts.
 //! So a standby watches the first page of each feed, and attempts the events that are overdue. An event that the
-//! destination rejects fails here too. A success shows that the leader is at fault, and the standby then delivers the
-//! whole feed for `TAKEOVER_DURATION`. If a full page is overdue and fails, it watches the next page.
+//! destination rejects fails here too. Repeated successes show that the leader is at fault, and the standby then delivers the
+//! whole feed for `TAKEOVER_DURATION`: see `TakeoverTimer`. If a full page is overdue and fails, it watches the next page.
 //!
 //! Every instance, also the leader, watches each listed region in this way: see `region_clients`.
 
@@ -25,6 +25,26 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the interval between the attempts. It exceeds the duration of an election.
 pub const OVERDUE_TIMEOUT: Duration = Duration::from_secs(10);
 const TAKEOVER_DURATION: Duration = Duration::from_secs(30);
+/// Successes that are this far apart are attributed to separate outages of the destination.
+const SUCCESS_RETENTION: Duration = Duration::from_secs(120);
+
+/// Delays a takeover. The first success can be the end of an outage of the destination, after which the leader needs up to
+/// `delay` to retry its events.
+struct TakeoverTimer {
+    delay: Duration,
+    /// The times of the first and the last success of the current series.
+    success_times: Option<(Instant, Instant)>,
+}
+
+impl TakeoverTimer {
+    /// Call it after the delivery of an overdue event. Returns whether a takeover is due.
+    fn record_success(&mut self, now: Instant) -> bool {
+        let series = self.success_times.filter(|&(_, last_time)| now - last_time < SUCCESS_RETENTION);
+        let first_time = series.map_or(now, |(first_time, _)| first_time);
+        self.success_times = Some((first_time, now));
+        now - first_time >= self.delay
+    }
+}
 
 /// One page of a feed. Each event has the time since which it and all of its predecessors have been pending.
 ///
@@ -77,10 +97,15 @@ pub struct FeedWatcher {
 }
 
 impl FeedWatcher {
-    pub fn spawn_task(tasks: &TaskTracker, context: Arc<WatcherContext>, reader: Arc<FeedReader>) -> FeedWatcher {
+    pub fn spawn_task(
+        tasks: &TaskTracker,
+        context: Arc<WatcherContext>,
+        reader: Arc<FeedReader>,
+        takeover_delay: Duration,
+    ) -> FeedWatcher {
         let (is_delivering, _stop_guard) = (Arc::<AtomicBool>::default(), reader.get_stop_token().clone().drop_guard());
         FeedWatcher {
-            task: tasks.spawn(watch_feed(context, reader, is_delivering.clone())),
+            task: tasks.spawn(watch_feed(context, reader, is_delivering.clone(), takeover_delay)),
             is_delivering,
             _stop_guard,
         }
@@ -98,7 +123,13 @@ impl FeedWatcher {
 }
 
 /// Returns once `reader` is stopped.
-async fn watch_feed(context: Arc<WatcherContext>, reader: Arc<FeedReader>, is_delivering: Arc<AtomicBool>) {
+async fn watch_feed(
+    context: Arc<WatcherContext>,
+    reader: Arc<FeedReader>,
+    is_delivering: Arc<AtomicBool>,
+    takeover_delay: Duration,
+) {
+    let mut takeover_timer = TakeoverTimer { delay: takeover_delay, success_times: None };
     let (mut client, mut pending_events) = (reader.create_session(), PendingEvents::default());
     let (mut next_attempt_time, mut region_failure) = (Instant::now(), None);
     // The cursor of the watched page, and the time of its first read.
@@ -133,7 +164,9 @@ async fn watch_feed(context: Arc<WatcherContext>, reader: Arc<FeedReader>, is_de
         }
         let mut is_page_stuck = events.len() == PAGE_SIZE as usize;
         if join_all(events.into_iter().map(|event| reader.retry_event(&client, event))).await.contains(&true) {
-            take_over_feed(&reader, &client).await;
+            if takeover_timer.record_success(Instant::now()) {
+                take_over_feed(&reader, &client).await;
+            }
             is_page_stuck = false;
         } else {
             next_attempt_time = Instant::now() + OVERDUE_TIMEOUT;
@@ -171,6 +204,15 @@ mod tests {
             pending_events.record_page(page.chars().map(build_event).collect(), now);
         }
         pending_events.list_overdue_events(now, OVERDUE_TIMEOUT).iter().map(|event| event.event_id.as_str()).collect()
+    }
+
+    #[test]
+    fn takeover_needs_a_series_of_successes_that_outlasts_the_delay() {
+        let (mut timer, start_time) =
+            (TakeoverTimer { delay: Duration::from_secs(25), success_times: None }, Instant::now());
+        for (seconds, expected) in [(0, false), (24, false), (25, true), (140, true), (260, false), (285, true)] {
+            assert_eq!(timer.record_success(start_time + Duration::from_secs(seconds)), expected, "{seconds}");
+        }
     }
 
     #[test]
