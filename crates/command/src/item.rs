@@ -146,6 +146,8 @@ pub enum Query<'a> {
     Standings { key: &'a [u8], query: StandingsQuery<'a> },
     /// Answers `Filled`.
     Filled { key: &'a [u8] },
+    /// Waits for the session like any query of `key`, and then answers `Yes`. It reads no value, so the right `write` suffices.
+    SessionCheck { key: &'a [u8] },
     /// Answers `Final`, `Pending` or the error `CONFLICT`. Without a `cursor`, a value that fits one page is not paged.
     Final { key: &'a [u8], path: Path<'a>, cursor: Option<u64>, count: Option<u32> },
     /// Like `Final`, but also reads a map with several tallies at their cap, whose order is no ranking.
@@ -182,6 +184,7 @@ impl<'a> Query<'a> {
             | Query::Progress { key, .. }
             | Query::Standings { key, .. }
             | Query::Filled { key }
+            | Query::SessionCheck { key }
             | Query::Disputed { key }
             | Query::Outcome { key, .. }
             | Query::Final { key, .. }

@@ -94,7 +94,9 @@ pub fn validate_query(query: &Query<'_>) -> Result<(), CommandError> {
                 StandingsQuery::Above { .. } => Ok(()),
             }
         }
-        Query::Filled { key } | Query::Disputed { key } | Query::Conflicts { key } => validate_target(key, Path::ROOT),
+        Query::Filled { key } | Query::SessionCheck { key } | Query::Disputed { key } | Query::Conflicts { key } => {
+            validate_target(key, Path::ROOT)
+        }
         Query::Outcome { key, count, .. } => {
             validate_target(key, Path::ROOT)?;
             count.map_or(Ok(()), validate_page_count)

@@ -22,6 +22,8 @@ const OUTCOME: u8 = 15;
 const TOP: u8 = 11;
 const REACHED: u8 = 12;
 const ABOVE: u8 = 13;
+/// The tags below 0x10 are all in use, and the higher bits are flags.
+const SESSION_CHECK: u8 = FILLED | 0x80;
 
 const CURSOR_FLAG: u8 = 0x20;
 const COUNT_FLAG: u8 = 0x40;
@@ -34,6 +36,7 @@ pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
         Query::Progress { key, path } => put_target(output, PROGRESS, key, path),
         Query::Standings { key, query } => put_standings_query(output, key, query),
         Query::Filled { key } => put_target(output, FILLED, key, Path::ROOT),
+        Query::SessionCheck { key } => put_target(output, SESSION_CHECK, key, Path::ROOT),
         Query::Final { key, path, cursor, count } => put_paged_target(output, FINAL, key, path, (cursor, count)),
         Query::UnrankedFinal { key, path, cursor, count } => {
             put_paged_target(output, FINAL | UNRANKED_FLAG, key, path, (cursor, count))
@@ -123,6 +126,7 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
     Some(match tag {
         ALL_OF | ANY_OF => Query::Condition(read_combination(reader, tag, 0, &mut 0)?),
         FILLED => Query::Filled { key: reader.read_bytes()? },
+        SESSION_CHECK => Query::SessionCheck { key: reader.read_bytes()? },
         CONFLICTS => Query::Conflicts { key: reader.read_bytes()? },
         DISPUTED => Query::Disputed { key: reader.read_bytes()? },
         FEED => Query::Feed {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedQueries, PackedUpdates, Query, QueryPacker, ReasonCode, Response,
-    ResponseBody, SessionToken, UpdatePacker, UpdateTokens, get_keyspace,
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Query, QueryPacker, ReasonCode, Response, ResponseBody,
+    SessionToken, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
@@ -465,8 +465,8 @@ impl Submission {
 
 /// Returns whether the replica of `route` has the positions of `token` that the keyspace of `key` depends on.
 ///
-/// A query of a keyspace with `survives = "region"` waits for no ordinary region. A request without queries waits for the
-/// whole token, but needs no right.
+/// A query of a keyspace with `survives = "region"` waits for no ordinary region. `SessionCheck` needs no right `read`, but
+/// release 0.4.0 rejects it as malformed. A request without queries waits for the whole token, and needs no right.
 async fn check_token_coverage(
     shared: &Shared,
     route: &Route,
@@ -474,9 +474,10 @@ async fn check_token_coverage(
     key: &[u8],
     deadline: Instant,
 ) -> bool {
-    let mut packer = QueryPacker::default();
-    packer.push(&Query::Filled { key }).expect("the key is that of a validated update");
-    for queries in [packer.finish(), PackedQueries::default()] {
+    for query in [Some(Query::Filled { key }), Some(Query::SessionCheck { key }), None] {
+        let mut packer = QueryPacker::default();
+        query.iter().for_each(|query| packer.push(query).expect("the key is that of a validated update"));
+        let queries = packer.finish();
         let request = BatchRequest::Queries { queries, wait_ms: 0, session: Some(SessionStart::After(token.clone())) };
         let mut error_code = Some(ErrorCode::Unknown);
         let handle_result = |result| {
@@ -487,7 +488,7 @@ async fn check_token_coverage(
             ControlFlow::Break(())
         };
         shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
-        if error_code != Some(ErrorCode::NoPerm) {
+        if !matches!(error_code, Some(ErrorCode::NoPerm | ErrorCode::Malformed)) {
             return error_code.is_none();
         }
     }

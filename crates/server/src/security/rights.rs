@@ -104,6 +104,7 @@ impl Rights {
                     Err(CommandError::new(if is_behind { ErrorCode::Lagging } else { ErrorCode::NoPerm }, message))
                 }
             },
+            Query::SessionCheck { key } => self.require_right(Right::Write, get_keyspace(key)),
             _ => {
                 let mut result = Ok(());
                 query.visit_keys(&mut |key| {
@@ -200,6 +201,19 @@ mod tests {
             let denied = Rights::from_entry(entry, &entries).denied_creators.unwrap_or_default();
             let expected = Vec::from_iter(indexes.iter().map(|&index| compute_creator_id(&entries[index])));
             assert_eq!(*denied, expected, "{}", entry.name);
+        }
+    }
+
+    #[test]
+    fn write_right_allows_only_a_session_check_of_its_keyspace() {
+        let (entry, _) = TokenEntry::generate("game", [("duels".to_owned(), vec![Right::Write])].into());
+        let rights = Rights::from_entry(&entry, &[]);
+        for (query, expected) in [
+            (Query::SessionCheck { key: b"duels:1" }, true),
+            (Query::SessionCheck { key: b"other:1" }, false),
+            (Query::Filled { key: b"duels:1" }, false),
+        ] {
+            assert_eq!(rights.authorize_query(&query, &TriggerIndex::default(), 0).is_ok(), expected, "{query:?}");
         }
     }
 

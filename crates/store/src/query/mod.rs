@@ -202,6 +202,7 @@ impl Evaluation<'_> {
             Query::Progress { key, path } => self.evaluate_progress(require_target(key)?, path),
             Query::Standings { key, query } => self.evaluate_standings(key, require_target(key)?, query),
             Query::Filled { key } => self.evaluate_filled(key, require_target(key)?),
+            Query::SessionCheck { key } => require_target(key).map(|_| Answer::Yes),
             Query::Final { key, path, cursor, count } => {
                 self.evaluate_final(key, require_target(key)?, path, MapOrder::Ranked, cursor, count)
             }
