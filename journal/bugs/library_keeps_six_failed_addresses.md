@@ -11,6 +11,11 @@ nothing about the others.
 lazily, so it includes one replica that the listing calls ready, and keeps its demotions when the list changes. The listing has no failure groups, and
 adding them would change the gossip between shards.
 
-**Limit.** A listing has the readiness of its own region only, so the Python library can still draw six failed replicas of another.
+A listing has the readiness of its own region only, so the Python library could still draw six failed replicas of another. It now selects other
+addresses once all those of a shard have failed.
 
-**Tests.** `shards/library_keeps_six_failed_addresses`, `tries_every_replica_of_a_region_whose_selected_ones_have_all_failed`.
+**Limit.** While one address of the shard works, it keeps the failed ones of other regions. Replacing those of a dark region would make requests wait for
+each new address in turn.
+
+**Tests.** `shards/library_keeps_six_failed_addresses`, `tries_every_replica_of_a_region_whose_selected_ones_have_all_failed`,
+`test_addresses_of_a_remote_shard_are_replaced_once_all_have_failed`.

@@ -124,6 +124,9 @@ class Router:
     def has_failed_endpoint(self) -> bool:
         return not self._endpoints or any(endpoint.has_failed for endpoint in self._endpoints)
 
+    def have_all_endpoints_failed(self) -> bool:
+        return all(endpoint.has_failed for endpoint in self._endpoints)
+
     async def refresh_origins(self, route: Route) -> CommandError | None:
         """Asks the replica of `route` for the origins of its region, if that is due. Returns a connection failure."""
         now = self.transport.get_time()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import binascii
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -42,15 +43,22 @@ class ShardListing:
     def find_replica(self, address: str, name: str | None) -> ShardReplica | None:
         return next((replica for replica in self.replicas if replica.address == address or replica.name == name), None)
 
-    def select_addresses(self, shard_index: int, given: Sequence[ShardReplica], seed: float) -> list[str]:
-        """Returns addresses in order of preference: by region as in `given`, those first, and the rest as `seed` orders."""
+    def select_addresses(
+        self, shard_index: int, given: Sequence[ShardReplica], seed: float, failure_counts: Counter[str]
+    ) -> list[str]:
+        """Returns addresses in order of preference: by region as in `given`, those first, and the rest as `seed` orders.
+
+        In a large region, it selects the addresses with the lowest `failure_counts`.
+        """
 
         def rank_replica(replica: ShardReplica) -> tuple[int, bool, int]:
             given_index = given.index(replica) if replica in given else len(given)
             return given_index, replica.is_spanning, hash((seed, replica.name))
 
         replicas = [replica for replica in self.replicas if replica.shard_index == shard_index]
-        replicas.sort(key=lambda replica: (replica.is_ready is False, rank_replica(replica)))
+        replicas.sort(
+            key=lambda replica: (replica.is_ready is False, failure_counts[replica.address], rank_replica(replica))
+        )
         addresses = []
         for region in dict.fromkeys([*(replica.region for replica in given), self.region]):
             candidates = [replica for replica in replicas if replica.region == region]

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import bisect
 import random
+from collections import Counter
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -48,6 +49,8 @@ class ShardTable:
         self._replica_names: dict[str, str] = {}
         """The replica that has answered at each of the caller's addresses."""
         self._order_seed = random.random()
+        self._failure_counts: Counter[str] = Counter()
+        """How often each address has failed together with all others of its router. A listing has no remote readiness."""
         self._refresh_time = 0.0
         self._listing_tasks: ProcessLocal[list[Task[None]]] = ProcessLocal(list)
         """Holds the latest one."""
@@ -88,7 +91,7 @@ class ShardTable:
     def _build_router(self, shard_index: int) -> Router:
         listing, names = self._listing, self._replica_names
         given = filter(None, (listing.find_replica(text, names.get(text)) for text in self._seed_router.addresses))
-        addresses = listing.select_addresses(shard_index, list(given), self._order_seed)
+        addresses = listing.select_addresses(shard_index, list(given), self._order_seed, self._failure_counts)
         return Router(addresses, self._options, self.transport, listing.cluster_ids[shard_index])
 
     async def _refresh_addresses(self) -> None:
@@ -102,6 +105,9 @@ class ShardTable:
         unknown = [address for address in addresses if not self._listing.find_replica(address, names.get(address))]
         await gather_results(self.transport, map(self._identify_address, unknown))
         for shard_index, shard in enumerate(self.shards):
+            # While one address works, new ones would only delay requests, because they are not demoted.
+            if shard.router.have_all_endpoints_failed():
+                self._failure_counts.update(shard.router.addresses)
             if (router := self._build_router(shard_index)).addresses != shard.router.addresses:
                 router.adopt_endpoints(shard.router)
                 shard.router = router
