@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::RegionId;
+use latchdb_stream::{Scope, StreamState};
 
 use crate::state::ReplicatedState;
 
@@ -20,6 +21,25 @@ pub(super) fn list_unreachable_regions(state: &ReplicatedState) -> Vec<String> {
 /// Whether a reachable member of `region` accepts updates.
 pub(super) fn has_working_origin(state: &ReplicatedState, region: RegionId) -> bool {
     state.list_reachable_members(region).into_iter().any(|member| state.get_replicator().is_working_origin(member))
+}
+
+/// Whether another ordinary `region` may accept updates to the sealable keys of which it is the home.
+///
+/// The status of a member does not suffice: it is also not admitted while only `Scope::Global` waits, and a large region has
+/// origins that this replica does not probe. So the newest stream of each reachable origin is tested too.
+pub(super) fn has_regionally_admitted_origin(state: &ReplicatedState, region: RegionId) -> bool {
+    let (table, mut newest_streams) = (state.get_table(), BTreeMap::new());
+    let mut streams = Vec::from_iter(table.list_open_streams(region));
+    streams.sort_by_key(|stream| stream.descriptor.generation);
+    newest_streams.extend(streams.into_iter().map(|stream| (stream.descriptor.stream.get_origin(), stream)));
+    let is_admitted = |stream: &StreamState| {
+        let inherited = table.get_inherited_bounds(stream.descriptor.stream, Scope::Regional);
+        inherited.is_some_and(|inherited| table.get_watermark(Scope::Regional, region) >= inherited.watermark)
+    };
+    has_admitted_origin(state, region)
+        || newest_streams.into_iter().any(|(origin, stream)| {
+            is_admitted(stream) && state.get_replicator().is_reported_reachable(origin) != Some(false)
+        })
 }
 
 /// Whether a reachable member of `region` accepts updates to sealable keys too.

@@ -9,7 +9,9 @@ use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
-use super::outage::{has_admitted_origin, has_working_origin, list_unreachable_regions};
+use super::outage::{
+    has_admitted_origin, has_regionally_admitted_origin, has_working_origin, list_unreachable_regions,
+};
 use crate::membership::region_departure::is_destroyed_home;
 use crate::recovery::disk_losses::DiskLossTracker;
 use crate::recovery::loss_alarm::{list_lost_streams, list_origin_names};
@@ -99,6 +101,11 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
     let unreachable_regions = Vec::from_iter(
         regions.filter_map(|(region, name)| state.list_reachable_members(region).is_empty().then_some(name)),
     );
+    // The readiness of this replica shows the admission of its own region.
+    let regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
+    let unadmitted_regions = Vec::from_iter(regions.filter_map(|(region, name)| {
+        (region != state.get_region() && !has_regionally_admitted_origin(state, region)).then_some(name)
+    }));
     let destroyed_regions =
         Vec::from_iter(state.get_catalog().get_regions().iter().filter(|name| is_destroyed_home(state, name)));
     let is_spanning_region_refusing =
@@ -119,7 +126,8 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
             .then_some("no_second_region"))
         .or((is_spanning_region_unadmitted && keyspace.is_sealable).then_some("not_admitted")),
         Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } => {
-            unreachable_regions.contains(&name).then_some("home_region_unreachable")
+            (unreachable_regions.contains(&name).then_some("home_region_unreachable"))
+                .or((unadmitted_regions.contains(&name) && keyspace.is_sealable).then_some("not_admitted"))
         }
         _ => None,
     };
