@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_command::admin::AdminRequest;
+use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::Schema;
 
 use crate::confirmation::require_confirmation;
@@ -182,11 +183,17 @@ fn select_pending_shards(shards: &Shards<'_>, request: &AdminRequest) -> anyhow:
     Ok(pending)
 }
 
-/// Prints the schema of the first shard that answers. Fails unless every shard has the same.
+/// Prints the schema of the first shard that answers. Fails unless every shard has the same, and confirms that it is current.
 fn show_schema(shards: &Shards<'_>) -> anyhow::Result<ExitCode> {
-    let schemas = shards.run_on_all(|_, connection| connection.fetch_schema_text());
+    let schemas = shards.run_on_all(|_, connection| Ok(ShardSchema::fetch_confirmed(connection)?.text));
+    // During an outage, the operator still needs the schema that a replica has.
+    let is_lagging = |error: &anyhow::Error| {
+        error.downcast_ref().is_some_and(|error: &CommandError| error.code == ErrorCode::Lagging)
+    };
     if let Some((_, text)) = schemas.values.first() {
         println!("{}", text.trim_end());
+    } else if let Some(&(index, _)) = schemas.errors.iter().find(|(_, error)| is_lagging(error)) {
+        println!("# This schema may be outdated.\n{}", shards.get_connection(index)?.fetch_schema_text()?.trim_end());
     }
     let comparison = require_equal_schemas(&schemas.values).inspect_err(|error| eprintln!("error: {error:#}"));
     schemas.require_success()?;

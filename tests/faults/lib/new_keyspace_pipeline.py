@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fault_steps import IS_CONTROL
+from fault_steps import IS_CONTROL, read_local_schema
 from harness import Cluster, Verdict, require_equal
 from resp import Error, Reply
 
@@ -31,7 +31,7 @@ def run_attempt(
         require_equal(us_connection.execute_command("SESSION", token), "OK", "SESSION at us-2")
         us_connection.send_commands([query] if IS_CONTROL else [query, update])
         time.sleep(READ_SECONDS)
-        lacked_keyspace = f"[keyspaces.{keyspace}]" not in cluster.run_latchdb("schema", "show", at="us-2")
+        lacked_keyspace = f"[keyspaces.{keyspace}]" not in read_local_schema(cluster, "us-2")
         query_reply = us_connection.read_reply()
         update_reply = us_connection.execute_command(*update) if IS_CONTROL else us_connection.read_reply()
         schema_change.result()

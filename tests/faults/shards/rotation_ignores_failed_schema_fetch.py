@@ -20,7 +20,7 @@ TIMEOUT_SECONDS = 2
 def check_rotation(cluster: Cluster) -> Verdict:
     name = start_shards(cluster, 2).first_names[1]
     delays = [2 * TIMEOUT_SECONDS]
-    address = start_relay(cluster, name, b"get_schema", lambda: delays and time.sleep(delays.pop()))
+    address = start_relay(cluster, name, b"get_confirmed_schema", lambda: delays and time.sleep(delays.pop()))
     path = cluster.write_file("quests.toml", 'keyspaces."quests_{period}".type = "tally(3)"')
     rotation = ("schema", "rotate", path, "--period", "day", "--grace-hours", 48)
     has_succeeded, output = cluster.try_latchdb(*rotation, "--timeout-seconds", TIMEOUT_SECONDS, "--address", address)

@@ -21,7 +21,7 @@ use crate::schema::read_schema_file;
 use crate::schema_change::{
     ARBITER_INDEX, ChangeReport, add_retired_keyspace, build_addition, change_schema, copy_missing_keyspace,
 };
-use crate::shard_schemas::{ShardSchema, fetch_shard_schemas};
+use crate::shard_schemas::ShardSchema;
 use crate::shards::Shards;
 
 #[derive(clap::Args)]
@@ -85,7 +85,8 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     let is_past_grace = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc() <= retirement_limit;
     let is_expired = |start_date| is_past_grace(period.compute_end_date(start_date));
 
-    let mut fetch_results = fetch_shard_schemas(&shards);
+    let mut fetch_results =
+        shards.run_on_shards(shards.list_indexes(), |_, connection| ShardSchema::fetch_confirmed(connection));
     // The other shards must not get a period that the arbiter lacks, or has with other definitions.
     if fetch_results.errors.iter().any(|(index, _)| *index == ARBITER_INDEX) {
         return fetch_results.require_success().map(|_| ExitCode::FAILURE).context("nothing was changed");
@@ -136,7 +137,7 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
 
     let retire_expired_keyspaces = || {
         // A failed shard may have unacknowledged events.
-        let schemas = shards.run_on_all(|_, connection| ShardSchema::fetch(connection)).require_success()?;
+        let schemas = shards.run_on_all(|_, connection| ShardSchema::fetch_confirmed(connection)).require_success()?;
         let list_holders = |name: &str| {
             Vec::from_iter(
                 schemas.iter().filter(|(_, schema)| schema.find_keyspace(name).is_some()).map(|&(index, _)| index),
