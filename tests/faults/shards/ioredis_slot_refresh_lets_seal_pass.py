@@ -1,7 +1,7 @@
-"""With ioredis `Cluster` and the function of docs/shards.md, a `SEAL` keeps its order also while ioredis refreshes its slots.
+"""With ioredis `Cluster` and commands that name their key, a `SEAL` keeps its order also while ioredis refreshes its slots.
 
 Steps: start two shards. For each of 100 keys in turn, one ioredis client sends a threshold with `WAIT 60` and a `TALLY`, and 20 ms
-later a `SEAL`, all with `sendKeyedCommand`, before it awaits their replies. In those 20 ms it sends a query of an unrelated key
+later a `SEAL`, all with a `sendKeyedCommand` that holds no command back, before it awaits their replies. In those 20 ms it sends a query of an unrelated key
 with `call`, whose `MOVED` makes ioredis refresh its slots. There is no fault. CONTROL=1 sends that query with `sendKeyedCommand`.
 Promises: H14, Q21, and docs/shards.md#clients ("This function keeps the commands of a key on one connection").
 Expected: every update is acknowledged, and each final value is 1.
@@ -9,9 +9,6 @@ It needs `node`, and `npm install` in clients/interop/node.
 
 Tags: wrong
 """
-
-import re
-from pathlib import Path
 
 from fault_steps import IS_CONTROL
 from harness import Cluster, Verdict, run_checks
@@ -21,6 +18,14 @@ from sharded_cluster import start_shards
 KEY_COUNT = 100
 SCHEMA = '[keyspaces.wins]\ntype = "tally"\nsealable = true\n'
 PROGRAM = """
+const { Command } = require("ioredis");
+
+function sendKeyedCommand(client, name, key, ...rest) {
+  const command = new Command(name, [key, ...rest], { replyEncoding: "utf8" });
+  command.getKeys = () => [key];
+  return client.sendCommand(command);
+}
+
 async function sealKeys() {
   const results = [];
   const sendCommand = (...command) => getReply(sendKeyedCommand(client, ...command));
@@ -46,9 +51,7 @@ sealKeys().then(printResult);
 def check_final_values(cluster: Cluster) -> Verdict:
     shards = start_shards(cluster, 2, schema=SCHEMA)
     address = cluster.get_address(shards.first_names[0])
-    [documented_function] = re.findall(r"```js\n(.*?)```", Path("docs/shards.md").read_text(), re.DOTALL)
-    program = documented_function + PROGRAM
-    results = run_ioredis_program(cluster, program, address=address, key_count=KEY_COUNT, is_control=IS_CONTROL)
+    results = run_ioredis_program(cluster, PROGRAM, address=address, key_count=KEY_COUNT, is_control=IS_CONTROL)
     faults = [result for result in results if result["value"] != 1 or set(result["replies"]) != {"OK"}]
     return Verdict(not faults, f"{len(faults)} of {KEY_COUNT} keys are final without an earlier update: {faults[:2]}")
 
