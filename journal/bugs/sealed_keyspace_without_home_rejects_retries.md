@@ -11,6 +11,6 @@ instead of `OK` and `SEALED`. After a restore without that region, they get `REF
 of all regions.
 
 **Cost.** An increment that has counted gets `DUPLICATE` instead of `OK` where its fingerprint is unknown.
-An unknown dot gets `EXPIRED` instead of `SEALED` if its writer precedes a restore or a move of the keyspace. A `RULE` and an import still need the home.
+An unknown dot gets `EXPIRED` instead of `SEALED` if its writer precedes a restore or a move of the keyspace. A `RULE` and an import were [fixed later](sealed_keyspace_without_home_accepts_no_ruling.md).
 
 **Test.** `membership/sealed_keyspace_without_home_rejects_retries`.

@@ -68,6 +68,27 @@ pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChang
     Ok(())
 }
 
+/// Fails if `region_name` is the home of sealed rounds that a restore has omitted. Every origin accepts their rulings, so the
+/// watermark of a new region with that name could decide one before a lower one has arrived.
+pub(crate) fn check_new_region_name(state: &ReplicatedState, region_name: &str) -> Result<(), String> {
+    if state.get_catalog().get_regions().iter().any(|name| name == region_name) {
+        return Ok(());
+    }
+    let mut keyspaces = state.get_store().get_schema().get_keyspaces().iter();
+    let keyspace = keyspaces.find(|keyspace| {
+        !keyspace.is_retired
+            && keyspace.get_slot_count().is_some()
+            && keyspace.home_region.as_deref() == Some(region_name)
+    });
+    keyspace.map_or(Ok(()), |keyspace| {
+        Err(format!(
+            "a restore has omitted region {region_name:?}, the home_region of the sealed keyspace {:?}: use another region name, \
+             or first run `schema retire` on that keyspace",
+            keyspace.name
+        ))
+    })
+}
+
 fn is_closing_streams(state: &ReplicatedState, region: RegionId) -> bool {
     let members = state.get_membership().get_region_members(region);
     members.first().is_some_and(|&member| state.get_catalog().is_closing_streams(member))

@@ -202,7 +202,7 @@ impl FinalityGate {
         let regional = keyspace.home_region.and_then(|region| regional.get(usize::from(region.0)));
         let watermark = match keyspace.definition.home_region {
             _ if keyspace.index == CATALOG_INDEX => return Some(global.max(self.catalog_watermark)),
-            // A restore may omit the home of a sealed keyspace, whose rulings and claims are all in the backup.
+            // A restore may omit the home of a sealed keyspace, whose claims are all in the backup. Any origin accepts its rulings.
             Some(_) if keyspace.home_region.is_none() && keyspace.definition.seal_state == SealState::Sealed => {
                 global.max(restored_timestamp)
             }

@@ -91,7 +91,9 @@ impl Preparation<'_> {
         keyspace: &Keyspace,
         target: &Target<'_>,
     ) -> Result<(), ValidationOutcome> {
-        self.check_home_region(keyspace)?;
+        if !self.is_sealed_without_home(keyspace) {
+            self.check_home_region(keyspace)?;
+        }
         let cell = keyspace.read_key(target);
         let is_closed = cell.get_close_timestamp().is_some() || keyspace.definition.seal_state != SealState::Open;
         if keyspace.is_final(&cell) || (is_closed && !self.store.accepts_replayed_updates(keyspace, &cell)) {

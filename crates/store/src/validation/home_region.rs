@@ -24,7 +24,6 @@ impl Preparation<'_> {
         definition.seal_state == SealState::Sealed
             && definition.home_region.is_some()
             && !definition.is_spanning()
-            && !self.context.is_baseline
             && match keyspace.home_region {
                 Some(region) => region != self.context.region && streams.is_region_closed(region),
                 None => streams.has_all_restored_batches(),

@@ -27,7 +27,9 @@ impl Preparation<'_> {
             let problem = format!("has type {}, but RULE requires slots(n)", keyspace.get_type());
             return Err(reject_update(ErrorCode::WrongType, update.key, &problem));
         }
-        self.check_home_region(keyspace)?;
+        if !self.can_rule_without_home(keyspace, target) {
+            self.check_home_region(keyspace)?;
+        }
         let cell = keyspace.read_key(target);
         keyspace.check_ruling(update.key, &cell, ruling)?;
         let decisions = &self.store.observers.decisions;
@@ -58,5 +60,14 @@ impl Preparation<'_> {
         self.put_marks_once(keyspace, target.key.name);
         self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
         Err(exception)
+    }
+
+    /// Whether any origin validates a ruling on `target`. If a restore has omitted the home, global finality decides it, as in a
+    /// keyspace without one. The watermark of a closed home is infinite, and cannot order a new ruling.
+    fn can_rule_without_home(&self, keyspace: &Keyspace, target: &Target<'_>) -> bool {
+        let decisions = &self.store.observers.decisions;
+        self.is_sealed_without_home(keyspace)
+            && (keyspace.home_region.is_none()
+                || decisions.find_winning_ruling(keyspace, target.key.name, &keyspace.read_key(target)).is_some())
     }
 }

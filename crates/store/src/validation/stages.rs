@@ -84,7 +84,11 @@ impl<'a> Preparation<'a> {
             is_rekeying = self.store.is_rekeying() && !self.store.is_replaying_unkeyed_events();
         }
         if is_sealed_without_home {
-            return self.check_final_containment(update, &lattice_update, keyspace, target);
+            self.check_final_containment(update, &lattice_update, keyspace, target)?;
+            if self.context.is_baseline {
+                self.acknowledge_baseline(update, &lattice_update, keyspace, target, true);
+            }
+            return Ok(());
         }
         let Containment { is_contained, logged_dot } =
             self.find_containment(update, &lattice_update, keyspace, target)?;

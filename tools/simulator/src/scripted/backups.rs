@@ -88,6 +88,21 @@ fn check_final_value(script: &mut Script, key: &str, expected: i64, mut check_pe
 }
 
 #[test]
+fn omitted_home_of_sealed_rounds_cannot_be_added_as_a_region() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        apply_schema(script, "keyspaces.duels = { type = 'slots(1)', home_region = 'r1' }");
+        script.run_admin_request(0, AdminRequest::SealKeyspace { keyspace: "duels".to_owned() }).unwrap();
+        let backup = take_backup(script);
+        restore_backup(script, &backup, ClusterId(2));
+        let build_addition =
+            |region_sizes| AdminRequest::AddReplicas { replicas: define_members(region_sizes).split_off(3) };
+        let error = script.run_admin_request(0, build_addition(&[3, 3])).unwrap_err();
+        assert!(error.message.contains("use another region name"), "{error}");
+        script.run_admin_request(0, build_addition(&[3, 0, 3])).unwrap();
+    });
+}
+
+#[test]
 fn sealed_keyspace_is_pending_at_a_replica_that_lacks_the_restored_keys() {
     run_scripts(&[3], &Settings::default(), |script| {
         apply_schema(script, "keyspaces.season.type = 'max'");

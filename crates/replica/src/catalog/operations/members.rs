@@ -15,7 +15,7 @@ use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Operations, Step};
 use crate::catalog::spanning_members::check_spanning_members;
 use crate::catalog::{CatalogChange, TIE_LOSER_WIRE_VERSION};
-use crate::membership::region_departure::find_other_region;
+use crate::membership::region_departure::{check_new_region_name, find_other_region};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 
@@ -55,6 +55,7 @@ pub(super) fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefiniti
         state.get_wire_version(),
     )?;
     catalog.validate_members(&added)?;
+    added.iter().try_for_each(|replica| check_new_region_name(state, &replica.region))?;
     for (region, name) in membership.list_regions().zip(catalog.get_regions()) {
         let joining = added.iter().filter(|replica| replica.region == *name);
         let group_count = BTreeSet::from_iter(joining.map(|replica| &replica.failure_group)).len();
