@@ -1,12 +1,24 @@
 """The steps of the scripts about a schema file whose keyspace was created and moved since a backup."""
 
+import os
+
 from fault_steps import IS_CONTROL, read_events
-from harness import EU_NAMES, Cluster, Verdict, require_equal
+from harness import BINARY, EU_NAMES, Cluster, Verdict, require_equal
+from upgrade_support import start_executable, use_executable
 
 BASE_SCHEMA = '[keyspaces]\nrounds = { type = "slots(1)" }\n'
 TRIGGER = 'triggers.prize = { at_least = 1, groups = ["payer"] }'
 EARLIER_SCHEMA = f'{BASE_SCHEMA}wins = {{ type = "tally", {TRIGGER} }}\n'
 CURRENT_SCHEMA = f'{BASE_SCHEMA}wins_v2 = {{ type = "tally", max_amount = 1, {TRIGGER} }}\n'
+
+
+def start_upgraded_cluster(cluster: Cluster) -> None:
+    """Release 0.4.0 initializes it, with region eu and `BASE_SCHEMA`."""
+    with use_executable(os.environ["LATCHDB_0_4_0"]):
+        cluster.start_regions("eu", schema=BASE_SCHEMA)
+    cluster.kill_replicas(*EU_NAMES)
+    start_executable(cluster, BINARY, *EU_NAMES)
+    cluster.run_latchdb("replica", "activate-version", cluster.get_status("eu-1")["newest_wire_version"], at="eu-1")
 
 
 def read_event_id(cluster: Cluster) -> str:

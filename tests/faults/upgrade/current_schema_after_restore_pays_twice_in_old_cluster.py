@@ -7,19 +7,12 @@ Expected: the event has its earlier ID, or `schema apply` refuses the file.
 Tags: wrong
 """
 
-import os
-
-from harness import BINARY, EU_NAMES, Cluster, Verdict, run_checks
-from moved_event_ids import BASE_SCHEMA, check_event_id
-from upgrade_support import start_executable, use_executable
+from harness import Cluster, Verdict, run_checks
+from moved_event_ids import check_event_id, start_upgraded_cluster
 
 
 def check_upgraded_cluster(cluster: Cluster) -> Verdict:
-    with use_executable(os.environ["LATCHDB_0_4_0"]):
-        cluster.start_regions("eu", schema=BASE_SCHEMA)
-    cluster.kill_replicas(*EU_NAMES)
-    start_executable(cluster, BINARY, *EU_NAMES)
-    cluster.run_latchdb("replica", "activate-version", cluster.get_status("eu-1")["newest_wire_version"], at="eu-1")
+    start_upgraded_cluster(cluster)
     return check_event_id(cluster, may_refuse=True)
 
 

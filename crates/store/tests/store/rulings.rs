@@ -266,3 +266,39 @@ fn group_without_backfill_after_a_restore_skips_a_ruling_only_if_it_is_acknowled
     replica.finalize_keys(11);
     assert_eq!(replica.read_feed("result", "late"), ["matches:ruled-after"]);
 }
+
+/// Adds the group `late` without backfill after a restore, and rules on a round that was closed before. Returns its events.
+fn list_events_of_replayed_dispute(is_disputed_before_group: bool) -> Vec<String> {
+    let mut replica = create_replica(0);
+    let watermarks = replica.list_keyspace_watermarks();
+    replica.suspend_finality(1, watermarks);
+    for operation in [create_fill(0, "ada"), create_fill(1, "bob"), Operation::Seal] {
+        replica.commit_update(KEY, operation, 5);
+    }
+    if is_disputed_before_group {
+        replica.commit_update(KEY, create_fill(1, "cy"), 6);
+    }
+    replica.extend_schema(&SCHEMA.replace(r#"["brackets"]"#, r#"["brackets", "late"]"#), Some(false));
+    acknowledge_old_events(&mut replica, 7);
+    let activation = SchemaChange::ActivateGroup { trigger: "result".into(), group: "late".into() };
+    replica.apply_schema_change(&activation).unwrap();
+    replica.commit_update(KEY, create_fill(1, "cy"), 8);
+    replica.set_suspension_end(10);
+    replica.finalize_keys(10);
+    let (batch, _) = replica.prepare_batch(&[create_update(KEY, create_ruling(&[(1, "cy")]))], 11);
+    replica.apply_batches([&batch]);
+    replica.finalize_keys(11);
+    assert_eq!(replica.read_feed("result", "brackets"), [KEY]);
+    replica.read_feed("result", "late")
+}
+
+#[test]
+fn group_without_backfill_gets_the_ruling_of_a_dispute_that_is_replayed_before_it() {
+    assert_eq!(list_events_of_replayed_dispute(true), [KEY]);
+}
+
+#[test]
+#[should_panic(expected = "the group lacks the event")]
+fn group_without_backfill_gets_the_ruling_of_a_dispute_that_is_replayed_after_it() {
+    assert_eq!(list_events_of_replayed_dispute(false), [KEY], "the group lacks the event");
+}
