@@ -18,8 +18,7 @@ Serving fetches from the `remote-N` files only moves the limit. The cache cannot
 **Cost.** Up to 96 MiB of memory for each other region by default, plus what the inbox holds when that region goes dark. A replica that lacks entries of one stream
 sees at most that much of the region's other streams until it has them.
 
-**Limits.** A checkpoint does not store early batches, so a survivor that restarts has only those of its `remote-N` files and the recent ones of its checkpoint.
-A state delta also brings none.
+**Limits.** A state delta brings no early batches. A restart [dropped them](restart_drops_early_batches.md) at first.
 
 **Tests.** `repair/survivors_lack_different_streams_of_dark_region` failed before the fix. It now holds because the survivor repairs the first stream before it applies all of
 the second. `survivors_converge_although_each_lacks_a_different_stream_of_a_dark_region` cuts the region off before that repair.

@@ -47,7 +47,7 @@ The installation of a remote delta no longer overlaps its download, even at an e
 
 ## What remains
 
-- **The memory limit.** A start drops a saved delta if the entries before it already exceed that limit. The checkpoint that follows a cut normally has those entries.
+- **Fixed later:** [the memory limit](start_drops_delta_at_memory_limit.md), and [deltas between spanning members](spanning_member_forgets_state_delta.md).
 - **One copy.** An applied entry can briefly be on one disk only. A peer of release 0.4.0 also gossips entries that it has not synced.
 
 ## Tests

@@ -12,7 +12,7 @@ use crate::host::Host;
 use crate::installation::InstallQueue;
 use crate::message::{ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, ShardAssignment};
 use crate::position::SnapshotPosition;
-use crate::saving::{DeltaSaver, SaveState};
+use crate::saving::{DeltaSaver, SaveState, must_save_delta};
 use crate::snapshot_shard::{GROUP_BYTES, get_buffer_length};
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -149,7 +149,7 @@ pub(crate) struct Download {
     /// The size of the chunks that have arrived.
     pub byte_count: u64,
     pub install_queue: InstallQueue,
-    /// Exists if the source is in another region.
+    /// Exists if `must_save_delta` holds for the source.
     pub saver: Option<DeltaSaver>,
     /// The owners of stripes in this region. There are none if the source is in it.
     owners: Vec<ReplicaId>,
@@ -176,7 +176,7 @@ impl Download {
     /// `failure_count` is the number of consecutive downloads that have failed.
     pub fn new(host: &mut impl Host, offer: DeltaOffer, failure_count: u32) -> Download {
         let is_remote = !host.is_local(offer.id.source);
-        let saver = is_remote.then(|| DeltaSaver::new(host));
+        let saver = must_save_delta(host, offer.id.source).then(|| DeltaSaver::new(host));
         let members = host.get_local_members();
         let mut owners = Vec::from_iter(offer.owners.iter().copied().filter(|owner| members.contains(owner)));
         if owners.is_empty() && is_remote {

@@ -15,6 +15,7 @@ use crate::download::{ChunkRequests, Download};
 use crate::gate::{GateState, InstallGate, find_missing_entries};
 use crate::host::Host;
 use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
+use crate::saving::must_save_delta;
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
 use crate::timing::{EVENT_SPREAD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -231,7 +232,7 @@ impl DeltaReceiver {
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
         match select_source(host, &mut self.random, region, failure_count, &self.failed_sources) {
-            Some(sources) if host.is_local(sources.0) || host.can_save_delta(lagging) => {
+            Some(sources) if !must_save_delta(host, sources.0) || host.can_save_delta(lagging) => {
                 self.send_request(host, sources, lagging, region, host.get_table().get_full_frontier())
             }
             _ => self.update_attempts(lagging, now, |_| failure_count + 1),
@@ -333,7 +334,7 @@ impl DeltaReceiver {
         if lagging.is_empty() || (!downloading.is_empty() && !host.get_replicator().is_serving()) {
             return;
         }
-        if !host.is_local(offer.id.source) && !host.can_save_delta(lagging) {
+        if must_save_delta(host, offer.id.source) && !host.can_save_delta(lagging) {
             return self.abort_request(host, addressee, "it cannot be written to disk");
         }
         let now = host.get_time();

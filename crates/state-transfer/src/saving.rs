@@ -2,8 +2,10 @@
 //!
 //! Otherwise, a crash of this region could forget answers that rest on the delta, while the source's region is lost. A
 //! replica that cannot save the delta abandons it, and gets the keys from a member of its own region.
+//!
+//! A spanning member saves every delta. The other members of its region are lost together with the regions of their sites.
 
-use latchdb_command::{RegionId, RegionSet};
+use latchdb_command::{RegionId, RegionSet, ReplicaId};
 use latchdb_replication::Micros;
 
 use crate::host::Host;
@@ -18,6 +20,11 @@ pub enum SaveState {
     /// A start from this replica's disk would install the delta.
     Durable,
     Failed,
+}
+
+/// Whether a delta from `source` must be on this replica's disk before it is installed.
+pub(crate) fn must_save_delta(host: &impl Host, source: ReplicaId) -> bool {
+    !host.is_local(source) || host.get_membership().is_spanning(host.get_id())
 }
 
 pub(crate) struct DeltaSaver {
@@ -65,11 +72,11 @@ impl DeltaSaver {
     }
 }
 
-/// Whether a member of this region has reached `position` in `regions`.
+/// Whether a member of this region has reached `position` in `regions`, and its delta would need no disk.
 fn has_local_source(host: &impl Host, position: &SnapshotPosition, regions: RegionSet) -> bool {
     let count_bytes = |region: RegionId| -> u64 {
         position.streams.iter().filter(|state| state.region == region).map(|state| state.get_byte_count()).sum()
     };
-    let mut peers = host.get_replicator().list_peer_progress().filter(|progress| host.is_local(progress.peer));
+    let mut peers = host.get_replicator().list_peer_progress().filter(|progress| !must_save_delta(host, progress.peer));
     peers.any(|progress| regions.iter().all(|region| progress.get_bytes(region) >= count_bytes(region)))
 }

@@ -50,8 +50,16 @@ impl SavedDelta {
     pub fn precedes_entry(&self, state: &ReplicatedState, entry: &Entry) -> bool {
         let get_last_sequence =
             |stream: StreamId| self.snapshot_table.get_sequence(stream).max(self.commit.base.get_sequence(stream));
-        entry.get_sequence() > get_last_sequence(entry.get_stream())
-            && state.get_membership().is_known(entry.get_stream().get_origin())
+        entry.get_sequence() > get_last_sequence(entry.get_stream()) && self.adopts_region_of(state, entry)
+    }
+
+    /// Whether the base of this delta may include `entry`.
+    pub fn may_need_entry(&self, state: &ReplicatedState, entry: &Entry) -> bool {
+        self.adopts_region_of(state, entry) && !self.precedes_entry(state, entry)
+    }
+
+    fn adopts_region_of(&self, state: &ReplicatedState, entry: &Entry) -> bool {
+        state.get_membership().is_known(entry.get_stream().get_origin())
             && self.commit.regions.contains(state.get_membership().get_stream_region(entry.get_stream()))
     }
 

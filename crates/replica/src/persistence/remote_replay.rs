@@ -1,14 +1,19 @@
 //! Applies the entries and the state deltas that earlier processes have saved of other regions.
+//!
+//! Only a start can install a saved delta, so the entries of its base are applied even beyond the memory limit.
 
 use std::io;
 
-use latchdb_disk::{DataDirectory, FileSystem};
+use latchdb_disk::{DataDirectory, FileSystem, write_small_file};
 use latchdb_stream::Entry;
 
 use super::delta_replay::SavedDelta;
 use super::remote_log::{FILE_PREFIX, RemoteRecord};
 use super::remote_record::{format_file_name, read_record};
 use crate::state::ReplicatedState;
+
+/// Exists while a replay exceeds the memory limit. The process that finds it stays within the limit, so that it can start.
+const OVER_LIMIT_MARKER_FILE: &str = "replay.marker";
 
 pub(super) struct Replay<'a> {
     directory: &'a DataDirectory,
@@ -22,16 +27,36 @@ pub(super) struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// It stops once the store and the queued entries have `max_bytes`.
+    /// Once the store and the queued entries have `max_bytes`, it applies only what `deltas` need.
     pub fn new(directory: &'a DataDirectory, deltas: Vec<SavedDelta>, max_bytes: u64) -> Replay<'a> {
         Replay { directory, deltas, deferred: Vec::new(), deferred_bytes: 0, max_bytes, has_reached_limit: false }
     }
 
+    fn has_marker(&self) -> bool {
+        matches!(self.directory.open_file(OVER_LIMIT_MARKER_FILE), Ok(Some(_)))
+    }
+
+    fn handle_memory_limit(&mut self) {
+        self.has_reached_limit = true;
+        if self.deltas.is_empty() {
+            return;
+        }
+        if self.has_marker() {
+            tracing::warn!("dropping the saved state deltas, since the last start ended beyond memory_limit_bytes");
+            return self.deltas.clear();
+        }
+        tracing::warn!("exceeding memory_limit_bytes to install a saved state delta");
+        if let Err(error) = write_small_file(self.directory, OVER_LIMIT_MARKER_FILE, &[]) {
+            tracing::warn!(%error, "cannot create the file {OVER_LIMIT_MARKER_FILE}");
+        }
+    }
+
     fn apply_entry(&mut self, state: &mut ReplicatedState, entry: Entry) {
         let queued_bytes = state.get_replicator().get_inbox_bytes() + self.deferred_bytes;
-        self.has_reached_limit =
-            self.has_reached_limit || state.measure_memory() + queued_bytes as u64 >= self.max_bytes;
-        if self.has_reached_limit {
+        if !self.has_reached_limit && state.measure_memory() + queued_bytes as u64 >= self.max_bytes {
+            self.handle_memory_limit();
+        }
+        if self.has_reached_limit && !self.deltas.iter().any(|delta| delta.may_need_entry(state, &entry)) {
             return;
         }
         if self.deltas.iter().any(|delta| delta.precedes_entry(state, &entry)) {
@@ -57,9 +82,7 @@ impl<'a> Replay<'a> {
     }
 
     fn install_due_deltas(&mut self, state: &mut ReplicatedState) -> io::Result<()> {
-        while !self.has_reached_limit
-            && let Some(index) = self.deltas.iter().position(|delta| delta.has_base(state))
-        {
+        while let Some(index) = self.deltas.iter().position(|delta| delta.has_base(state)) {
             self.deltas.remove(index).install_chunks(self.directory, state)?;
             self.apply_deferred_entries(state);
         }
@@ -76,7 +99,7 @@ impl<'a> Replay<'a> {
                 tracing::warn!(%error, "cannot sync the entries of other regions");
             }
             let mut offset = 0;
-            while !self.has_reached_limit
+            while !(self.has_reached_limit && self.deltas.is_empty())
                 && let Some(record) = read_record::<RemoteRecord>(&*file, &mut offset, state.get_cluster_id())
                 && record.is_usable(state)
             {
@@ -87,6 +110,11 @@ impl<'a> Replay<'a> {
         // The base of the remaining deltas was in a file that is lost.
         self.deltas.clear();
         self.apply_deferred_entries(state);
+        if self.has_marker()
+            && let Err(error) = self.directory.remove_file(OVER_LIMIT_MARKER_FILE).and(self.directory.sync_directory())
+        {
+            tracing::warn!(%error, "cannot remove the file {OVER_LIMIT_MARKER_FILE}");
+        }
         Ok(self.has_reached_limit)
     }
 }

@@ -54,7 +54,7 @@ impl EarlyBatches {
         self.fetched_streams.extend(streams);
     }
 
-    /// Call it before `batch` is applied.
+    /// Call it before `batch` is applied, or after the checkpoint that has it is installed.
     pub fn record_batch(&mut self, view: &ClusterView, region: RegionId, batch: &Batch) {
         if is_early(view, region, batch) {
             let batches = self.regions.entry(region).or_default();
@@ -74,6 +74,11 @@ impl EarlyBatches {
                 !queue.is_empty()
             });
         }
+    }
+
+    /// Returns the batches of each stream in order.
+    pub fn list_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.regions.values().flat_map(|batches| batches.streams.values().flatten())
     }
 
     /// A corrupt copy counts as absent, since peers would reject it in every reply.

@@ -204,6 +204,15 @@ impl Inbox {
         self.early_batches.get_batch(stream, sequence)
     }
 
+    pub fn list_early_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.early_batches.list_batches()
+    }
+
+    /// Keeps `batch`, which an earlier process has applied, if it is still early.
+    pub fn load_early_batch(&mut self, view: &ClusterView, region: RegionId, batch: &Batch) {
+        self.early_batches.record_batch(view, region, batch);
+    }
+
     pub fn schedule_postponed_streams(&mut self) {
         std::mem::take(&mut self.awaiting_state).into_iter().for_each(|stream| self.schedule_stream(stream));
     }

@@ -1,7 +1,7 @@
 //! Advances the stream table by committed entries.
 
 use latchdb_command::{Frontier, RegionId, StreamId};
-use latchdb_stream::{Batch, Entry, Scope};
+use latchdb_stream::{Batch, Entry, Scope, StreamMap};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -25,6 +25,8 @@ const BULK_BACKLOG_TIMEOUT: Micros = 15 * SECOND;
 fn may_be_of_remote_minority(view: &ClusterView, region: RegionId, batch: &Batch) -> bool {
     region != view.region && batch.timestamp > view.table.get_finality_watermark(Scope::Regional, region)
 }
+/// Keeps the first chunk of a checkpoint, which has the `list_recent_batches`, below its limit of 1 GiB.
+const MAX_STORED_EARLY_BYTES: usize = 256 << 20;
 
 impl Replicator {
     /// Whether `apply_entries` or its caller may have more to do.
@@ -229,20 +231,32 @@ impl Replicator {
     /// Returns the batches that were applied last, up to `limit_bytes` for each region.
     ///
     /// The batches of another region that finality has not passed may be those of a minority, of which no disk may survive.
-    /// They may therefore exceed that limit by what a minority can write.
+    /// They may therefore exceed that limit by what a minority can write. Older ones precede them if they are `EarlyBatches`.
     pub fn list_recent_batches(&self, limit_bytes: usize) -> Vec<&Batch> {
-        self.cache.list_newest_batches(|region, batch, byte_count| {
+        let newest = self.cache.list_newest_batches(|region, batch, byte_count| {
             byte_count <= limit_bytes
                 || (may_be_of_remote_minority(&self.view, region, batch)
                     && (byte_count - limit_bytes) as u64 <= self.view.settings.minority_backlog_bytes)
-        })
+        });
+        let mut first_sequences = StreamMap::default();
+        for batch in newest.iter().rev() {
+            first_sequences.insert(batch.stream, batch.sequence);
+        }
+        let is_older = |batch: &&Batch| first_sequences.get(&batch.stream).is_none_or(|&first| batch.sequence < first);
+        let mut byte_count = 0;
+        let early = self.inbox.list_early_batches().filter(is_older).take_while(|batch| {
+            byte_count += batch.get_size();
+            byte_count <= MAX_STORED_EARLY_BYTES
+        });
+        early.chain(newest).collect()
     }
 
     /// Offers peers the `list_recent_batches` of an earlier process. Call it before any entry is applied.
     pub fn load_recent_batches(&mut self, batches: &[Batch]) {
         for batch in batches.iter().filter(|batch| batch.is_intact()) {
-            if let Some(state) = self.view.table.get_stream(batch.stream) {
-                self.cache_batch(state.region, batch);
+            if let Some(region) = self.view.table.get_stream(batch.stream).map(|state| state.region) {
+                self.inbox.load_early_batch(&self.view, region, batch);
+                self.cache_batch(region, batch);
             }
         }
     }

@@ -11,7 +11,8 @@ use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, write_scores};
 use crate::cluster::{NodeIndex, StopKind, list_links};
-use crate::scenario::define_member;
+use crate::scenario::{define_member, define_members};
+use crate::spanning_scenario::define_spanning_member;
 use crate::time::{MILLISECOND, SECOND};
 
 const SURVIVORS: [NodeIndex; 3] = [0, 1, 2];
@@ -254,9 +255,7 @@ fn replay_counts_blocked_entries_toward_the_memory_limit() {
 }
 
 /// The second region lacks a backlog of node 6 that no cache has, and the first one lacks the later updates of node 7.
-#[test]
-fn survivors_converge_although_each_lacks_a_different_stream_of_a_dark_region() {
-    let mut settings = Settings::default();
+fn check_convergence_without_dark_region(mut settings: Settings, inject_fault: fn(&mut Script)) {
     (settings.replication.cache_bytes_per_region, settings.replication.minority_backlog_bytes) = (50_000, 50_000);
     run_scripts(&[3, 3, 3], &settings, |script| {
         let (second, dark) = ([3, 4, 5], [6, 7, 8]);
@@ -275,10 +274,27 @@ fn survivors_converge_although_each_lacks_a_different_stream_of_a_dark_region() 
         let key_count = script.get_status(3).key_count;
         assert!((1..=10_000).contains(&key_count), "node 3 has {key_count} keys, expected only some of node 7");
         script.cut(&second, &[7]);
+        inject_fault(script);
         script.heal(&second, &SURVIVORS);
         let count_keys = |script: &Script| Vec::from_iter((0..6).map(|node| script.get_status(node).key_count));
         script.wait_until(|script| count_keys(script) == [20_000; 6]);
     });
+}
+
+#[test]
+fn survivors_converge_although_each_lacks_a_different_stream_of_a_dark_region() {
+    check_convergence_without_dark_region(Settings::default(), |_| {});
+}
+
+#[test]
+fn survivors_keep_the_early_batches_of_a_dark_region_across_a_restart() {
+    check_convergence_without_dark_region(
+        Settings { checkpoint_interval_ms: 1_000, ..Settings::default() },
+        |script| {
+            script.run_for(3 * SECOND);
+            (0..6).for_each(|node| script.restart_node(node));
+        },
+    );
 }
 
 #[test]
@@ -289,4 +305,84 @@ fn entries_beyond_the_memory_limit_of_a_replay_are_applied_after_the_start() {
         script.cluster.settings.memory_limit_bytes = Some(script.get_status(0).memory_bytes / 2);
         check_power_loss_with_region_loss(script);
     });
+}
+
+/// Stops both regions once a survivor has installed a state delta whose base is only in its `remote-N` files, and lowers
+/// the memory limit below that base. Returns that survivor and its key count.
+fn crash_with_delta_beyond_memory_limit(script: &mut Script) -> (NodeIndex, u64) {
+    let checkpoint_counts = SURVIVORS.map(|node| script.get_status(node).counters.checkpoints);
+    for _ in 0..30 {
+        write_scores(script, 3, 500);
+        script.run_for(50 * MILLISECOND);
+    }
+    script.wait_for_keys();
+    let memory_limit_bytes = script.get_status(0).memory_bytes / 2;
+    heal_after_backlog(script, |_| {});
+    script.wait_until(|script| SURVIVORS.into_iter().all(|node| count_deltas(script, node) > 0));
+    let has_old_checkpoint =
+        |&node: &NodeIndex| script.get_status(node).counters.checkpoints == checkpoint_counts[node];
+    let node = SURVIVORS.into_iter().find(has_old_checkpoint).expect("every survivor has a new checkpoint");
+    let key_count = script.get_status(node).key_count;
+    stop_nodes(script, &[0, 1, 2, 3, 4, 5]);
+    script.cluster.settings.memory_limit_bytes = Some(memory_limit_bytes);
+    (node, key_count)
+}
+
+#[test]
+fn start_installs_a_state_delta_whose_base_exceeds_the_memory_limit() {
+    run_after_checkpoints(build_delta_settings(), |script| {
+        let (node, key_count) = crash_with_delta_beyond_memory_limit(script);
+        for _ in 0..2 {
+            start_nodes(script, &[node]);
+            assert_eq!(script.get_status(node).key_count, key_count);
+            stop_nodes(script, &[node]);
+        }
+    });
+}
+
+#[test]
+fn start_stays_within_the_memory_limit_after_one_that_has_ended_beyond_it() {
+    run_after_checkpoints(build_delta_settings(), |script| {
+        let (node, key_count) = crash_with_delta_beyond_memory_limit(script);
+        let disk = script.cluster.get_node(node).disk.clone();
+        let log_id = disk.open_file("log_id").unwrap().unwrap();
+        let mut contents = vec![0; log_id.get_size().unwrap() as usize];
+        log_id.read_exact_at(&mut contents, 0).unwrap();
+        // Any small file of this replica serves as the marker.
+        disk.create_file("replay.marker").unwrap().write_all_at(&contents, 0).unwrap();
+        start_nodes(script, &[node]);
+        assert!(script.get_status(node).key_count < key_count / 2);
+        assert!(disk.open_file("replay.marker").unwrap().is_none());
+    });
+}
+
+#[test]
+fn state_delta_of_a_spanning_peer_survives_a_power_loss_as_soon_as_it_is_installed() {
+    for seed in 0..4 {
+        let mut members = define_members(&[3, 3, 3]);
+        members.extend((0..3).map(|site| define_spanning_member(9 + site, &format!("r{site}"))));
+        let mut settings = Settings { checkpoint_interval_ms: 3_600_000, ..build_delta_settings() };
+        settings.replication.cache_bytes_per_region = 0;
+        let script = &mut Script::new(seed, members, "keyspaces.best.type = 'max'".to_owned(), &settings);
+        script.start_processes();
+        let (source, receiver) = (9, 10);
+        let [victims, survivors] = script.cluster.split_by_site(|site| site == 0);
+        script.cut(&victims, &survivors);
+        (0..40).for_each(|_| write_scores(script, 0, 500));
+        script.run_for(3 * SECOND);
+        script.heal(&[source], &[receiver]);
+        let is_installed = (0..10_000).any(|_| {
+            script.run_for(MILLISECOND);
+            count_deltas(script, receiver) > 0
+        });
+        assert!(is_installed, "n{receiver} has installed no state delta within 10 s");
+        assert_eq!(script.get_status(receiver).key_count, 20_000);
+
+        stop_nodes(script, &[receiver]);
+        script.cluster.suspend_region_checks(0, true);
+        victims.into_iter().for_each(|node| script.destroy_node(node));
+        script.run_for(SECOND);
+        start_nodes(script, &[receiver]);
+        assert_eq!(script.get_status(receiver).key_count, 20_000);
+    }
 }
