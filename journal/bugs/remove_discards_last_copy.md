@@ -8,5 +8,5 @@
   ID at its return. Release 0.2.0 ignores the file, so it needs no wire version.
 - **Rejected:** a record at the replica that lost its disk. It cannot tell an emptied directory from that of a new member.
 - **Cost:** a witness that was down during a loss and its repair refuses the removal of a possible survivor that it has not seen since.
-- **Limit:** the loss is still missed if no witness ever saw the old log, or all that did have lost their own disks.
+- **Later:** the loss [was still missed](removal_misses_loss_of_all_witnesses.md) if all replicas that had seen the old log had lost their own disks.
 - **Tests:** `membership/remove_discards_last_copy`, `removal_is_refused_if_every_witness_was_down_during_the_loss`.

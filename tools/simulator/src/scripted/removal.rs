@@ -392,3 +392,31 @@ fn removal_whose_process_has_ended_raises_no_alarm_after_the_loss_of_a_disk_that
         })
     });
 }
+
+#[test]
+fn removal_discards_no_last_copy_after_every_witness_has_lost_its_disk() {
+    run_scripts(&[6, 3], &Settings::default(), |script| {
+        script.cut(&[0, 4], &[6, 7, 8]);
+        write_to_unknown_stream(script);
+        stop_nodes(script, &[0, 1, 2, 3, 4, 5]);
+        script.cluster.suspend_region_checks(0, true);
+        (1..6).for_each(|node| wipe_disk(script, node));
+        script.heal(&[0, 4], &[1, 2, 3, 5, 6, 7, 8]);
+        start_nodes(script, &[1, 2, 3, 4, 5]);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        let end = script.cluster.get_time() + 10 * SECOND;
+        while script.cluster.get_time() < end {
+            assert_eq!(
+                script.run_admin_request(2, removal.clone()).map_err(|error| error.code),
+                Err(ErrorCode::Refused)
+            );
+        }
+
+        start_nodes(script, &[0]);
+        script.wait_for_keys();
+        script.wait_until(|script| script.get_status(0).restart_blocker.is_none());
+        script.run_for(10 * SECOND);
+        stop_nodes(script, &[0]);
+        script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
+    });
+}

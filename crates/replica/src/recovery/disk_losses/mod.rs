@@ -102,6 +102,8 @@ pub(crate) struct DiskLossTracker {
     rolled_back_peers: Vec<ReplicaId>,
     /// The peers whose log was lost, rolled back or removed since the last `take_lost_peers`.
     lost_peers: Vec<ReplicaId>,
+    /// The replaced logs whose loss this process has added to `losses`.
+    replaced_logs: BTreeSet<PeerLog>,
 }
 
 /// Returns a stream without batches whose holders had `logs`. Every replica builds the same one. Two removed replicas can lose
@@ -183,6 +185,7 @@ impl DiskLossTracker {
             processes: PeerProcesses::new(contents.incarnations),
             rolled_back_peers: Vec::new(),
             lost_peers: Vec::new(),
+            replaced_logs: BTreeSet::new(),
             file_version,
             file,
         };
@@ -465,7 +468,10 @@ impl DiskLossTracker {
                 let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation) else { continue };
                 match last_log_id.replace(log_id) {
                     None => new_peers.push(peer),
-                    Some(last) if last != log_id => record_loss(peer, state.get_time()),
+                    Some(last) if last != log_id => {
+                        self.replaced_logs.insert((peer, last));
+                        record_loss(peer, state.get_time());
+                    }
                     Some(_) => {}
                 }
             }
@@ -476,6 +482,7 @@ impl DiskLossTracker {
                 self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, state.get_time())));
             }
         }
+        self.record_losses_of_holders(state);
         let is_region_verified = !self.losses.is_empty() && replicator.find_unverified_member().is_none();
         self.losses.retain(|loss, time| {
             membership.is_member(loss.survivor)
