@@ -837,6 +837,7 @@ impl Replica {
         self.schema_confirmations.run_timers(state, outbox);
         self.sync_checks.run_timers(state, outbox);
         self.removals.run_timers(state, outbox);
+        self.removals.fences.update_alarm(state, alarms);
         self.tie_pledges.run_timers(state, outbox);
         self.minority_baseline.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);

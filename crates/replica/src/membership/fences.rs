@@ -21,6 +21,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::monitoring::alarms::Alarms;
 use crate::outbox::Outbox;
 use crate::persistence::stored_value::StoredValue;
 use crate::recovery::disk_losses::DiskLossTracker;
@@ -32,6 +33,8 @@ pub(crate) const FENCES_FILE: &str = "fences";
 pub(super) const FENCE_WIRE_VERSION: u16 = 7;
 /// The replies that lift a fence must all arrive within one round of this length.
 const LIFT_ROUND_INTERVAL: Micros = SECOND;
+/// A fence that no request has renewed for this long raises an alarm.
+const ALARM_DELAY: Micros = 10 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Fence {
@@ -68,13 +71,21 @@ pub(crate) struct Fences {
     lift_polls: BTreeMap<Fence, MemberPoll<u64>>,
     /// The coordinators that this replica has asked on behalf of another, and whether a later process of each has replied.
     heard_coordinators: BTreeMap<(ReplicaId, u64), bool>,
+    /// When `set_fence` was last called, or this process started.
+    renewed_at: Micros,
 }
 
 impl Fences {
     /// Reads `FENCES_FILE` with blocking I/O. Call it before any message is handled or sent.
     pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<Fences> {
         let (file, fences) = StoredValue::load(directory, FENCES_FILE)?;
-        let fences = Fences { file, fences, lift_polls: BTreeMap::new(), heard_coordinators: BTreeMap::new() };
+        let fences = Fences {
+            file,
+            fences,
+            lift_polls: BTreeMap::new(),
+            heard_coordinators: BTreeMap::new(),
+            renewed_at: state.get_time(),
+        };
         fences.apply_fences(state);
         Ok(fences)
     }
@@ -100,8 +111,33 @@ impl Fences {
         });
         self.lift_polls
             .insert(fence, MemberPoll::new_scheduled(random.random(), state.get_time() + LIFT_ROUND_INTERVAL));
+        self.renewed_at = state.get_time();
         self.apply_fences(state);
         self.is_synced()
+    }
+
+    /// Raises an alarm while a fence awaits the permit of an unreachable member, since its leaver cannot tell why it is cut off.
+    pub fn update_alarm(&self, state: &ReplicatedState, alarms: &mut Alarms) {
+        let is_overdue = state.get_time() >= self.renewed_at + ALARM_DELAY;
+        let describe_fence = |fence: &Fence| {
+            let is_missing = |member: &&ReplicaId| {
+                self.fences.keys().all(|other| other.leaver != **member)
+                    && state.get_replicator().is_reachable(**member) == Some(false)
+            };
+            let missing = state.get_membership().get_region_members(state.get_region()).iter().filter(is_missing);
+            let names = Vec::from_iter(missing.map(|&member| state.get_member_name(member))).join(", ");
+            let leaver = state.get_member_name(fence.leaver);
+            (!names.is_empty()).then(|| {
+                format!(
+                    "the removal of {leaver} was interrupted, and this replica replicates nothing with it until every \
+                     other member of the region has answered: start {names}, or declare their disks destroyed"
+                )
+            })
+        };
+        match self.fences.keys().filter(|fence| is_overdue && fence.is_valid(state)).find_map(describe_fence) {
+            Some(description) => alarms.raise_alarm("removal_interrupted", description),
+            None => alarms.clear_alarm("removal_interrupted"),
+        }
     }
 
     /// Returns whether no confirmation of the coordinator of `fence` can still be in transit to this replica, and otherwise asks

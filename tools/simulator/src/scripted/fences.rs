@@ -4,8 +4,10 @@ use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
 
+use super::loss_recovery::declare_destroyed;
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
+use crate::cluster::list_links;
 use crate::time::SECOND;
 
 const REMAINING_NODES: [usize; 6] = [1, 2, 3, 4, 5, 6];
@@ -133,5 +135,54 @@ fn restarted_coordinator_alone_lifts_no_fence() {
         script.run_for(6 * SECOND);
         assert_eq!(script.get_status(4).members.len(), 7);
         assert_ne!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+    });
+}
+
+#[test]
+fn removal_whose_coordinator_is_lost_raises_an_alarm_until_that_is_declared_destroyed() {
+    let list_alarms = |script: &Script| Vec::from_iter(script.list_statuses().flat_map(|status| status.alarms));
+    run_scripts(&[7], &Settings::default(), |script| {
+        script.cut(&[0], &REMAINING_NODES);
+        script.run_for(5 * SECOND);
+        // Every member sets its fence, but the report of node 5 never arrives.
+        script.cluster.network.cut_links(&list_links(&[5], &[2]));
+        script.cluster.submit_admin_request(2, build_removal());
+        script.run_for(SECOND / 5);
+        script.destroy_node(2);
+        script.heal(&[0], &REMAINING_NODES);
+        script.run_for(5 * SECOND);
+        assert!(!script.get_status(0).is_ready);
+        assert_eq!(list_alarms(script), [""; 0]);
+        let refusal = script.run_admin_request(1, build_removal()).unwrap_err();
+        assert!(refusal.message.starts_with("no answer came from n2,"), "{refusal}");
+        let is_expected = |alarm: &String| alarm.contains("removal of n0") && alarm.contains("start n2,");
+        script.wait_until(|script| list_alarms(script).iter().any(is_expected));
+
+        declare_destroyed(script, &[2], 1);
+        script.wait_until(|script| script.get_status(0).is_ready && list_alarms(script).is_empty());
+        write_scores(script, 0, 10);
+        script.wait_for_keys();
+    });
+}
+
+/// With node 3 unreachable, a new log of a witness could register at nodes 0 and 3, so the removal cannot rely on its fences.
+#[test]
+#[should_panic(expected = "logs_lost is false")]
+fn disk_loss_during_a_removal_in_a_region_of_four_raises_no_alarm() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        for node in [0, 3] {
+            stop_nodes(script, &[node]);
+            script.run_for(5 * SECOND);
+        }
+        script.cluster.submit_admin_request(2, build_removal());
+        let is_removed = (0..100_000).any(|_| {
+            script.run_for(20);
+            script.get_status(2).members.len() == 3
+        });
+        assert!(is_removed, "n2 has not removed n0 within 2 s");
+        replace_disk(script, 1);
+        start_nodes(script, &[3]);
+        script.run_for(15 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0, "logs_lost is false");
     });
 }
