@@ -10,7 +10,11 @@
 
 **Cost.** One small write for each removal.
 
-**What remains.** A replica accepts the certificate until it first hears of the removal. To a replica that has not heard, a removed member and a
-current one are indistinguishable, so only asking that member's shard before each report would help. Then no addresses would spread while that shard is down.
+**What remains.** A replica accepts the certificate until it first hears of the removal, and no rule at that replica can prevent it. Take a replica A, and a member B of another shard,
+whose other members A does not reach. In one execution those have removed B, which they must be able to do during a partition. In the other they are down, and B is a member. A gets the same
+messages in both, so it accepts B in both or in neither. In neither, a shard's last running replica could not report its health or a new address, and its clients would get no redirects.
+
+Only a lease could bound the time: certificates that the shard must renew, and a removal that waits for their expiry. A shard without a majority would then drop out in the same way.
+The holder of the certificate can affect only the address book, since no message of this exchange reaches the engine.
 
 **Tests.** `security/restart_forgets_removal_in_other_shard`.

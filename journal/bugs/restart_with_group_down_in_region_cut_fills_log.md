@@ -13,5 +13,9 @@
 - **Cost:** three messages and the file `tie_pledge`. A pledged voter that loses all of its witnesses wins no tie until one returns, as after a change of the tie loser.
 - **Limits:** a crash before the pledge is stored, within about 0.3 s after the group's failure is detected, still loses the tie.
   [No fix exists](restart_with_replica_down_fills_log.md) for simultaneous crashes. While no tie loser can be set, so does the simultaneous crash of a voter and one of its witnesses.
+  - The first limit cannot be removed. A voter that crashes before it has told anyone of a pledge looks to its peers like one that has won a tie with the unreachable group, and returned with an old disk.
+    A pledge in advance would lose the ties that the opposite failure needs.
+  - The second could be, if witnesses stored pledges on disk, and a successor counted such a pledge only together with its own file. That changes the storage model, and has not been built.
+  - `logs_are_truncated_after_a_crash_that_precedes_the_pledge` and `logs_are_truncated_after_the_simultaneous_crash_of_a_voter_and_its_witness` show them, and are expected to fail.
 - **Tests:** the script of this name, `logs_are_truncated_after_a_group_restart_that_directly_follows_the_failure_of_the_first_voter`, `scripted/tie_pledges.rs`, and the storage
   model's `pledged_voter_makes_no_second_majority_after_a_disk_loss` with two mutants.

@@ -109,3 +109,40 @@ fn retirement_waits_for_the_lossy_close_of_a_destroyed_region() {
         assert_eq!(list_event_keys(script, "scored", "payer").unwrap(), ["best:ada"]);
     });
 }
+
+/// Runs `request` while node 3 joins no update, loses the other three disks, and replays the update that those had.
+fn replay_after_loss_of_all_but_lagging_member(script: &mut Script, request: AdminRequest) {
+    let (lost_nodes, survivor) = ([0, 1, 2], 3);
+    script.cluster.pause_bulk_joins(survivor, true);
+    assert_eq!(script.run_update(1, "best:ada", Operation::Max(99)), None);
+    script.cluster.submit_admin_request(0, request.clone());
+    script.run_for(5 * SECOND);
+    stop_nodes(script, &[0, 1, 2, 3]);
+    script.cluster.suspend_region_checks(0, true);
+    lost_nodes.into_iter().for_each(|node| wipe_disk(script, node));
+    start_nodes(script, &[0, 1, 2, 3]);
+    script.cluster.pause_bulk_joins(survivor, false);
+    script.wait_until(|script| count_loss_alarms(script) == 4);
+    script.run_for(15 * SECOND);
+    assert_eq!(script.run_update(survivor, "best:ada", Operation::Max(99)), None, "the replay is refused");
+    accept_loss(script, survivor);
+    script.wait_until(|script| script.run_admin_request(survivor, request.clone()).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "the replay is refused")]
+fn seal_accepts_the_replay_of_an_update_that_only_a_lagging_survivor_lacked() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        replay_after_loss_of_all_but_lagging_member(script, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
+        assert!(has_reached(script, "best:ada", 99));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the replay is refused")]
+fn move_accepts_the_replay_of_an_update_that_only_a_lagging_survivor_lacked() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        replay_after_loss_of_all_but_lagging_member(script, build_move());
+        assert!(has_reached(script, "moved:ada", 99));
+    });
+}

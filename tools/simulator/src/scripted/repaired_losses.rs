@@ -8,6 +8,7 @@ use super::script::{Script, TIMEOUT, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
 use super::witnesses::{roll_back_nodes, take_snapshots};
 use crate::cluster::{NodeIndex, list_links};
+use crate::scenario::define_members;
 use crate::time::SECOND;
 
 /// Two learners of different failure groups in a region of nine.
@@ -125,25 +126,35 @@ fn rollback_of_a_process_from_after_the_repair_of_its_partner_raises_no_alarm() 
     });
 }
 
+/// Loses the disk of the first of `PAIR`, and that of the second as soon as the first passes `check-restart`.
+fn lose_disks_of_exposed_pair(script: &mut Script) {
+    let [first, second] = PAIR;
+    // The witness exposes the pair at its start, and gets no report of `second` that would end it.
+    script.cut(&[second], &[WITNESS]);
+    stop_nodes(script, &[first]);
+    script.restart_node(WITNESS);
+    script.run_for(4 * SECOND);
+    wipe_disk(script, first);
+    start_nodes(script, &[first]);
+    wait_for_restart_check(script);
+    replace_disks(script, &[second]);
+}
+
+fn wait_for_restart_check(script: &mut Script) {
+    let deadline = script.cluster.get_time() + TIMEOUT;
+    while let Some(node) = { script.cluster.list_unrepaired_nodes().next() } {
+        assert!(script.cluster.get_time() < deadline, "n{node} failed check-restart for {TIMEOUT} us");
+        script.run_for(1);
+    }
+}
+
 /// The sequence of seeds 42002216 and 42013407 at `506fb6d`.
 #[test]
 fn disk_loss_immediately_after_a_passed_restart_check_raises_no_alarm() {
     for has_power_loss in [false, true] {
         run_with_learners(|script| {
             let [first, second] = PAIR;
-            // The witness exposes the pair at its start, and gets no report of `second` that would end it.
-            script.cut(&[second], &[WITNESS]);
-            stop_nodes(script, &[first]);
-            script.restart_node(WITNESS);
-            script.run_for(4 * SECOND);
-            wipe_disk(script, first);
-            start_nodes(script, &[first]);
-            let deadline = script.cluster.get_time() + TIMEOUT;
-            while script.cluster.list_unrepaired_nodes().next().is_some() {
-                assert!(script.cluster.get_time() < deadline, "n{first} failed check-restart for {TIMEOUT} us");
-                script.run_for(1);
-            }
-            replace_disks(script, &[second]);
+            lose_disks_of_exposed_pair(script);
             if has_power_loss {
                 stop_nodes(script, &[first]);
                 start_nodes(script, &[first]);
@@ -202,4 +213,24 @@ fn log_counts_as_copied_only_with_the_batch_whose_commit_its_replica_never_learn
         start_nodes(script, &[2]);
         accept_loss(script);
     });
+}
+
+/// The third loss must precede the `Close` of the loss record, which it does in about one seed of three.
+#[test]
+#[should_panic(expected = "logs_lost is false")]
+fn third_disk_loss_immediately_after_a_passed_restart_check_raises_no_alarm() {
+    for seed in 0..40 {
+        let schema = "keyspaces.best.type = 'max'".to_owned();
+        let script = &mut Script::new(seed, define_members(&[9]), schema, &Settings::default());
+        script.start_processes();
+        let [first, second] = PAIR;
+        lose_disks_of_exposed_pair(script);
+        script.heal(&[second], &[WITNESS]);
+        script.cut(&[first], &[WITNESS]);
+        wait_for_restart_check(script);
+        replace_disks(script, &[first]);
+        script.heal(&[first], &[WITNESS]);
+        script.run_for(6 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0, "logs_lost is false with seed {seed}");
+    }
 }

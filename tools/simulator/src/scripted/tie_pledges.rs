@@ -8,12 +8,18 @@ use crate::time::SECOND;
 /// A region keeps a small log while another is unreachable, unless it is near this limit.
 const LOG_LIMIT_BYTES: usize = 36_000;
 
-fn run_without_group(failed_nodes: [usize; 2], test: impl Fn(&mut Script)) {
+fn run_after_group_failure(failed_nodes: [usize; 2], test: impl Fn(&mut Script)) {
     let mut settings = build_settings();
     settings.replication.log_limit_bytes = LOG_LIMIT_BYTES;
     run_scripts(&[6, 3], &settings, |script| {
         script.cut(&[0, 1, 2, 3, 4, 5], &[6, 7, 8]);
         script.cut(&failed_nodes, &Vec::from_iter((0..6).filter(|node| !failed_nodes.contains(node))));
+        test(script);
+    });
+}
+
+fn run_without_group(failed_nodes: [usize; 2], test: impl Fn(&mut Script)) {
+    run_after_group_failure(failed_nodes, |script| {
         script.run_for(4 * SECOND);
         test(script);
     });
@@ -58,5 +64,26 @@ fn tie_winner_ends_its_pledge_after_a_third_failure() {
         stop_nodes(script, &[4]);
         script.run_for(4 * SECOND);
         assert!(!write_and_checkpoint(script, 0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the log is not truncated")]
+fn logs_are_truncated_after_a_crash_that_precedes_the_pledge() {
+    run_after_group_failure([0, 3], |script| {
+        script.restart_node(2);
+        script.run_for(8 * SECOND);
+        assert!(!write_and_checkpoint(script, 2), "the log is not truncated");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the log is not truncated")]
+fn logs_are_truncated_after_the_simultaneous_crash_of_a_voter_and_its_witness() {
+    run_without_group([0, 3], |script| {
+        stop_nodes(script, &[1, 2]);
+        start_nodes(script, &[1, 2]);
+        script.run_for(8 * SECOND);
+        assert!(!write_and_checkpoint(script, 2), "the log is not truncated");
     });
 }
