@@ -18,5 +18,21 @@ That needed no change: with 8.5 million updates missing, its process had 26 MiB 
 
 **Tests.** `repair/slowest_replica_urgent_backlog_grows` and `repair/slow_replica_refuses_no_urgent_update`.
 
-**Still open.** In one of two full runs, `slowest_replica_urgent_backlog_grows` got nil instead of `LAGGING` from the unready replica, which lacked at least 3 million updates. Its memory
-stayed within the bound. That was not traced, and the script is listed as expected to fail.
+## Nil instead of `LAGGING`
+
+**Found by** that script, in one of two full runs. The replica was not ready, and lacked at least 3 million updates.
+
+**Cause.** The product, and not the script. That run left no trace, but the rule for `LAGGING` had four gaps, and each gives this symptom:
+
+- It used the lag that decides the roles, which times one target after another, and so shows as little as half of a growing lag. When the script's
+  replica was polled, its first `LAGGING` came 7 s into the load, with 2.7 million updates missing.
+- It counted from the arrival of a probe reply, which waits behind the batches. In the simulator, that took 2 s.
+- It ignored replies that came after their lease. A replica that ran for 1 ms of each 251 gave no `LAGGING` in 54 s, with 5.8 million updates missing.
+- Any queued bulk section limited it to the keyspaces of such sections, even if urgent batches were missing too. This one was found by reading.
+
+**Fix.** `PeerProgress` keeps what the peers have reported in the last 3.5 s, dated by the probe. Without a live peer it uses the last statuses, until
+2 s pass without any progress: an [isolated replica](isolated_replica_never_replies_lagging.md) still answers. Unapplied batches count for every keyspace.
+
+**Cost.** A replica that is behind refuses earlier. After a partition within a region, that can begin 1 s after the heal instead of 3.5 s.
+
+**Tests.** The script, the unit tests of `PeerProgress`, and `slow_replica_replies_lagging_once_it_lacks_the_updates_of_over_5_s_ago` in the simulator.

@@ -9,7 +9,6 @@ use latchdb_replication::{MILLISECOND, Micros};
 use super::spanning::{SkippedPositions, is_cut_off_from_keyspace};
 use super::{QueueEntry, REQUESTS_PER_TURN};
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
 
 /// A batch that a session has waited this long for is no longer on its way by broadcast.
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
@@ -26,9 +25,9 @@ pub(super) fn has_outdated_result(
         answer.is_undecided() || matches!(answer, Progress(_) | Scores(_) | Reached { .. } | Filled(_) | Disputed(_))
     };
     let replicator = state.get_replicator();
-    replicator.get_lag() > REQUEST_TIMEOUT
+    replicator.lacks_old_joins()
         && results.iter().flatten().any(is_provisional)
-        && (replicator.get_bulk_backlog_bytes() == 0 || state.find_changeable_result(queries, results).is_some())
+        && (replicator.lacks_old_batches() || state.find_changeable_result(queries, results).is_some())
 }
 
 /// Returns the error that replaces an empty page of the feed of `query`, if other replicas may have its events.

@@ -163,6 +163,11 @@ impl FailureDetector {
         self.get_peer(replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
     }
 
+    /// Returns the last status of `replica`, even if it has arrived too late to keep it live.
+    pub fn get_last_status(&self, replica: ReplicaId) -> Option<PeerStatus> {
+        self.get_peer(replica).map(|peer| peer.status).filter(|status| status.incarnation != 0)
+    }
+
     /// Returns the duration of the last probe that `replica` answered.
     pub fn get_last_round_trip(&self, replica: ReplicaId) -> Option<Micros> {
         self.get_peer(replica).filter(|peer| peer.status.incarnation != 0).map(|peer| peer.round_trip)

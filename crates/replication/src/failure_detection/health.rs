@@ -133,7 +133,7 @@ impl LagMeter {
         } else if was_paused || peer_bytes.is_empty() {
             self.earliest_catch_up_at = Some(now + ABSENCE_DURATION);
         }
-        let expected_bytes = find_quantile(peer_bytes, 33);
+        let expected_bytes = find_region_bytes(peer_bytes);
         let (target_bytes, since) = self.target.unwrap_or((expected_bytes, now));
         // The first case also ends a wait for peers that have restarted without the target.
         (self.target, self.lag) = if joined_bytes >= expected_bytes {
@@ -151,6 +151,11 @@ impl LagMeter {
             self.earliest_catch_up_at = None;
         }
     }
+}
+
+/// Returns the amount that two thirds of `peer_bytes` have reached.
+pub(crate) fn find_region_bytes(peer_bytes: Vec<u64>) -> u64 {
+    find_quantile(peer_bytes, 33)
 }
 
 pub(crate) fn find_quantile(mut delays: Vec<Micros>, percent: usize) -> Micros {

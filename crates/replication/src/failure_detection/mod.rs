@@ -5,5 +5,6 @@ pub(crate) mod health;
 pub(crate) mod member_changes;
 pub(crate) mod member_monitor;
 pub(crate) mod overload;
+pub(crate) mod peer_progress;
 pub(crate) mod prober;
 pub(crate) mod readiness;

@@ -58,6 +58,7 @@ use crate::failure_detection::detector::FailureDetector;
 use crate::failure_detection::health::{Health, HealthMeter, LagMeter, PeerStatus};
 use crate::failure_detection::member_monitor::MemberMonitor;
 use crate::failure_detection::overload::OverloadEstimate;
+use crate::failure_detection::peer_progress::PeerProgress;
 use crate::failure_detection::prober::Prober;
 use crate::failure_detection::readiness::{ReadinessMonitor, ReadinessStatus};
 use crate::fetch::Repairer;
@@ -154,6 +155,7 @@ pub struct Replicator {
     urgent_growth: GrowthMeter,
     health: HealthMeter,
     lag: LagMeter,
+    peer_progress: PeerProgress,
     readiness: ReadinessMonitor,
     reached_limit: Option<Impairment>,
     members: MemberMonitor,
@@ -244,6 +246,7 @@ impl Replicator {
             urgent_growth: GrowthMeter::default(),
             health: HealthMeter::default(),
             lag: LagMeter::default(),
+            peer_progress: PeerProgress::default(),
             readiness: ReadinessMonitor::default(),
             reached_limit: None,
             members: MemberMonitor::default(),

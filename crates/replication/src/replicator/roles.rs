@@ -7,7 +7,7 @@ use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
 use crate::commit::mirrors::{can_mirror, select_mirrors};
 use crate::commit::role::{is_unimpaired, is_working_origin};
-use crate::failure_detection::health::RESPONSE_TIMEOUT;
+use crate::failure_detection::health::{RESPONSE_TIMEOUT, find_region_bytes};
 use crate::message::Message;
 
 impl Replicator {
@@ -131,15 +131,28 @@ impl Replicator {
         (accepts_updates, self.is_working_origin(replica), is_unimpaired(&self.view, replica))
     }
 
-    /// Returns how far this replica trails most of its region. Unlike a backlog, that includes batches that have not
-    /// arrived, and a replay that is gaining.
-    pub fn get_lag(&self) -> Micros {
-        self.lag.get_lag()
+    /// Whether this replica has yet to apply batches that most of its region has had for 3.5 s.
+    pub fn lacks_old_batches(&self) -> bool {
+        self.peer_progress.is_outdated(self.get_applied_bytes())
     }
 
-    /// Whether clients are better off at another replica of the region.
+    /// Like `lacks_old_batches`, but a queued bulk section counts as missing.
+    pub fn lacks_old_joins(&self) -> bool {
+        self.peer_progress.is_outdated(self.get_joined_bytes())
+    }
+
+    fn get_applied_bytes(&self) -> u64 {
+        self.view.table.get_region_bytes().iter().sum()
+    }
+
+    fn get_joined_bytes(&self) -> u64 {
+        self.get_applied_bytes().saturating_sub(self.bulk_backlog_bytes as u64)
+    }
+
+    /// Whether clients are better off at another replica of the region. Unlike a backlog, a lag includes batches that have not
+    /// arrived, and a replay that is gaining.
     pub fn is_lagging(&self) -> bool {
-        self.get_lag() > self.view.settings.failure_timeout_ms * MILLISECOND
+        self.lag.get_lag() > self.view.settings.failure_timeout_ms * MILLISECOND
     }
 
     /// Whether this replica serves, but still lags because of an absence.
@@ -148,11 +161,20 @@ impl Replicator {
     }
 
     fn update_lag(&mut self) {
-        let view = &self.view;
-        let applied_bytes: u64 = view.table.get_region_bytes().iter().sum();
-        let joined_bytes = applied_bytes.saturating_sub(self.bulk_backlog_bytes as u64);
+        let (view, joined_bytes) = (&self.view, self.get_joined_bytes());
         let statuses = view.list_local_peers().filter_map(|peer| view.get_live_status(peer));
-        let peer_bytes = statuses.map(|status| status.joined_bytes).collect();
+        let peer_bytes = Vec::from_iter(statuses.map(|status| status.joined_bytes));
+        let has_live_peer = !peer_bytes.is_empty();
+        // A replica that is starved of CPU reads every probe reply after its lease has ended.
+        let get_last_bytes = |peer| Some(view.detector.get_last_status(peer)?.joined_bytes);
+        let known_bytes = if has_live_peer {
+            peer_bytes.clone()
+        } else {
+            view.list_local_peers().filter_map(get_last_bytes).collect()
+        };
+        let status_time = view.list_local_peers().map(|peer| view.detector.get_status_time(peer)).max().unwrap_or(0);
+        let peer_sample = (status_time, find_region_bytes(known_bytes));
+        self.peer_progress.add_sample(view.now, joined_bytes, peer_sample, has_live_peer);
         let is_loading = !self.is_serving() || !self.inbox.get_paused_regions().is_empty();
         self.lag.add_sample(view.now, joined_bytes, peer_bytes, is_loading, view.settings.get_lasting_backlog_bytes());
         if self.should_report_joins() {

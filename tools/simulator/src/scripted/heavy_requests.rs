@@ -260,6 +260,41 @@ fn backlog_of_the_slowest_replica_stops_growing() {
 }
 
 #[test]
+fn slow_replica_replies_lagging_once_it_lacks_the_updates_of_over_5_s_ago() {
+    let settings = Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() };
+    run_scripts(&[3], &settings, |script| {
+        let schema = "keyspaces.badges = { type = 'set', sealable = true }".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        enable_processor_model(script);
+        multiply_costs(script, 2, 60);
+        let condition = Condition::Threshold { key: b"badges:b", path: Path::ROOT, threshold: Threshold::AtLeast(1) };
+        let mut members = (0..).map(|index| format!("{index:0100}"));
+        let (mut fast_counts, mut ids) = (Vec::new(), Vec::new());
+        for step in 0..650 {
+            let mut packer = UpdatePacker::default();
+            for member in members.by_ref().take(100) {
+                let operation = Operation::Add { member: member.as_bytes() };
+                packer.push(&Update { key: b"badges:a", path: Path::ROOT, operation }).unwrap();
+            }
+            script.cluster.submit_request(step % 2, Request::Updates(packer.finish()));
+            script.run_for(20 * MILLISECOND);
+            fast_counts.push(script.get_status(0).counters.applied_updates);
+            if step >= 250 && script.get_status(2).counters.applied_updates < fast_counts[step - 250] {
+                let mut packer = QueryPacker::default();
+                packer.push(&Query::Condition(condition.clone())).unwrap();
+                let request = Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 };
+                ids.push(script.cluster.submit_request(2, request));
+            }
+        }
+        assert!(ids.len() > 100, "node 2 is 5 s behind in only {} steps", ids.len());
+        for &id in &ids[..100] {
+            let body = script.wait_for_response(id).body;
+            assert!(matches!(&body, ResponseBody::Failed(error) if error.code == ErrorCode::Lagging), "{body:?}");
+        }
+    });
+}
+
+#[test]
 fn queries_that_are_queued_for_too_long_are_refused() {
     run_scripts(&[3], &Settings::default(), |script| {
         enable_processor_model(script);
