@@ -17,4 +17,7 @@ threshold. G4 requires its next `ATLEAST` of either key to say yes, and each sid
 streams and no keys, so a replica cannot tell which queries it could still answer. A consumer that must continue uses a session of its own, as a
 sink does [for each region](cut_off_first_region_hides_prizes.md).
 
-**Test.** `regions/idle_feed_consumer_splits_session`.
+A library could only hide the conflict. If it dropped the page's token, a threshold in eu would read as pending after its event. If it kept one
+token for each side, the same would happen for a key that both sides have updated. If it asked no other region, prizes would wait for the heal.
+
+**Tests.** `regions/idle_feed_consumer_splits_session`, and for the limit `regions/feed_page_across_cut_blocks_session`, which is expected to fail.

@@ -224,6 +224,23 @@ fn minority_without_the_proposal_of_a_race_refuses_only_the_sessions_that_know_i
 
 #[test]
 fn retry_at_an_origin_whose_clock_is_behind_acknowledges_no_finisher_out_of_order() {
+    check_retry_with_earlier_clock(|script, failed_indexes| {
+        assert_eq!(failed_indexes, [0, 1], "the key of an acknowledged finisher ranks after kills:cy");
+        assert_winners(script, "kills", &["kills:cy", "kills:ada", "kills:bob"].map(String::from));
+    });
+}
+
+/// A known issue: see `journal/bugs/retry_with_earlier_clock_reorders_finishers.md`.
+#[test]
+#[should_panic(expected = "the retried finishers have lost their ranks")]
+fn finishers_that_are_retried_at_an_origin_whose_clock_is_behind_keep_their_ranks() {
+    check_retry_with_earlier_clock(|_, failed_indexes| {
+        assert!(failed_indexes.is_empty(), "the retried finishers have lost their ranks");
+    });
+}
+
+/// Retries two finishers together with a third. `check_outcome` gets the indexes of those that needed another retry.
+fn check_retry_with_earlier_clock(check_outcome: impl Fn(&mut Script, &[u32])) {
     run_scripts(&[4], &Settings::default(), |script| {
         let schema =
             "keyspaces.kills = { type = 'counter', triggers.kills = { at_least = 1, first = 9, groups = ['payer'] } }";
@@ -243,10 +260,9 @@ fn retry_at_an_origin_whose_clock_is_behind_acknowledges_no_finisher_out_of_orde
             panic!("all updates failed")
         };
         let failed_indexes = Vec::from_iter(failures.iter().map(|failure| failure.0));
-        assert_eq!(failed_indexes, [0, 1], "the key of an acknowledged finisher ranks after kills:cy");
         let id = submit_updates(script, 3, &updates[..2]);
         script.wait_for_acknowledgement(id);
         script.run_for(3 * SECOND);
-        assert_winners(script, "kills", &["kills:cy", "kills:ada", "kills:bob"].map(String::from));
+        check_outcome(script, &failed_indexes);
     });
 }
