@@ -31,6 +31,10 @@ pub trait Lattice: Clone + Default + Eq {
     /// Returns the bytes allocated for this value, in time independent of its size. Clones share them until changed.
     fn get_heap_size(&self) -> usize;
 
+    /// Returns a checksum of the representation, in bounded time. It omits the elements that a collection verifies itself,
+    /// and changes with no operation but a join or a freeze. Equal values can have different checksums.
+    fn compute_checksum(&self) -> u64;
+
     /// Sets the time that the following changes record in the parts of a collection, so that a
     /// [`Splitter`](crate::Splitter) can omit older parts. It is no part of the value, and takes constant time.
     #[inline]

@@ -41,6 +41,7 @@
 
 #![forbid(unsafe_code)]
 
+mod checksum;
 mod decode;
 mod dynamic;
 mod lattice;
@@ -52,6 +53,7 @@ mod stamped_pieces;
 mod trie;
 mod types;
 
+pub use checksum::{combine_words, require_integrity};
 pub use decode::DecodeError;
 pub use dynamic::check::{Threshold, TypeError, Update};
 pub use dynamic::digest::Digester;

@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 use triomphe::Arc;
 
+use crate::checksum::{require_integrity, sum_words};
 use crate::lattice::get_arc_size;
 
 const CHUNK_CAPACITY: usize = 512;
@@ -16,14 +17,27 @@ pub(crate) struct ScoreCounts {
     /// The last score and the length of each chunk, so that a search reads only one chunk.
     last_scores: Vec<i64>,
     lengths: Vec<u16>,
+    /// The sum of the scores of each chunk.
+    checksums: Vec<u64>,
+    /// The sum of `lengths`.
+    score_count: usize,
+}
+
+fn compute_checksum(chunk: &Chunk) -> u64 {
+    sum_words(chunk.iter().map(|&score| score as u64))
+}
+
+fn sum_lengths(lengths: &[u16]) -> usize {
+    lengths.iter().map(|&length| usize::from(length)).sum()
 }
 
 impl ScoreCounts {
     pub fn insert_score(&mut self, score: i64) {
+        self.score_count += 1;
         if self.chunks.is_empty() {
             return self.insert_chunk(0, Chunk::from_iter([score]));
         }
-        let index = self.last_scores.partition_point(|&last| last <= score).min(self.chunks.len() - 1);
+        let index = self.find_chunk_index(|last| last <= score).min(self.chunks.len() - 1);
         let chunk = Arc::make_mut(&mut self.chunks[index]);
         chunk.insert(chunk.partition_point(|&other| other <= score), score);
         if chunk.is_full() {
@@ -35,7 +49,8 @@ impl ScoreCounts {
 
     /// Removes one occurrence of `score`, which must have one.
     pub fn remove_score(&mut self, score: i64) {
-        let index = self.last_scores.partition_point(|&last| last < score);
+        self.score_count -= 1;
+        let index = self.find_chunk_index(|last| last < score);
         let chunk = Arc::make_mut(&mut self.chunks[index]);
         chunk.remove(chunk.partition_point(|&other| other <= score) - 1);
         if chunk.is_empty() {
@@ -48,13 +63,33 @@ impl ScoreCounts {
     }
 
     pub fn count_scores_above(&self, score: i64) -> usize {
-        let index = self.last_scores.partition_point(|&last| last <= score);
+        let index = self.find_chunk_index(|last| last <= score);
         let lower_count = self.chunks.get(index).map_or(0, |chunk| chunk.partition_point(|&other| other <= score));
-        self.lengths[index..].iter().map(|&length| usize::from(length)).sum::<usize>() - lower_count
+        let [earlier_count, later_count] = [&self.lengths[..index], &self.lengths[index..]].map(sum_lengths);
+        require_integrity(earlier_count + later_count == self.score_count);
+        later_count - lower_count
+    }
+
+    /// Returns the number of chunks whose last score satisfies `is_earlier`. Verifies the next chunk, or else the last one.
+    fn find_chunk_index(&self, is_earlier: impl Fn(i64) -> bool) -> usize {
+        let index = self.last_scores.partition_point(|&last| is_earlier(last));
+        if let Some(last_index) = self.chunks.len().checked_sub(1) {
+            let earlier_index = index.saturating_sub(1);
+            require_integrity(self.chunks[earlier_index].last() == Some(&self.last_scores[earlier_index]));
+            self.verify_chunk(index.min(last_index));
+        }
+        index
+    }
+
+    fn verify_chunk(&self, index: usize) {
+        let chunk = &self.chunks[index];
+        require_integrity(
+            self.checksums[index] == compute_checksum(chunk) && chunk.last() == Some(&self.last_scores[index]),
+        );
     }
 
     pub fn get_heap_size(&self) -> usize {
-        self.chunks.len() * (get_arc_size::<Chunk>() + size_of::<(Arc<Chunk>, i64, u16)>())
+        self.chunks.len() * (get_arc_size::<Chunk>() + size_of::<(Arc<Chunk>, i64, u16, u64)>())
     }
 
     /// Frees one chunk, and returns whether there was one. The multiset may only be dropped afterwards.
@@ -65,6 +100,7 @@ impl ScoreCounts {
     /// Merges the chunk at `index` with the next if they fit in half of one. That bounds the unused memory.
     fn merge_small_chunks(&mut self, index: usize) {
         if self.lengths.get(index..index + 2).is_some_and(|pair| usize::from(pair[0] + pair[1]) <= CHUNK_CAPACITY / 2) {
+            (index..index + 2).for_each(|index| self.verify_chunk(index));
             let next_chunk = self.remove_chunk(index + 1);
             Arc::make_mut(&mut self.chunks[index]).extend(next_chunk.iter().copied());
             self.update_summary(index);
@@ -74,18 +110,21 @@ impl ScoreCounts {
     fn insert_chunk(&mut self, index: usize, chunk: Chunk) {
         self.last_scores.insert(index, chunk[chunk.len() - 1]);
         self.lengths.insert(index, chunk.len() as u16);
+        self.checksums.insert(index, compute_checksum(&chunk));
         self.chunks.insert(index, Arc::new(chunk));
     }
 
     fn remove_chunk(&mut self, index: usize) -> Arc<Chunk> {
         self.last_scores.remove(index);
         self.lengths.remove(index);
+        self.checksums.remove(index);
         self.chunks.remove(index)
     }
 
     fn update_summary(&mut self, index: usize) {
         let chunk = &self.chunks[index];
         (self.last_scores[index], self.lengths[index]) = (chunk[chunk.len() - 1], chunk.len() as u16);
+        self.checksums[index] = compute_checksum(chunk);
     }
 }
 
@@ -94,6 +133,22 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn change_that_could_alter_a_count_is_detected() {
+        let corruptions: [fn(&mut ScoreCounts); 3] = [
+            |counts| Arc::make_mut(&mut counts.chunks[0])[100] ^= 1,
+            |counts| counts.last_scores[0] = 0,
+            |counts| counts.lengths[2] ^= 1,
+        ];
+        for corrupt_counts in corruptions {
+            let mut counts = ScoreCounts::default();
+            (0..2000).for_each(|score| counts.insert_score(score));
+            corrupt_counts(&mut counts);
+            assert!(is_corruption_reported(|| counts.count_scores_above(100)));
+        }
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(16))]

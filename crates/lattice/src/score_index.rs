@@ -8,7 +8,9 @@ use std::ops::{ControlFlow, Range};
 use arrayvec::ArrayVec;
 use triomphe::Arc;
 
+use crate::checksum::{require_integrity, sum_words};
 use crate::lattice::{get_address_range, get_arc_size, preload_words};
+use crate::member::hash_member;
 use crate::pieces::Position;
 use crate::score_counts::ScoreCounts;
 use crate::{Member, StandingsLimits};
@@ -24,9 +26,31 @@ struct Node {
     members: ArrayVec<Member, NODE_CAPACITY>,
     /// Empty in a leaf.
     children: Vec<Arc<Node>>,
+    /// The sum of `scores` and of the hashes of `members`. An update adjusts it, so a wrong one stays wrong.
+    checksum: u64,
 }
 
 impl Node {
+    fn compute_checksum(&self) -> u64 {
+        let scores = self.scores.iter().map(|&score| score as u64);
+        sum_words(scores.chain(self.members.iter().map(|member| hash_member(member))))
+    }
+
+    fn verify_checksum(&self) {
+        require_integrity(self.checksum == self.compute_checksum());
+    }
+
+    fn replace_score(&mut self, index: usize, score: i64) -> i64 {
+        self.checksum = self.checksum.wrapping_add_signed(score.wrapping_sub(self.scores[index]));
+        std::mem::replace(&mut self.scores[index], score)
+    }
+
+    fn insert_member(&mut self, index: usize, member: &Member, score: i64) {
+        self.checksum = sum_words([self.checksum, hash_member(member), score as u64]);
+        self.members.insert(index, member.clone());
+        self.scores.insert(index, score);
+    }
+
     fn find_child_index(&self, member: &Member) -> usize {
         member.search_slice(&self.members[1..]).map_or_else(|index| index, |index| index + 1)
     }
@@ -35,16 +59,15 @@ impl Node {
     fn raise_score(&mut self, member: &Member, score: i64, node_count: &mut usize) -> Option<i64> {
         if self.children.is_empty() {
             return match member.search_slice(&self.members) {
-                Ok(index) => Some(std::mem::replace(&mut self.scores[index], score)),
+                Ok(index) => Some(self.replace_score(index, score)),
                 Err(index) => {
-                    self.members.insert(index, member.clone());
-                    self.scores.insert(index, score);
+                    self.insert_member(index, member, score);
                     None
                 }
             };
         }
         let index = self.find_child_index(member);
-        self.scores[index] = self.scores[index].max(score);
+        self.replace_score(index, self.scores[index].max(score));
         let old_score = Arc::make_mut(&mut self.children[index]).raise_score(member, score, node_count);
         if self.children[index].members.is_full() {
             self.split_child(index);
@@ -55,18 +78,22 @@ impl Node {
 
     fn split_child(&mut self, index: usize) {
         let lower = Arc::make_mut(&mut self.children[index]);
-        let upper = Node {
+        lower.verify_checksum();
+        let mut upper = Node {
             scores: lower.scores.drain(NODE_CAPACITY / 2..).collect(),
             members: lower.members.drain(NODE_CAPACITY / 2..).collect(),
             children: lower.children.split_off(lower.children.len() / 2),
+            checksum: 0,
         };
-        self.scores[index] = lower.find_highest_score();
+        upper.checksum = upper.compute_checksum();
+        lower.checksum = lower.checksum.wrapping_sub(upper.checksum);
+        let highest_score = lower.find_highest_score();
+        self.replace_score(index, highest_score);
         self.insert_child(index + 1, Arc::new(upper));
     }
 
     fn insert_child(&mut self, index: usize, child: Arc<Node>) {
-        self.scores.insert(index, child.find_highest_score());
-        self.members.insert(index, child.members[0].clone());
+        self.insert_member(index, &child.members[0], child.find_highest_score());
         self.children.insert(index, child);
     }
 
@@ -105,6 +132,7 @@ fn visit_nodes(
     }
     let mut selected = Vec::new();
     for (node_index, &node) in nodes.iter().enumerate() {
+        node.verify_checksum();
         let indexes = node.select_indexes(minimum_score, start.filter(|_| node_index == 0));
         selected.extend(indexes.map(|index| (node, index)));
     }
@@ -137,12 +165,17 @@ impl IndexDescent<'_> {
     }
 }
 
+fn get_verified_score(&[score, copy]: &[i64; 2]) -> i64 {
+    require_integrity(score == copy);
+    score
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct ScoreIndex {
     root: Arc<Node>,
     node_count: usize,
-    /// The highest `top_count` scores, descending.
-    top_scores: Vec<i64>,
+    /// The highest `top_count` scores, descending. Each is stored twice, and `get_verified_score` compares the copies.
+    top_scores: Vec<[i64; 2]>,
     /// Every score, if `top_scores` has too few to count up to `above_count`.
     all_scores: Option<ScoreCounts>,
     pub limits: StandingsLimits,
@@ -164,10 +197,11 @@ impl ScoreIndex {
         }
     }
 
-    /// Sets the score of `member`, which must not be lower than its previous one.
+    /// Sets the score of `member`, which must not be lower than its previous one. `map_score` is that previous one in the map.
     #[inline(never)]
-    pub fn raise_score(&mut self, member: &Member, score: i64) {
+    pub fn raise_score(&mut self, member: &Member, map_score: Option<i64>, score: i64) {
         let old_score = Arc::make_mut(&mut self.root).raise_score(member, score, &mut self.node_count);
+        require_integrity(old_score == map_score || old_score.is_none() && self.backfill_position.is_some());
         if self.root.members.is_full() {
             let child = std::mem::take(&mut self.root);
             let root = Arc::make_mut(&mut self.root);
@@ -180,28 +214,29 @@ impl ScoreIndex {
             all_scores.insert_score(score);
         }
         if old_score.is_none() && self.top_scores.len() < self.limits.top_count as usize {
-            self.top_scores.push(i64::MIN);
+            self.top_scores.push([i64::MIN; 2]);
         }
         // Scores have no names, so a member that was not among them replaces the lowest one.
-        if let Some(replaced) = self.top_scores.last().map(|&lowest| lowest.max(old_score.unwrap_or(lowest)))
+        if let Some(replaced) =
+            self.top_scores.last().map(get_verified_score).map(|lowest| lowest.max(old_score.unwrap_or(lowest)))
             && score > replaced
         {
-            let old_index = self.top_scores.partition_point(|&other| other > replaced);
-            let new_index = self.top_scores.partition_point(|&other| other >= score);
+            let old_index = self.top_scores.partition_point(|other| get_verified_score(other) > replaced);
+            let new_index = self.top_scores.partition_point(|other| get_verified_score(other) >= score);
             self.top_scores.copy_within(new_index..old_index, new_index + 1);
-            self.top_scores[new_index] = score;
+            self.top_scores[new_index] = [score; 2];
         }
     }
 
     pub fn count_members_above(&self, score: i64) -> usize {
         match &self.all_scores {
             Some(all_scores) => all_scores.count_scores_above(score).min(self.limits.above_count as usize),
-            None => self.top_scores.partition_point(|&other| other > score),
+            None => self.top_scores.partition_point(|other| get_verified_score(other) > score),
         }
     }
 
-    pub fn get_top_scores(&self) -> &[i64] {
-        &self.top_scores
+    pub fn iter_top_scores(&self) -> impl Iterator<Item = i64> {
+        self.top_scores.iter().map(get_verified_score)
     }
 
     /// Visits the members from `start` on that have at least `minimum_score`, in byte order.
@@ -232,5 +267,25 @@ impl ScoreIndex {
             + self.node_count * (get_arc_size::<Node>() + size_of::<Arc<Node>>())
             + size_of_val(self.top_scores.as_slice())
             + self.all_scores.as_ref().map_or(0, ScoreCounts::get_heap_size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn changed_score_is_detected_before_it_is_read_or_replaced() {
+        let (mut index, member) =
+            (ScoreIndex::new(StandingsLimits { top_count: 3, above_count: 0 }), b"ada"[..].into());
+        index.raise_score(&member, None, 7);
+        index.top_scores[0][0] ^= 1;
+        assert!(is_corruption_reported(|| index.iter_top_scores().sum::<i64>()));
+        assert!(is_corruption_reported(|| index.count_members_above(6)));
+        index.top_scores[0][0] ^= 1;
+        Arc::make_mut(&mut index.root).scores[0] ^= 1;
+        assert!(is_corruption_reported(|| index.visit_members(7, b"", |_, _| ControlFlow::Continue(()))));
+        assert!(is_corruption_reported(|| index.raise_score(&member, Some(7), 8)));
     }
 }

@@ -185,11 +185,13 @@ impl Store {
         if keyspace.cells.get(cell_index).is_some_and(|cell| cell.is_final(keyspace.watermark))
             && keyspace.cold.get_residency(cell_index).is_complete()
             && let LatticeType::Slots { slot_count } = keyspace.definition.lattice_type
-            && let Value::Slots(slots) = &mut keyspace.cells[cell_index].value
+            && let Value::Slots(slots) = &mut keyspace.get_verified_cell_mut(cell_index).value
         {
             let old_heap_bytes = slots.get_heap_size();
             slots.freeze(slot_count);
-            keyspace.heap_bytes = keyspace.heap_bytes + slots.get_heap_size() - old_heap_bytes;
+            let heap_bytes = slots.get_heap_size();
+            keyspace.heap_bytes = keyspace.heap_bytes + heap_bytes - old_heap_bytes;
+            keyspace.update_checksum(cell_index);
             cost += old_heap_bytes.min(LARGE_STEP_COST);
         }
         Some(cost)

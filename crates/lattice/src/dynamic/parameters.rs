@@ -31,7 +31,7 @@ impl Value {
                 tally.get_total() < cap.unwrap_or(MAX_TOTAL).min(other_cap.unwrap_or(MAX_TOTAL))
             }
             (Value::Top(top), Top { capacity }, Top { capacity: other_capacity }) => {
-                top.get_entries().len() as u32 <= (capacity - 1).min(*other_capacity)
+                top.count_entries() as u32 <= (capacity - 1).min(*other_capacity)
             }
             (Value::Map(map), Map(element), Map(other_element)) => {
                 map.iter().all(|(_, child)| child.is_convertible(element, other_element))

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use crate::checksum::{combine_words, require_integrity, sum_words};
+use crate::member::hash_member;
 use crate::pieces::Position;
 use crate::{Lattice, LatticeType, Member, Value};
 
@@ -12,6 +14,8 @@ use crate::{Lattice, LatticeType, Member, Value};
 const STEP_MEMBER_COUNT: usize = 4096;
 /// A block of this size takes a millisecond or two to sort.
 const MAX_BLOCK_LENGTH: usize = 4 * STEP_MEMBER_COUNT;
+/// The number of entries of a block that share a checksum.
+const CHUNK_LENGTH: usize = 32;
 const SAMPLES_PER_RANGE: usize = 4;
 /// The members of the first step are the sample.
 const MAX_RANGE_COUNT: usize = STEP_MEMBER_COUNT / SAMPLES_PER_RANGE;
@@ -37,7 +41,17 @@ struct Block {
     /// Above every entry of an earlier block, and not above any of this one. `None` in the first block.
     splitter: Option<Entry>,
     entries: Box<[Entry]>,
+    /// One for each `CHUNK_LENGTH` entries.
+    checksums: Box<[u32]>,
     is_sorted: bool,
+}
+
+fn compute_chunk_checksum(entries: &[Entry]) -> u32 {
+    sum_words(entries.iter().map(|(sort_key, member)| combine_words([hash_member(member), *sort_key as u64]))) as u32
+}
+
+fn compute_checksums(entries: &[Entry]) -> Box<[u32]> {
+    entries.chunks(CHUNK_LENGTH).map(compute_chunk_checksum).collect()
 }
 
 impl Block {
@@ -50,13 +64,25 @@ impl Block {
         if std::mem::replace(&mut self.is_sorted, true) {
             return 0;
         }
+        require_integrity(self.checksums == compute_checksums(&self.entries));
         self.entries.sort_unstable();
+        self.checksums = compute_checksums(&self.entries);
         self.entries.len()
     }
 
     fn get_sorted_entries(&self) -> &[Entry] {
         assert!(self.is_sorted, "a block of a ranking was read before Ranking::sort_selection");
         &self.entries
+    }
+
+    /// Yields the sorted entries from index `start` of the block on, and verifies each chunk that it enters.
+    fn iter_from(&self, start: usize) -> impl Iterator<Item = &Entry> {
+        let chunks = self.get_sorted_entries().chunks(CHUNK_LENGTH).zip(&self.checksums).skip(start / CHUNK_LENGTH);
+        let entries = chunks.flat_map(|(chunk, &checksum)| {
+            require_integrity(checksum == compute_chunk_checksum(chunk));
+            chunk
+        });
+        entries.skip(start % CHUNK_LENGTH)
     }
 }
 
@@ -73,7 +99,7 @@ impl Value {
         match self {
             Value::Set(set) => set.len(),
             Value::Map(map) => map.len(),
-            Value::Top(top) => top.get_entries().len(),
+            Value::Top(top) => top.count_entries(),
             _ => 0,
         }
     }
@@ -97,7 +123,7 @@ impl Ranking {
     /// Yields the members from index `start` on, each with its score. Only sorted members may be taken.
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = (&[u8], i64)> {
         let blocks = self.blocks[self.find_block_index(start)..].iter();
-        let entries = blocks.flat_map(move |block| &block.get_sorted_entries()[start.saturating_sub(block.start)..]);
+        let entries = blocks.flat_map(move |block| block.iter_from(start.saturating_sub(block.start)));
         entries.map(|(sort_key, member)| (&**member, self.convert_sort_key(*sort_key)))
     }
 
@@ -105,7 +131,10 @@ impl Ranking {
     pub fn find_member(&self, value: &Value, member: &[u8]) -> Option<(usize, i64)> {
         let (block_index, entry) = self.locate_member(value, member)?;
         let block = &self.blocks[block_index];
-        Some((block.start + block.get_sorted_entries().binary_search(&entry).ok()?, self.convert_sort_key(entry.0)))
+        let index = block.get_sorted_entries().partition_point(|other| *other < entry);
+        // The entries on both sides of `index` prove the result of the search.
+        let next_entry = block.iter_from(index.saturating_sub(1)).nth(index.min(1));
+        (next_entry == Some(&entry)).then(|| (block.start + index, self.convert_sort_key(entry.0)))
     }
 
     fn find_block_index(&self, member_index: usize) -> usize {
@@ -133,6 +162,7 @@ impl Ranking {
             self.blocks.push(Block {
                 start: self.get_member_count(),
                 splitter,
+                checksums: compute_checksums(&entries),
                 entries: entries.into(),
                 is_sorted: false,
             });
@@ -308,5 +338,26 @@ impl RankingBuilder {
             self.input.entries.push((self.ranking.convert_sort_key(score), member.clone()));
         }
         members.next().map(|(position, ..)| position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Set;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn changed_entry_is_detected_before_it_is_read_or_sorted() {
+        let mut set = Set::default();
+        (0..100).for_each(|member| _ = set.insert(&[member]));
+        let value = Value::from(set);
+        let mut ranking = RankingBuilder::new(value.clone(), &LatticeType::Set).finish();
+        ranking.blocks[0].entries[64].1 = [0][..].into();
+        assert_eq!(ranking.iter_from(0).take(64).count(), 64);
+        assert!(is_corruption_reported(|| ranking.iter_from(64).next()));
+        assert!(is_corruption_reported(|| ranking.find_member(&value, &[64])));
+        ranking.blocks[0].is_sorted = false;
+        assert!(is_corruption_reported(|| ranking.blocks[0].sort_entries()));
     }
 }

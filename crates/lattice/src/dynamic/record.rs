@@ -5,6 +5,7 @@ use std::sync::Arc;
 use latchdb_encoding::{Reader, put_varint};
 
 use super::lattice_type::Field;
+use crate::checksum::combine_words;
 use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::lattice::{Stamp, get_arc_size};
 use crate::pieces::{PieceWriter, Split};
@@ -81,6 +82,11 @@ impl Lattice for Record {
 
     fn set_stamp(&mut self, stamp: Stamp) {
         Arc::make_mut(&mut self.values).iter_mut().for_each(|value| value.set_stamp(stamp));
+    }
+
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.values.iter().fold(0, |checksum, value| combine_words([checksum, value.compute_checksum()]))
     }
 
     fn get_heap_size(&self) -> usize {

@@ -1,5 +1,6 @@
 //! A value of any lattice type, and the operations that raise it.
 
+use crate::checksum::combine_words;
 use crate::lattice::Stamp;
 use crate::{
     Counter, Lattice, LatticeType, MAX_TOTAL, Map, Max, Min, Record, Set, Slots, Tally, TopK, TypeError, Update,
@@ -48,6 +49,15 @@ macro_rules! define_variants {
         )*
 
         impl Value {
+            #[inline]
+            fn compute_variant_checksum(&self) -> u64 {
+                enum Tag { $($variant),* }
+                match self {
+                    Value::Bottom => 0,
+                    $(Value::$variant(inner) => combine_words([Tag::$variant as u64, inner.compute_checksum()]),)*
+                }
+            }
+
             /// Returns what [`Lattice::get_heap_size`] returns, without the trait in scope.
             #[inline]
             pub fn get_heap_size(&self) -> usize {
@@ -201,6 +211,11 @@ impl Lattice for Value {
     #[inline]
     fn get_heap_size(&self) -> usize {
         Value::get_heap_size(self)
+    }
+
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.compute_variant_checksum()
     }
 
     #[inline]

@@ -5,6 +5,8 @@ use std::ops::{Deref, Range};
 
 use triomphe::Arc;
 
+use super::Entry;
+use crate::checksum::require_integrity;
 use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range};
 
 /// A copy-on-write vector. Unlike `Arc<Vec<E>>`, it reaches its elements with one cache miss.
@@ -12,22 +14,53 @@ use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range};
 pub struct Leaf<E> {
     /// The entries, followed by default values as spare capacity. `None` has no capacity.
     elements: Option<Arc<[E]>>,
-    length: u32,
+    length: u16,
+    /// The XOR of `length` and of `get_parity` for each entry.
+    parity: u16,
     pub stamp: Stamp,
 }
 
 impl<E> Default for Leaf<E> {
     fn default() -> Leaf<E> {
-        Leaf { elements: None, length: 0, stamp: UNKNOWN_STAMP }
+        Leaf { elements: None, length: 0, parity: 0, stamp: UNKNOWN_STAMP }
     }
 }
 
-impl<E: Clone + Default> Leaf<E> {
-    /// Moves `entries` to a new leaf that has space for `spare_count` more.
+/// Any flipped bit in `checksum` changes the result.
+#[inline(always)]
+fn get_parity<E: Entry>(checksum: u64) -> u16 {
+    let halves = checksum ^ checksum >> 32;
+    if E::NEEDS_LEAF_PARITY { (halves ^ halves >> 16) as u16 } else { 0 }
+}
+
+#[inline(always)]
+fn compute_parity<E: Entry>(entries: &[E]) -> u16 {
+    entries.len() as u16 ^ get_parity::<E>(entries.iter().fold(0, |checksum, entry| checksum ^ entry.get_checksum()))
+}
+
+impl<E: Entry> Leaf<E> {
+    /// Returns the entries, after verifying the parity.
+    #[inline]
+    pub fn get_verified_entries(&self) -> &[E] {
+        require_integrity(self.parity == compute_parity(self));
+        self
+    }
+
+    /// `difference` is the XOR of the old and the new checksum of an entry that was changed in place.
+    #[inline]
+    pub fn adjust_parity(&mut self, difference: u64) {
+        self.parity ^= get_parity::<E>(difference);
+    }
+
+    fn set_length(&mut self, length: usize) {
+        self.parity ^= std::mem::replace(&mut self.length, length as u16) ^ self.length;
+    }
+
+    /// Moves the verified `entries` to a new leaf that has space for `spare_count` more.
     pub fn take_entries(entries: &mut [E], spare_count: usize, stamp: Stamp) -> Leaf<E> {
-        let (length, capacity) = (entries.len() as u32, entries.len() + spare_count);
+        let (length, parity, capacity) = (entries.len() as u16, compute_parity(entries), entries.len() + spare_count);
         let elements = (0..capacity).map(|index| entries.get_mut(index).map(take).unwrap_or_default());
-        Leaf { elements: (capacity > 0).then(|| elements.collect()), length, stamp }
+        Leaf { elements: (capacity > 0).then(|| elements.collect()), length, parity, stamp }
     }
 
     pub fn is_shared(&self) -> bool {
@@ -61,7 +94,8 @@ impl<E: Clone + Default> Leaf<E> {
         if length == self.get_elements_mut().len() {
             self.reallocate_entries(length / 8 + 1);
         }
-        self.length += 1;
+        self.set_length(length + 1);
+        self.adjust_parity(entry.get_checksum());
         let entries = self.get_entries_mut();
         entries[length] = entry;
         entries[index..].rotate_right(1);
@@ -71,7 +105,8 @@ impl<E: Clone + Default> Leaf<E> {
         let entries = self.get_entries_mut();
         let entry = take(&mut entries[index]);
         entries[index..].rotate_left(1);
-        self.length -= 1;
+        self.set_length(self.len() - 1);
+        self.adjust_parity(entry.get_checksum());
         if self.len() + self.len() / 8 + 1 < self.get_elements_mut().len() {
             self.reallocate_entries(0);
         }

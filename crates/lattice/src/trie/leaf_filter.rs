@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 
-use super::{Entry, Trie};
+use super::{Entry, Trie, verify_entry};
 use crate::lattice::Stamp;
 
 /// About 100 microseconds of traversal.
@@ -138,6 +138,7 @@ impl LeafFilter {
                     leaves.entries.find(|entry| !(self.omits_large_entries && is_entry_large(*entry)))
                 {
                     self.record_selection(stamp);
+                    verify_entry(entry);
                     return Some(entry);
                 }
                 leaves.advance_leaf()?;

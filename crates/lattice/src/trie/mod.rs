@@ -4,6 +4,8 @@
 //! and lets a walk resume from a hash. A small trie is one leaf. See `journal/large-values.md` for the alternatives.
 //!
 //! Each node has the stamp of its last change. A change copies the stamp of the root to the nodes on its path.
+//!
+//! An operation verifies the parity of each leaf that it enters, and each entry that it returns or changes.
 
 mod collisions;
 mod leaf;
@@ -16,6 +18,7 @@ use triomphe::Arc;
 use self::collisions::Collisions;
 use self::leaf::Leaf;
 pub use self::leaf_filter::{LeafFilter, SkippedLeaves};
+use crate::checksum::{combine_words, require_integrity};
 use crate::lattice::{Stamp, UNKNOWN_STAMP, get_address_range, get_arc_size, preload_words};
 use crate::pieces::{PieceWriter, Position};
 
@@ -28,6 +31,8 @@ pub trait Entry: Clone + Default {
     const LEAF_CAPACITY: usize;
     /// Whether hashes are uniformly distributed, so that a leaf can be searched by interpolation.
     const IS_HASH_UNIFORM: bool = true;
+    /// Whether the parity of a leaf covers `get_checksum`. If not, `is_key_intact` and `is_value_intact` cover the whole entry.
+    const NEEDS_LEAF_PARITY: bool = true;
 
     fn get_hash(&self) -> u64;
 
@@ -39,6 +44,34 @@ pub trait Entry: Clone + Default {
     fn get_heap_size(&self) -> usize {
         0
     }
+
+    /// Returns the entry's part of `Trie::compute_checksum`, without reading its heap memory.
+    fn get_checksum(&self) -> u64 {
+        self.get_hash()
+    }
+
+    /// Whether the hash is unchanged, as far as the parity of the leaf does not show that.
+    fn is_key_intact(&self) -> bool {
+        true
+    }
+
+    /// Like `is_key_intact`, for the rest of the entry.
+    fn is_value_intact(&self) -> bool {
+        true
+    }
+}
+
+#[inline(always)]
+fn verify_entry(entry: &impl Entry) {
+    require_integrity(entry.is_key_intact() && entry.is_value_intact());
+}
+
+/// Verifies the entries on both sides of `index`, which prove that a search for `hash` ends there.
+#[inline(always)]
+fn verify_neighbors(entries: &[impl Entry], index: usize, hash: u64) {
+    for entry in entries[index.saturating_sub(1)..].iter().take(2) {
+        require_integrity(entry.is_key_intact() && (entry.get_hash() != hash || entry.is_value_intact()));
+    }
 }
 
 #[derive(Clone)]
@@ -46,6 +79,8 @@ pub struct Trie<E> {
     root: Node<E>,
     entry_count: usize,
     heap_size: usize,
+    /// The XOR of the checksums of the entries.
+    checksum: u64,
 }
 
 #[derive(Clone)]
@@ -73,9 +108,17 @@ fn get_search_window(entry_count: usize, depth_bits: u32, hash: u64) -> Range<us
     end.saturating_sub(WINDOW_LENGTH)..end
 }
 
-/// Returns the index of the entry, or the index at which to insert it.
+/// Returns the index of the entry, or the index at which to insert it. Verifies what that result depends on.
 #[inline]
-fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) -> Result<usize, usize> {
+fn search_leaf<E: Entry>(leaf: &Leaf<E>, depth_bits: u32, hash: u64, key: &[u8]) -> Result<usize, usize> {
+    let entries = leaf.get_verified_entries();
+    search_entries(entries, depth_bits, hash, key)
+        .inspect(|&index| verify_entry(&entries[index]))
+        .inspect_err(|&index| verify_neighbors(entries, index, hash))
+}
+
+#[inline]
+fn search_entries<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) -> Result<usize, usize> {
     if depth_bits == u64::BITS {
         return entries.binary_search_by(|entry| entry.get_key().cmp(key));
     }
@@ -239,6 +282,12 @@ impl<E: Entry> Trie<E> {
         self.heap_size
     }
 
+    /// See `Lattice::compute_checksum`.
+    #[inline]
+    pub fn compute_checksum(&self) -> u64 {
+        combine_words([self.entry_count as u64, self.checksum])
+    }
+
     /// Returns the stamp of the next change.
     #[inline]
     pub fn get_stamp(&self) -> Stamp {
@@ -255,9 +304,9 @@ impl<E: Entry> Trie<E> {
         }
     }
 
-    /// Returns the entries of the leaf for `hash` and `key`, and its `depth_bits`.
+    /// Returns the leaf for `hash` and `key`, and its `depth_bits`.
     #[inline]
-    fn find_leaf(&self, hash: u64, key: &[u8]) -> (&[E], u32) {
+    fn find_leaf(&self, hash: u64, key: &[u8]) -> (&Leaf<E>, u32) {
         let (mut node, mut depth_bits) = (&self.root, 0);
         loop {
             match node {
@@ -306,14 +355,19 @@ impl<E: Entry> Trie<E> {
             Ok(index) => {
                 let entry = &mut entries.get_entries_mut()[index];
                 self.heap_size -= entry.get_heap_size();
+                let old_checksum = entry.get_checksum();
                 update_entry(Some(entry));
                 self.heap_size += entry.get_heap_size();
+                let difference = old_checksum ^ entry.get_checksum();
+                entries.adjust_parity(difference);
+                self.checksum ^= difference;
                 return false;
             }
             Err(index) => index,
         };
         let Some(entry) = update_entry(None) else { return false };
         self.entry_count += 1;
+        self.checksum ^= entry.get_checksum();
         self.heap_size += size_of::<E>() + entry.get_heap_size();
         entries.insert_entry(index, entry);
         if entries.len() > E::LEAF_CAPACITY {
@@ -333,6 +387,7 @@ impl<E: Entry> Trie<E> {
         let entries = leaf.get_leaf_mut(key);
         let entry = entries.remove_entry(search_leaf(entries, depth_bits, hash, key).ok()?);
         self.entry_count -= 1;
+        self.checksum ^= entry.get_checksum();
         self.heap_size -= size_of::<E>() + entry.get_heap_size();
         Some(entry)
     }
@@ -361,7 +416,8 @@ impl<E: Entry> Trie<E> {
                     depth_bits += BRANCH_BITS;
                 }
                 Node::Leaf(entries) => {
-                    let start = entries.partition_point(|entry| entry.get_hash() < hash);
+                    let start = entries.get_verified_entries().partition_point(|entry| entry.get_hash() < hash);
+                    verify_neighbors(entries, start, hash);
                     return Iter { entries: entries[start..].iter(), siblings, since, stamp };
                 }
                 Node::Collisions(collisions) => {
@@ -384,7 +440,8 @@ impl<E: Entry> Trie<E> {
     /// Loads `entry_count` entries from `start` on into the cache. Unlike an iteration, it overlaps their cache misses.
     pub fn preload_entries(&self, start: Position, entry_count: usize) {
         if self.entry_count > entry_count {
-            let entries = Vec::from_iter(self.iter_from_hash(start.hash).take(entry_count));
+            let mut iterator = self.iter_from_hash(start.hash);
+            let entries = Vec::from_iter(std::iter::from_fn(|| iterator.read_unverified_entry()).take(entry_count));
             // A leaf has a few entries. One read of each leaf overlaps more of the misses in the TLB.
             preload_words(entries.as_chunks::<4>().0, |[entry, ..]| entry.get_hash() as usize);
             preload_words(&entries, |entry| entry.get_hash() as usize ^ entry.get_key().len());
@@ -430,7 +487,17 @@ pub struct Iter<'a, E> {
     stamp: Stamp,
 }
 
-impl<E> Iter<'_, E> {
+impl<'a, E: Entry> Iter<'a, E> {
+    #[inline]
+    fn read_unverified_entry(&mut self) -> Option<&'a E> {
+        loop {
+            if let Some(entry) = self.entries.next() {
+                return Some(entry);
+            }
+            self.advance_leaf()?;
+        }
+    }
+
     #[inline]
     fn advance_leaf(&mut self) -> Option<()> {
         loop {
@@ -443,7 +510,7 @@ impl<E> Iter<'_, E> {
             match node {
                 _ if self.stamp < self.since => {}
                 Node::Leaf(entries) => {
-                    self.entries = entries.iter();
+                    self.entries = entries.get_verified_entries().iter();
                     return Some(());
                 }
                 Node::Branch(children, _) => self.siblings.push((children.iter(), self.stamp)),
@@ -453,23 +520,18 @@ impl<E> Iter<'_, E> {
     }
 }
 
-impl<'a, E> Iterator for Iter<'a, E> {
+impl<'a, E: Entry> Iterator for Iter<'a, E> {
     type Item = &'a E;
 
     #[inline]
     fn next(&mut self) -> Option<&'a E> {
-        loop {
-            if let Some(entry) = self.entries.next() {
-                return Some(entry);
-            }
-            self.advance_leaf()?;
-        }
+        self.read_unverified_entry().inspect(|&entry| verify_entry(entry))
     }
 }
 
 impl<E: Default> Default for Trie<E> {
     fn default() -> Self {
-        Trie { root: Node::Leaf(Leaf::default()), entry_count: 0, heap_size: 0 }
+        Trie { root: Node::Leaf(Leaf::default()), entry_count: 0, heap_size: 0, checksum: 0 }
     }
 }
 
@@ -494,6 +556,15 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    impl<E: Entry> Trie<E> {
+        /// Changes an entry without adjusting any checksum.
+        pub(crate) fn corrupt_entry(&mut self, hash: u64, key: &[u8], change_entry: impl FnOnce(&mut E)) {
+            let (node, depth_bits) = self.root.find_leaf_mut(hash, key);
+            let entries = node.get_leaf_mut(key).get_entries_mut();
+            change_entry(&mut entries[search_entries(entries, depth_bits, hash, key).unwrap()]);
+        }
+    }
 
     /// Lets a test choose colliding hashes, which real members almost never have.
     impl Entry for (u64, [u8; 1]) {

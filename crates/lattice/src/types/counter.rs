@@ -2,6 +2,7 @@
 
 use latchdb_encoding::{Reader, put_varint};
 
+use crate::checksum::sum_words;
 use crate::decode::{DecodeError, read_bounded};
 use crate::{Lattice, MAX_TOTAL};
 
@@ -100,6 +101,11 @@ impl Lattice for Counter {
 
     fn is_bottom(&self) -> bool {
         self.columns.is_empty()
+    }
+
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        sum_words(self.columns.iter().copied().chain([self.columns.len() as u64]))
     }
 
     fn get_heap_size(&self) -> usize {

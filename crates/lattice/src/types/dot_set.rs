@@ -209,6 +209,11 @@ impl Lattice for DotSet {
         self.writers.is_empty()
     }
 
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.writers.compute_checksum()
+    }
+
     fn get_heap_size(&self) -> usize {
         self.writers.get_heap_size()
     }

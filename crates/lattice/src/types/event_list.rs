@@ -3,6 +3,8 @@
 use arrayvec::ArrayVec;
 use latchdb_encoding::{Reader, put_varint};
 
+use crate::checksum::{combine_words, sum_words};
+
 const INLINE_CAPACITY: usize = 2;
 /// The heap capacity grows in steps of this many words, so most insertions do not reach the allocator.
 const CAPACITY_STEP: usize = 4;
@@ -104,6 +106,19 @@ impl EventList {
                 &words[usize::from(*weighted_count)..][..usize::from(*length)]
             }
         }
+    }
+
+    #[inline]
+    pub fn compute_checksum(&self) -> u64 {
+        let (header, words) = match self {
+            EventList::Inline { length, amounts: [first, second], hashes } => {
+                (u64::from(*length) | u64::from(*first) << 16 | u64::from(*second) << 32, hashes.as_slice())
+            }
+            EventList::Heap { length, weighted_count, total, words } => {
+                (u64::from(*length) | u64::from(*weighted_count) << 8 | u64::from(*total) << 16, &**words)
+            }
+        };
+        combine_words([header, sum_words(words.iter().copied())])
     }
 
     #[inline]

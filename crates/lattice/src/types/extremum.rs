@@ -47,6 +47,11 @@ macro_rules! define_extremum {
                 self.0.is_none()
             }
 
+            #[inline]
+            fn compute_checksum(&self) -> u64 {
+                self.0.map_or(0, |value| !value as u64)
+            }
+
             fn get_heap_size(&self) -> usize {
                 0
             }

@@ -3,6 +3,7 @@
 use latchdb_encoding::put_bytes;
 use triomphe::Arc;
 
+use crate::checksum::combine_words;
 use crate::lattice::{Stamp, get_arc_size};
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
@@ -31,15 +32,32 @@ impl<V: Lattice> PartialEq for Contents<V> {
 
 impl<V: Lattice> Eq for Contents<V> {}
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct MapEntry<V> {
     hash: u64,
     member: Member,
     value: V,
+    checksum: u32,
 }
+
+impl<V: Lattice> MapEntry<V> {
+    #[inline]
+    fn compute_checksum(&self) -> u32 {
+        combine_words([self.hash, self.value.compute_checksum()]) as u32
+    }
+}
+
+impl<V: Lattice> PartialEq for MapEntry<V> {
+    fn eq(&self, other: &MapEntry<V>) -> bool {
+        self.member == other.member && self.value == other.value
+    }
+}
+
+impl<V: Lattice> Eq for MapEntry<V> {}
 
 impl<V: Lattice> Entry for MapEntry<V> {
     const LEAF_CAPACITY: usize = 32;
+    const NEEDS_LEAF_PARITY: bool = false;
 
     fn get_hash(&self) -> u64 {
         self.hash
@@ -47,6 +65,20 @@ impl<V: Lattice> Entry for MapEntry<V> {
 
     fn get_key(&self) -> &[u8] {
         &self.member
+    }
+
+    fn get_checksum(&self) -> u64 {
+        self.checksum.into()
+    }
+
+    #[inline]
+    fn is_key_intact(&self) -> bool {
+        self.hash == hash_member(&self.member)
+    }
+
+    #[inline]
+    fn is_value_intact(&self) -> bool {
+        self.checksum == self.compute_checksum()
     }
 
     fn get_heap_size(&self) -> usize {
@@ -106,17 +138,21 @@ impl<V: Lattice> Map<V> {
                 let indexed = score_index.as_mut().map(|index| (index, entry.value.get_score()));
                 entry.value.set_stamp(stamp);
                 is_changed = raise_value(&mut entry.value);
-                if let Some((index, _)) = indexed.filter(|&(_, old_score)| entry.value.get_score() != old_score) {
-                    index.raise_score(&entry.member, entry.value.get_score());
+                entry.checksum = entry.compute_checksum();
+                if let Some((index, old_score)) = indexed.filter(|&(_, old_score)| entry.value.get_score() != old_score)
+                {
+                    index.raise_score(&entry.member, Some(old_score), entry.value.get_score());
                 }
                 None
             }
             None => {
                 let mut value = V::default();
                 is_changed = raise_value(&mut value);
-                let entry = (!value.is_bottom()).then(|| MapEntry { hash, member: member.into(), value })?;
+                let mut entry =
+                    (!value.is_bottom()).then(|| MapEntry { hash, member: member.into(), value, checksum: 0 })?;
+                entry.checksum = entry.compute_checksum();
                 if let Some(index) = score_index {
-                    index.raise_score(&entry.member, entry.value.get_score());
+                    index.raise_score(&entry.member, None, entry.value.get_score());
                 }
                 Some(entry)
             }
@@ -146,7 +182,7 @@ impl<V: Lattice> Map<V> {
     pub(crate) fn copy_scores(&self, index: &mut ScoreIndex, member_count: usize) {
         let Some(mut members) = index.backfill_position.map(|start| self.iter_from(start)) else { return };
         for (_, member, value) in members.by_ref().take(member_count) {
-            index.raise_score(member, value.get_score());
+            index.raise_score(member, Some(value.get_score()), value.get_score());
         }
         index.backfill_position = members.next().map(|(position, ..)| position);
     }
@@ -194,8 +230,38 @@ impl<V: Lattice> Lattice for Map<V> {
         }
     }
 
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.contents.entries.compute_checksum()
+    }
+
     fn get_heap_size(&self) -> usize {
         let index_size = self.contents.score_index.as_ref().map_or(0, |index| index.get_heap_size());
         get_arc_size::<Contents<V>>() + self.contents.entries.get_heap_size() + index_size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Max;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn change_of_a_member_or_its_value_is_detected_by_each_operation_that_reads_it() {
+        let corruptions: [fn(&mut MapEntry<Max>); 4] = [
+            |entry| entry.value = Max::new(6),
+            |entry| entry.member = b"501"[..].into(),
+            |entry| entry.hash ^= 1,
+            |entry| entry.hash ^= 1 << 63,
+        ];
+        for corrupt_entry in corruptions {
+            let mut map = Map::<Max>::default();
+            (0..1000).for_each(|number| _ = map.update(number.to_string().as_bytes(), |value| value.raise(7)));
+            Arc::make_mut(&mut map.contents).entries.corrupt_entry(hash_member(b"500"), b"500", corrupt_entry);
+            assert!(is_corruption_reported(|| map.get(b"500")));
+            assert!(is_corruption_reported(|| map.iter().count()));
+            assert!(is_corruption_reported(|| map.update(b"500", |value| value.raise(8))));
+        }
     }
 }

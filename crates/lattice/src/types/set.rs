@@ -28,6 +28,11 @@ impl Lattice for Presence {
         !self.0
     }
 
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.0.into()
+    }
+
     fn get_heap_size(&self) -> usize {
         0
     }
@@ -109,6 +114,11 @@ impl Lattice for Set {
     #[inline]
     fn set_stamp(&mut self, stamp: Stamp) {
         self.0.set_stamp(stamp);
+    }
+
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.0.compute_checksum()
     }
 
     fn get_heap_size(&self) -> usize {

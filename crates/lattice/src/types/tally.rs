@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::counter::add_amount;
 use super::event_list::{EventList, SHORT_EVENT_BYTES, read_event};
+use crate::checksum::combine_words;
 use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::lattice::{Stamp, get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
@@ -64,6 +65,10 @@ impl Entry for UnitEvent {
     fn get_hash(&self) -> u64 {
         self.0
     }
+
+    fn get_checksum(&self) -> u64 {
+        self.0
+    }
 }
 
 impl Entry for WeightedEvent {
@@ -71,6 +76,10 @@ impl Entry for WeightedEvent {
 
     fn get_hash(&self) -> u64 {
         self.hash
+    }
+
+    fn get_checksum(&self) -> u64 {
+        self.hash ^ self.amount
     }
 }
 
@@ -372,6 +381,18 @@ impl Lattice for Tally {
     }
 
     #[inline]
+    fn compute_checksum(&self) -> u64 {
+        match &self.0 {
+            State::Small(list) => list.compute_checksum(),
+            State::Large(events) => {
+                combine_words([events.total, events.unit.compute_checksum(), events.weighted.compute_checksum()])
+            }
+            State::Capped(total) => *total,
+            State::Frozen(total) => !total,
+        }
+    }
+
+    #[inline]
     fn get_heap_size(&self) -> usize {
         match &self.0 {
             State::Small(list) => size_of_val(list.get_heap_words()),
@@ -379,6 +400,24 @@ impl Lattice for Tally {
                 get_arc_size::<Events>() + events.unit.get_heap_size() + events.weighted.get_heap_size()
             }
             State::Capped(_) | State::Frozen(_) => 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn flipped_bit_in_an_event_of_a_large_tally_is_detected() {
+        for bit in 0..u64::BITS {
+            let mut tally = Tally::default();
+            (0..1000).for_each(|number| _ = tally.add(combine_words([number]), 1, MAX_TOTAL));
+            let (State::Large(events), hash) = (&mut tally.0, combine_words([500])) else { unreachable!() };
+            Arc::make_mut(events).unit.corrupt_entry(hash, &[], |event| event.0 ^= 1 << bit);
+            assert!(is_corruption_reported(|| events.iter_from_hash(0, 0).count()));
+            assert!(is_corruption_reported(|| tally.add(hash, 1, MAX_TOTAL)));
         }
     }
 }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use latchdb_encoding::{Reader, put_bytes, put_signed};
 
+use crate::checksum::{combine_words, require_integrity};
 use crate::decode::{DecodeError, read_list};
 use crate::lattice::get_arc_size;
+use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Split};
 use crate::{Lattice, Member};
 
@@ -14,6 +16,17 @@ use crate::{Lattice, Member};
 pub struct RankedMember {
     pub member: Member,
     pub score: i64,
+    checksum: u32,
+}
+
+impl RankedMember {
+    fn compute_checksum(member: &[u8], score: i64) -> u32 {
+        combine_words([hash_member(member), score as u64]) as u32
+    }
+
+    fn verify_checksum(&self) {
+        require_integrity(self.checksum == RankedMember::compute_checksum(&self.member, self.score));
+    }
 }
 
 /// The members with the highest best scores; of equal scores, the lesser member ranks first.
@@ -30,16 +43,24 @@ struct State {
 }
 
 impl TopK {
-    /// Returns the entries in rank order.
+    /// Verifies the entries, and returns them in rank order.
     pub fn get_entries(&self) -> &[RankedMember] {
+        self.0.entries.iter().for_each(RankedMember::verify_checksum);
         &self.0.entries
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.0.entries.len()
     }
 
     /// Returns the index at which the score enters the ranking, or `None` if it changes nothing.
     fn find_insertion_index(&self, member: &[u8], score: i64, capacity: u32) -> Option<usize> {
-        let entries = self.get_entries();
+        let entries = &self.0.entries;
         let index = entries.partition_point(|entry| (Reverse(entry.score), &*entry.member) <= (Reverse(score), member));
-        (index < capacity as usize && entries[..index].iter().all(|entry| *entry.member != *member)).then_some(index)
+        entries[index.saturating_sub(1)..].iter().take(2).for_each(RankedMember::verify_checksum);
+        let find_better_entry = || entries[..index].iter().find(|entry| *entry.member == *member);
+        (index < capacity as usize && find_better_entry().inspect(|entry| entry.verify_checksum()).is_none())
+            .then_some(index)
     }
 
     /// Returns whether [`insert`](TopK::insert) would change nothing.
@@ -53,9 +74,11 @@ impl TopK {
         let State { entries, members_heap_size } = Arc::make_mut(&mut self.0);
         let old_index = (index..entries.len()).find(|&old_index| *entries[old_index].member == *member);
         if let Some(removed_index) = old_index.or((entries.len() >= capacity as usize).then(|| entries.len() - 1)) {
+            entries[removed_index].verify_checksum();
             *members_heap_size -= entries.remove(removed_index).member.get_heap_size();
         }
-        entries.insert(index, RankedMember { member: member.into(), score });
+        let checksum = RankedMember::compute_checksum(member, score);
+        entries.insert(index, RankedMember { member: member.into(), score, checksum });
         *members_heap_size += entries[index].member.get_heap_size();
         true
     }
@@ -76,7 +99,8 @@ impl TopK {
 
 impl Split for TopK {
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
-        writer.write_slice(self.get_entries(), |writer, _, entry| {
+        writer.write_slice(&self.0.entries, |writer, _, entry| {
+            entry.verify_checksum();
             put_bytes(writer.output, &entry.member);
             put_signed(writer.output, entry.score);
             true
@@ -96,7 +120,28 @@ impl Lattice for TopK {
         self.0.entries.is_empty()
     }
 
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        self.count_entries() as u64
+    }
+
     fn get_heap_size(&self) -> usize {
-        get_arc_size::<State>() + size_of_val(self.get_entries()) + self.0.members_heap_size
+        get_arc_size::<State>() + size_of_val(self.0.entries.as_slice()) + self.0.members_heap_size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn changed_score_is_detected_before_it_is_read_or_displaced() {
+        let mut top = TopK::default();
+        (0..10).for_each(|score| _ = top.insert(&[score], score.into(), 10));
+        Arc::make_mut(&mut top.0).entries[9].score ^= 1;
+        assert!(is_corruption_reported(|| top.get_entries()));
+        assert!(is_corruption_reported(|| top.contains(b"ada", 0, 10)));
+        assert!(is_corruption_reported(|| top.insert(b"ada", 20, 10)));
     }
 }

@@ -2,7 +2,7 @@
 
 use super::hash_sums::HashSums;
 use crate::Epoch;
-use crate::table::{EntryId, HashedName, IndexAllocator, KeyTable, NameHasher};
+use crate::table::{EntryId, HashedName, IndexAllocator, KeyTable, NameHasher, OpenValue};
 
 /// Keys are hashed to partitions, and partitions are assigned to shards. Shards beyond this count are empty.
 pub const PARTITION_COUNT: usize = 1024;
@@ -108,8 +108,8 @@ impl Events {
         let partition = compute_partition(key);
         let location =
             Location { partition, key_index: self.partitions[partition].key_indexes.allocate_index(), sequence: None };
-        let (id, value) = self.table.insert_entry(key, LOCATION_BYTES, epoch);
-        location.encode(value);
+        let (id, mut value) = self.table.insert_entry(key, LOCATION_BYTES, epoch);
+        location.encode(&mut value);
         (id, location)
     }
 
@@ -123,19 +123,19 @@ impl Events {
         let sequence = *location.sequence.insert(self.hash_sums.add_event(key.hash));
         self.partitions[location.partition].events.push(Event { sequence, id });
         self.event_count += 1;
-        location.encode(self.raise_stamp(id, epoch));
+        location.encode(&mut self.raise_stamp(id, epoch));
         Some((location, stored.is_some()))
     }
 
     /// Returns the value of the entry `id`. The records of a stamped snapshot are not in the order of their epochs.
-    fn raise_stamp(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
+    fn raise_stamp(&mut self, id: EntryId, epoch: Epoch) -> OpenValue<'_> {
         self.table.stamp_entry(id, epoch.max(self.table.get_entry(id).epoch))
     }
 
     /// Inserts `key` if it is absent, and stamps its entry.
     pub(super) fn stamp_key(&mut self, key: HashedName<'_>, epoch: Epoch) -> Location {
         match self.table.find_entry(key) {
-            Some((id, _)) => Location::decode(self.raise_stamp(id, epoch)),
+            Some((id, _)) => Location::decode(&self.raise_stamp(id, epoch)),
             None => self.insert_key(key, epoch).1,
         }
     }

@@ -12,7 +12,7 @@ use latchdb_lattice::{LatticeType, Value, inline_counter};
 use super::{Keyspace, Layout, Observers, Residency, Target, get_inline_number};
 use crate::cold::LoadPriority;
 use crate::keyspace::cell::Cell;
-use crate::table::{Candidate, Entry, EntryId, HashedName};
+use crate::table::{Candidate, Entry, EntryId, HashedName, OpenValue};
 
 impl Layout {
     /// Returns the part of the inline `value` that is equal for equal numbers.
@@ -77,7 +77,7 @@ impl Keyspace {
         key: HashedName<'_>,
         capacity: usize,
         observers: &Observers,
-    ) -> (EntryId, &mut [u8]) {
+    ) -> (EntryId, OpenValue<'_>) {
         if self.cold.has_files() {
             self.track_partial_number(key);
         }

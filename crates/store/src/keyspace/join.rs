@@ -181,7 +181,7 @@ impl Keyspace {
                 true
             });
         } else {
-            let (_, value) = self.table.insert_entry(target.key, entry.value.len(), observers.epoch);
+            let (_, mut value) = self.table.insert_entry(target.key, entry.value.len(), observers.epoch);
             value[..entry.value.len()].copy_from_slice(entry.value);
         }
     }
@@ -270,7 +270,7 @@ impl Keyspace {
             }
             None => self.insert_number(target.key, INITIAL_COUNTER_BYTES, observers).0,
         };
-        while inline_counter::add(self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
+        while inline_counter::add(&mut self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
             id = self.table.relocate_entry(target.key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
         }
         self.report_change(&target.key, id, observers);
@@ -289,7 +289,7 @@ impl Keyspace {
         if !inline_counter::join_columns(found.map_or(&[], |(_, entry)| entry.value), other, adopted.0, joined) {
             return;
         }
-        let (id, value) = match found {
+        let (id, mut value) = match found {
             Some((mut id, entry)) => {
                 self.preserve_entry(id, entry, observers);
                 if entry.value.len() < joined.len() {
@@ -301,12 +301,13 @@ impl Keyspace {
         };
         // Columns only grow, so the joined form covers every nonzero byte of the old one.
         copy_short_slice(&mut value[..joined.len()], joined);
+        drop(value);
         self.report_change(&target.key, id, observers);
     }
 
     #[inline(never)]
     fn join_number(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
-        let (id, value) = match self.find_entry(target) {
+        let (id, mut value) = match self.find_entry(target) {
             Some((_, entry)) if self.layout.has_reached(get_inline_number(entry.value), number) => return,
             Some((id, entry)) => {
                 self.preserve_entry(id, entry, observers);
@@ -315,6 +316,7 @@ impl Keyspace {
             None => self.insert_number(target.key, size_of::<i64>(), observers),
         };
         value[..8].copy_from_slice(&number.to_le_bytes());
+        drop(value);
         self.report_change(&target.key, id, observers);
     }
 

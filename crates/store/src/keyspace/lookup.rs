@@ -74,6 +74,9 @@ pub fn prefetch_cells<'a, 'k>(
             if let Some(residency) = keyspace.cold.residencies.find_element(cell_index) {
                 queue.push_address(std::ptr::from_ref(residency).cast());
             }
+            if let Some(checksum) = keyspace.checksums.find_element(cell_index) {
+                queue.push_address(std::ptr::from_ref(checksum).cast());
+            }
             cells.push((cell, index));
         } else if target.candidate.get_id().is_none() {
             keyspace.cold.files.iter().for_each(|file| queue.push_address(file.get_filter_address(target.key.hash)));
@@ -83,8 +86,8 @@ pub fn prefetch_cells<'a, 'k>(
     let mut plans = ArrayVec::<AccessPlan<'_>, GROUP_LENGTH>::new();
     for &(cell, index) in &cells {
         let plan = match get_access(index) {
-            Access::Summary => continue,
-            Access::Content => cell.value.plan_access(None),
+            // The checksum of a small tally or slot array covers its content.
+            Access::Summary | Access::Content => cell.value.plan_access(None),
             Access::Member(member) => cell.value.plan_access(Some(member)),
         };
         if let Some(mut plan) = plan

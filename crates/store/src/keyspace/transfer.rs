@@ -22,7 +22,7 @@ impl Keyspace {
 
     #[inline(always)]
     pub(super) fn insert_cell_entry(&mut self, key: HashedName<'_>, cell_index: u32, observers: &Observers) -> EntryId {
-        let (id, value) = self.table.insert_entry(key, size_of::<u32>(), observers.epoch);
+        let (id, mut value) = self.table.insert_entry(key, size_of::<u32>(), observers.epoch);
         value[..4].copy_from_slice(&cell_index.to_le_bytes());
         id
     }

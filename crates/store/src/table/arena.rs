@@ -1,11 +1,13 @@
 //! Variable-length entries, stored back to back in blocks.
 //!
-//! An entry is a 4-byte epoch, a 2-byte shape (name length and capacity class), the name, and a zero-padded value
-//! that extends to the next multiple of 8 bytes. Entry boundaries never change, so a scan can pause at any of them.
+//! An entry is a 4-byte epoch, a 2-byte shape (name length and capacity class), a parity byte, the name, and a zero-padded
+//! value that extends to the next multiple of 8 bytes. The XOR of its bytes is 0, which each read verifies. Entry boundaries never change, so a scan can pause at any of them.
 //!
 //! A compaction makes every block **old**, moves the entries of those to new blocks, and frees each as it is emptied.
 
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
+
+use latchdb_lattice::require_integrity;
 
 use super::allocator::BLOCK_BYTES;
 use super::block::Block;
@@ -15,7 +17,8 @@ use crate::table::short_slice::{copy_short_slice, is_same_slice};
 
 const UNIT_BYTES: usize = 8;
 const BLOCK_UNITS: usize = BLOCK_BYTES / UNIT_BYTES;
-const HEADER_BYTES: usize = 6;
+const HEADER_BYTES: usize = 7;
+const PARITY_OFFSET: usize = 6;
 const NAME_LENGTH_BITS: u32 = 12;
 const INITIAL_BLOCK_BYTES: usize = 256;
 /// How far a scan prefetches ahead. The processor's own prefetcher stops at the end of each small page.
@@ -46,8 +49,51 @@ impl Entry<'_> {
     }
 }
 
-/// The epoch and the first 8 value bytes of an entry that is being modified.
+/// Returns the XOR of the bytes of `word`.
+#[inline(always)]
+fn fold_word(word: u64) -> u8 {
+    [32, 16, 8].into_iter().fold(word, |word, shift| word ^ word >> shift) as u8
+}
+
+/// Returns the XOR of the `bytes` of an entry.
+#[inline(always)]
+fn compute_parity(bytes: &[u8]) -> u8 {
+    fold_word(bytes.as_chunks().0.iter().fold(0, |parity, word| parity ^ u64::from_le_bytes(*word)))
+}
+
+/// The value of an entry that is being modified. Dropping it updates the entry's parity.
+pub struct OpenValue<'a> {
+    entry_bytes: &'a mut [u8],
+    value_offset: usize,
+}
+
+impl Deref for OpenValue<'_> {
+    type Target = [u8];
+
+    #[inline(always)]
+    fn deref(&self) -> &[u8] {
+        &self.entry_bytes[self.value_offset..]
+    }
+}
+
+impl DerefMut for OpenValue<'_> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.entry_bytes[self.value_offset..]
+    }
+}
+
+impl Drop for OpenValue<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        self.entry_bytes[PARITY_OFFSET] ^= compute_parity(self.entry_bytes);
+    }
+}
+
+/// The epoch and the first 8 value bytes of an entry that is being modified. They are not verified: a wrong parity
+/// stays wrong, and so the next read of the entry detects it.
 pub struct OpenWord<'a> {
+    parity: &'a mut u8,
     epoch: &'a mut [u8; 4],
     newest_epoch: &'a mut Epoch,
     word: &'a mut [u8; 8],
@@ -67,6 +113,7 @@ impl OpenWord<'_> {
     /// `epoch` is at least that of every entry.
     #[inline(always)]
     pub fn set_word(self, word: u64, epoch: Epoch) {
+        *self.parity ^= fold_word(self.get_word() ^ word ^ u64::from(self.get_epoch() ^ epoch));
         (*self.word, *self.epoch, *self.newest_epoch) = (word.to_le_bytes(), epoch.to_le_bytes(), epoch);
     }
 }
@@ -116,7 +163,7 @@ fn decode_shape(shape: u16) -> (usize, usize) {
 
 /// Returns the epoch and the shape.
 #[inline(always)]
-fn parse_header(&[epoch @ .., s0, s1]: &[u8; HEADER_BYTES]) -> (Epoch, u16) {
+fn parse_header(&[epoch @ .., s0, s1, _]: &[u8; HEADER_BYTES]) -> (Epoch, u16) {
     (Epoch::from_le_bytes(epoch), u16::from_le_bytes([s0, s1]))
 }
 
@@ -124,6 +171,7 @@ fn parse_header(&[epoch @ .., s0, s1]: &[u8; HEADER_BYTES]) -> (Epoch, u16) {
 fn parse_entry(bytes: &[u8]) -> Entry<'_> {
     let (epoch, shape) = parse_header(bytes.first_chunk().expect("an entry starts with a header"));
     let (value_offset, size) = decode_shape(shape);
+    require_integrity(compute_parity(&bytes[..size]) == 0);
     let (head, value) = bytes[..size].split_at(value_offset);
     Entry { epoch, name: &head[HEADER_BYTES..], value }
 }
@@ -156,30 +204,30 @@ impl Arena {
         let (block_index, offset) = split_id(id);
         let ArenaBlock { bytes, newest_epoch, .. } = self.blocks.get_mut(block_index)?;
         let bytes = bytes.get_mut(offset..offset + HEADER_BYTES + (name.len() & MAX_NAME_BYTES) + 8)?;
-        let ([epoch @ .., s0, s1], body) = bytes.split_first_chunk_mut::<HEADER_BYTES>()?;
+        let ([epoch @ .., s0, s1, parity], body) = bytes.split_first_chunk_mut::<HEADER_BYTES>()?;
         let (stored_name, word) = body.split_last_chunk_mut()?;
         let is_match = usize::from(u16::from_le_bytes([*s0, *s1])) & MAX_NAME_BYTES == name.len()
             && Epoch::from_le_bytes(*epoch) != FREE_EPOCH
             && is_same_slice(stored_name, name);
-        is_match.then_some(OpenWord { epoch, newest_epoch, word })
+        is_match.then_some(OpenWord { parity, epoch, newest_epoch, word })
     }
 
     /// Stamps an entry with `epoch`, and returns its value for modification.
     #[inline(always)]
-    pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
+    pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> OpenValue<'_> {
         let (block_index, offset) = split_id(id);
         let block = &mut self.blocks[block_index];
         block.newest_epoch = block.newest_epoch.max(epoch);
         let bytes = &mut block.bytes[offset..];
-        let [stamp @ .., s0, s1] = bytes.first_chunk_mut::<HEADER_BYTES>().expect("an entry starts with a header");
-        *stamp = epoch.to_le_bytes();
-        let (value_offset, size) = decode_shape(u16::from_le_bytes([*s0, *s1]));
-        &mut bytes[value_offset..size]
+        let entry = parse_entry(bytes);
+        let (value_offset, size) = (HEADER_BYTES + entry.name.len(), entry.get_size());
+        bytes[..4].copy_from_slice(&epoch.to_le_bytes());
+        OpenValue { entry_bytes: &mut bytes[..size], value_offset }
     }
 
     /// Returns a new entry and its zeroed value of at least `capacity` bytes.
     #[inline(always)]
-    pub fn allocate_entry(&mut self, name: &[u8], capacity: usize, epoch: Epoch) -> (EntryId, &mut [u8]) {
+    pub fn allocate_entry(&mut self, name: &[u8], capacity: usize, epoch: Epoch) -> (EntryId, OpenValue<'_>) {
         assert!(name.len() <= MAX_NAME_BYTES, "name length {} exceeds {MAX_NAME_BYTES}", name.len());
         let class = CLASS_CAPACITIES.iter().position(|&limit| usize::from(limit) >= capacity);
         let shape = (class.expect("capacity fits the largest class") << NAME_LENGTH_BITS | name.len()) as u16;
@@ -188,11 +236,11 @@ impl Arena {
         let (block_index, offset) = split_id(id);
         let block = &mut self.blocks[block_index];
         block.newest_epoch = block.newest_epoch.max(epoch);
-        let (bytes, value) = block.bytes[offset..offset + size].split_at_mut(value_offset);
+        let bytes = &mut block.bytes[offset..offset + size];
         bytes[..4].copy_from_slice(&epoch.to_le_bytes());
-        bytes[4..HEADER_BYTES].copy_from_slice(&shape.to_le_bytes());
-        copy_short_slice(&mut bytes[HEADER_BYTES..], name);
-        (id, value)
+        bytes[4..PARITY_OFFSET].copy_from_slice(&shape.to_le_bytes());
+        copy_short_slice(&mut bytes[HEADER_BYTES..value_offset], name);
+        (id, OpenValue { entry_bytes: bytes, value_offset })
     }
 
     #[inline]
@@ -319,6 +367,7 @@ impl Arena {
                     prefetch_address(bytes.as_ptr().wrapping_add(SCAN_PREFETCH_BYTES));
                     remaining_budget -= 1;
                     offset += size;
+                    require_integrity(compute_parity(bytes) == 0);
                     if epochs.contains(&epoch) {
                         let (head, value) = bytes.split_at(value_offset);
                         let cost = visit(id, Entry { epoch, name: &head[HEADER_BYTES..], value });
@@ -339,5 +388,34 @@ impl Arena {
     /// Frees a block, and returns whether there was one. The arena is unusable afterwards.
     pub fn release_block(&mut self) -> bool {
         self.blocks.pop().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn flipped_bit_in_an_epoch_a_name_or_a_number_is_detected_even_after_an_update() {
+        for bit in (0..32).chain(PARITY_OFFSET * 8..24 * 8) {
+            let mut arena = Arena::default();
+            let (id, _) = arena.allocate_entry(b"ada", 8, 1);
+            arena.open_word(id, b"ada").unwrap().set_word(7, 2);
+            assert_eq!((arena.get_entry(id).value[0], arena.get_entry(id).get_size()), (7, 24));
+            arena.blocks[0].bytes[bit / 8] ^= 1 << (bit % 8);
+            if let Some(entry) = arena.open_word(id, b"ada") {
+                entry.set_word(8, 3);
+            }
+            let operations: [fn(&mut Arena); 3] = [
+                |arena| _ = arena.get_entry(0),
+                |arena| _ = arena.visit_entries(&mut 0, 0..Epoch::MAX, &mut 10, |_, _| 0),
+                |arena| _ = arena.stamp_entry(0, 4),
+            ];
+            for operation in operations {
+                assert!(catch_unwind(AssertUnwindSafe(|| operation(&mut arena))).is_err(), "bit {bit}");
+            }
+        }
     }
 }

@@ -18,8 +18,8 @@ pub(crate) mod table_id;
 
 use std::ops::Range;
 
-pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenWord};
+pub use arena::{Entry, OpenValue};
 pub use hasher::{HashedName, NameHasher};
 use index::Index;
 pub use index_allocator::IndexAllocator;
@@ -93,7 +93,7 @@ impl KeyTable {
 
     /// Adds `key`, which must be absent, and returns its entry and its zeroed value of at least `capacity` bytes.
     #[inline(always)]
-    pub fn insert_entry(&mut self, key: HashedName<'_>, capacity: usize, epoch: Epoch) -> (EntryId, &mut [u8]) {
+    pub fn insert_entry(&mut self, key: HashedName<'_>, capacity: usize, epoch: Epoch) -> (EntryId, OpenValue<'_>) {
         let (id, value) = self.arena.allocate_entry(key.name, capacity, epoch);
         self.index.insert_entry(key.tag, id);
         self.key_count += 1;
@@ -103,7 +103,7 @@ impl KeyTable {
 
     /// Stamps an entry with `epoch`, and returns its value for modification.
     #[inline(always)]
-    pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
+    pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> OpenValue<'_> {
         self.arena.stamp_entry(id, epoch)
     }
 
@@ -111,8 +111,9 @@ impl KeyTable {
     #[cold]
     pub fn relocate_entry(&mut self, key: HashedName<'_>, id: EntryId, capacity: usize, epoch: Epoch) -> EntryId {
         let value = self.arena.get_entry(id).value.to_vec();
-        let (new_id, new_value) = self.arena.allocate_entry(key.name, capacity, epoch);
+        let (new_id, mut new_value) = self.arena.allocate_entry(key.name, capacity, epoch);
         new_value[..value.len()].copy_from_slice(&value);
+        drop(new_value);
         self.index.replace_entry(key.tag, id, new_id);
         self.arena.free_entry(id);
         new_id
@@ -151,7 +152,7 @@ impl KeyTable {
                 let Entry { epoch, name, .. } = self.arena.get_entry(id);
                 let new_id =
                     self.relocate_entry(hasher.hash_name(&Vec::from(name)), id, self.arena.get_capacity(id), epoch);
-                adapt_value(id, new_id, self.arena.stamp_entry(new_id, epoch));
+                adapt_value(id, new_id, &mut self.arena.stamp_entry(new_id, epoch));
                 MOVE_COST
             } else if self.arena.is_compacting() {
                 1

@@ -2,6 +2,7 @@
 
 use super::encoding::Candidate;
 use crate::Member;
+use crate::checksum::{combine_words, require_integrity};
 use crate::lattice::get_arc_size;
 use crate::member::hash_member;
 use crate::pieces::Position;
@@ -38,10 +39,36 @@ impl LatestTimestamp {
 
 #[derive(Clone, Debug)]
 enum Timestamps {
-    /// The index and earliest timestamp of each filled slot, in index order.
-    PerSlot(Vec<(u32, u64)>),
+    /// One for each filled slot, in index order.
+    PerSlot(Vec<SlotTimestamp>),
     /// The close timestamp. It is above every `PerSlot` value, and the earlier of two wins.
     Frozen(u64),
+}
+
+/// The earliest timestamp of a slot.
+#[derive(Clone, Copy, Debug)]
+struct SlotTimestamp {
+    index: u32,
+    checksum: u32,
+    timestamp: u64,
+}
+
+impl SlotTimestamp {
+    fn new(index: u32, timestamp: u64) -> SlotTimestamp {
+        SlotTimestamp { index, checksum: combine_words([index.into(), timestamp]) as u32, timestamp }
+    }
+
+    fn get_verified_timestamp(&self) -> u64 {
+        require_integrity(self.checksum == SlotTimestamp::new(self.index, self.timestamp).checksum);
+        self.timestamp
+    }
+}
+
+/// Returns the offset of slot `index`, or the offset at which to insert it. Verifies the two entries that prove the result.
+fn search_timestamps(timestamps: &[SlotTimestamp], index: u32) -> Result<usize, usize> {
+    let offset = timestamps.partition_point(|entry| entry.index < index);
+    timestamps[offset.saturating_sub(1)..].iter().take(2).for_each(|entry| _ = entry.get_verified_timestamp());
+    if timestamps.get(offset).is_some_and(|entry| entry.index == index) { Ok(offset) } else { Err(offset) }
 }
 
 impl Default for Timestamps {
@@ -83,6 +110,14 @@ impl Entry for SlotValue {
         &self.value
     }
 
+    fn get_checksum(&self) -> u64 {
+        self.hash
+    }
+
+    fn is_value_intact(&self) -> bool {
+        self.hash == hash_value(self.get_index(), &self.value)
+    }
+
     fn get_heap_size(&self) -> usize {
         self.value.get_heap_size()
     }
@@ -102,18 +137,18 @@ impl IndexedSlots {
             self.disputed_indexes.insert(offset, index);
         }
         if let Timestamps::PerSlot(timestamps) = &mut self.timestamps {
-            match timestamps.binary_search_by_key(&index, |entry| entry.0) {
-                Ok(offset) if timestamps[offset].1 > timestamp => {
-                    self.latest.slot_count -= u32::from(timestamps[offset].1 == self.latest.timestamp);
-                    (timestamps[offset].1, is_changed) = (timestamp, true);
+            match search_timestamps(timestamps, index) {
+                Ok(offset) if timestamps[offset].timestamp > timestamp => {
+                    self.latest.slot_count -= u32::from(timestamps[offset].timestamp == self.latest.timestamp);
+                    (timestamps[offset], is_changed) = (SlotTimestamp::new(index, timestamp), true);
                     if self.latest.slot_count == 0 {
                         self.latest = LatestTimestamp::default();
-                        timestamps.iter().for_each(|entry| self.latest.add_slot(entry.1));
+                        timestamps.iter().for_each(|entry| self.latest.add_slot(entry.get_verified_timestamp()));
                     }
                 }
                 Ok(_) => {}
                 Err(offset) => {
-                    timestamps.insert(offset, (index, timestamp));
+                    timestamps.insert(offset, SlotTimestamp::new(index, timestamp));
                     self.latest.add_slot(timestamp);
                 }
             }
@@ -171,6 +206,14 @@ impl IndexedSlots {
         &self.disputed_indexes
     }
 
+    pub fn compute_checksum(&self) -> u64 {
+        let (counts, timestamp) = (
+            u64::from(self.filled_count) << u32::BITS | u64::from(self.latest.slot_count),
+            self.find_latest_timestamp().unwrap_or(0),
+        );
+        combine_words([self.values.compute_checksum(), counts, timestamp, self.disputed_indexes.len() as u64])
+    }
+
     /// Returns one of the values of slot `index`.
     pub fn find_value(&self, index: u32) -> Option<&[u8]> {
         let entry = self.values.iter_from_hash(get_first_hash(index)).next()?;
@@ -179,7 +222,7 @@ impl IndexedSlots {
 
     pub fn is_filled(&self, index: u32) -> bool {
         match &self.timestamps {
-            Timestamps::PerSlot(timestamps) => timestamps.binary_search_by_key(&index, |entry| entry.0).is_ok(),
+            Timestamps::PerSlot(timestamps) => search_timestamps(timestamps, index).is_ok(),
             Timestamps::Frozen(_) => self.find_value(index).is_some(),
         }
     }
@@ -193,10 +236,10 @@ impl IndexedSlots {
             let timestamp = match &self.timestamps {
                 Timestamps::PerSlot(timestamps) => {
                     offset += match timestamps.get(offset + 1) {
-                        Some(next) if next.0 == index => 1,
-                        _ => timestamps[offset..].partition_point(|entry| entry.0 < index),
+                        Some(next) if next.index == index => 1,
+                        _ => search_timestamps(&timestamps[offset..], index).expect("a filled slot has a timestamp"),
                     };
-                    timestamps[offset].1
+                    timestamps[offset].get_verified_timestamp()
                 }
                 Timestamps::Frozen(close_timestamp) => *close_timestamp,
             };
@@ -214,5 +257,35 @@ impl IndexedSlots {
             + self.values.get_heap_size()
             + timestamps_size
             + size_of_val(self.get_disputed_indexes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn change_of_a_value_an_index_or_a_timestamp_of_a_large_round_is_detected() {
+        let corruptions: [fn(&mut IndexedSlots); 3] = [
+            |slots| {
+                slots.values.corrupt_entry(hash_value(500, b"ada"), b"ada", |entry| entry.value = b"adc"[..].into())
+            },
+            |slots| {
+                slots.values.corrupt_entry(hash_value(500, b"ada"), b"ada", |entry| entry.hash ^= get_first_hash(1))
+            },
+            |slots| {
+                let Timestamps::PerSlot(timestamps) = &mut slots.timestamps else { unreachable!() };
+                timestamps[500].timestamp ^= 1;
+            },
+        ];
+        for corrupt_slots in corruptions {
+            let mut slots = IndexedSlots::default();
+            (0..1000).for_each(|index| _ = slots.join_candidate(Candidate { index, value: b"ada", timestamp: 7 }));
+            corrupt_slots(&mut slots);
+            assert!(is_corruption_reported(|| slots.iter_from(Position::default()).count()));
+            let candidate = Candidate { index: 500, value: b"ada", timestamp: 7 };
+            assert!(is_corruption_reported(|| slots.join_candidate(candidate)));
+        }
     }
 }

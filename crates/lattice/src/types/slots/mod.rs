@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use latchdb_encoding::Reader;
 use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::encoding::{Candidate, CandidateReader, write_header};
 use self::indexed::{INDEX_BITS, IndexedSlots};
@@ -265,6 +266,14 @@ impl Lattice for Slots {
 
     fn is_bottom(&self) -> bool {
         self.get_filled_count() == 0 && self.get_frozen_timestamp().is_none()
+    }
+
+    #[inline]
+    fn compute_checksum(&self) -> u64 {
+        match &self.0 {
+            State::Packed(packed) => xxh3_64(packed.get_heap_bytes()),
+            State::Indexed(indexed) => indexed.compute_checksum(),
+        }
     }
 
     fn get_heap_size(&self) -> usize {
