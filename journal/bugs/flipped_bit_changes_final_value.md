@@ -7,6 +7,5 @@
   eviction, so that no file gets the wrong value. A mismatch stops the process, and the next start loads the right value. The keys that decide the
   catalog are rounds, so they are covered too.
 - **Cost:** 4 bytes for each key of such a keyspace, and one digest of the value for each access. The time was not measured.
-- **Limit:** larger values, other open values, names of keys, and keys that only the seal of their keyspace has made final still depend on the
-  comparisons between replicas.
+- **Later:** [another fix](corruption_of_large_or_open_value.md) replaced the digest, and covers every value and the names of keys.
 - **Tests:** the script of this name, and `change_of_a_closed_value_or_of_its_timestamp_is_detected`.
