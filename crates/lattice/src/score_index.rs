@@ -165,7 +165,22 @@ impl IndexDescent<'_> {
     }
 }
 
-fn get_verified_score(&[score, copy]: &[i64; 2]) -> i64 {
+/// Scores that are each stored twice. A read compares the copies.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TopScores(Vec<[i64; 2]>);
+
+impl TopScores {
+    pub fn iter(&self) -> impl Iterator<Item = &i64> {
+        self.0.iter().map(verify_score)
+    }
+
+    /// Returns the number of leading scores that satisfy `is_higher`.
+    fn count_scores(&self, is_higher: impl Fn(i64) -> bool) -> usize {
+        self.0.partition_point(|copies| is_higher(*verify_score(copies)))
+    }
+}
+
+fn verify_score([score, copy]: &[i64; 2]) -> &i64 {
     require_integrity(score == copy);
     score
 }
@@ -174,8 +189,8 @@ fn get_verified_score(&[score, copy]: &[i64; 2]) -> i64 {
 pub(crate) struct ScoreIndex {
     root: Arc<Node>,
     node_count: usize,
-    /// The highest `top_count` scores, descending. Each is stored twice, and `get_verified_score` compares the copies.
-    top_scores: Vec<[i64; 2]>,
+    /// The highest `top_count` scores, descending.
+    top_scores: TopScores,
     /// Every score, if `top_scores` has too few to count up to `above_count`.
     all_scores: Option<ScoreCounts>,
     pub limits: StandingsLimits,
@@ -190,7 +205,7 @@ impl ScoreIndex {
         ScoreIndex {
             root: Arc::default(),
             node_count: 1,
-            top_scores: Vec::new(),
+            top_scores: TopScores::default(),
             all_scores,
             limits,
             backfill_position,
@@ -213,30 +228,30 @@ impl ScoreIndex {
             old_score.inspect(|&old_score| all_scores.remove_score(old_score));
             all_scores.insert_score(score);
         }
-        if old_score.is_none() && self.top_scores.len() < self.limits.top_count as usize {
-            self.top_scores.push([i64::MIN; 2]);
+        if old_score.is_none() && self.top_scores.0.len() < self.limits.top_count as usize {
+            self.top_scores.0.push([i64::MIN; 2]);
         }
         // Scores have no names, so a member that was not among them replaces the lowest one.
         if let Some(replaced) =
-            self.top_scores.last().map(get_verified_score).map(|lowest| lowest.max(old_score.unwrap_or(lowest)))
+            self.top_scores.0.last().map(verify_score).map(|&lowest| lowest.max(old_score.unwrap_or(lowest)))
             && score > replaced
         {
-            let old_index = self.top_scores.partition_point(|other| get_verified_score(other) > replaced);
-            let new_index = self.top_scores.partition_point(|other| get_verified_score(other) >= score);
-            self.top_scores.copy_within(new_index..old_index, new_index + 1);
-            self.top_scores[new_index] = [score; 2];
+            let old_index = self.top_scores.count_scores(|other| other > replaced);
+            let new_index = self.top_scores.count_scores(|other| other >= score);
+            self.top_scores.0.copy_within(new_index..old_index, new_index + 1);
+            self.top_scores.0[new_index] = [score; 2];
         }
     }
 
     pub fn count_members_above(&self, score: i64) -> usize {
         match &self.all_scores {
             Some(all_scores) => all_scores.count_scores_above(score).min(self.limits.above_count as usize),
-            None => self.top_scores.partition_point(|other| get_verified_score(other) > score),
+            None => self.top_scores.count_scores(|other| other > score),
         }
     }
 
-    pub fn iter_top_scores(&self) -> impl Iterator<Item = i64> {
-        self.top_scores.iter().map(get_verified_score)
+    pub fn get_top_scores(&self) -> &TopScores {
+        &self.top_scores
     }
 
     /// Visits the members from `start` on that have at least `minimum_score`, in byte order.
@@ -265,7 +280,7 @@ impl ScoreIndex {
     pub fn get_heap_size(&self) -> usize {
         size_of::<ScoreIndex>()
             + self.node_count * (get_arc_size::<Node>() + size_of::<Arc<Node>>())
-            + size_of_val(self.top_scores.as_slice())
+            + size_of_val(self.top_scores.0.as_slice())
             + self.all_scores.as_ref().map_or(0, ScoreCounts::get_heap_size)
     }
 }
@@ -280,10 +295,10 @@ mod tests {
         let (mut index, member) =
             (ScoreIndex::new(StandingsLimits { top_count: 3, above_count: 0 }), b"ada"[..].into());
         index.raise_score(&member, None, 7);
-        index.top_scores[0][0] ^= 1;
-        assert!(is_corruption_reported(|| index.iter_top_scores().sum::<i64>()));
+        index.top_scores.0[0][0] ^= 1;
+        assert!(is_corruption_reported(|| index.get_top_scores().iter().sum::<i64>()));
         assert!(is_corruption_reported(|| index.count_members_above(6)));
-        index.top_scores[0][0] ^= 1;
+        index.top_scores.0[0][0] ^= 1;
         Arc::make_mut(&mut index.root).scores[0] ^= 1;
         assert!(is_corruption_reported(|| index.visit_members(7, b"", |_, _| ControlFlow::Continue(()))));
         assert!(is_corruption_reported(|| index.raise_score(&member, Some(7), 8)));

@@ -69,7 +69,7 @@ impl Value {
 impl Standings<'_> {
     /// Yields up to `top_count` scores, from the highest.
     pub fn iter_top_scores(&self) -> impl Iterator<Item = i64> {
-        self.index.iter_top_scores().map(|score| score.min(self.cap))
+        self.index.get_top_scores().iter().map(|&score| score.min(self.cap))
     }
 
     /// Returns the number of members with more than `score`, up to the greater of the two limits.
