@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::bail;
 use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_schema::{Keyspace, KeyspaceDefinition, Schema, SchemaChange, parse_move_sources};
+use latchdb_schema::{Keyspace, KeyspaceDefinition, SEAL_REQUEST_COMMENT, Schema, SchemaChange, parse_move_sources};
 
 use crate::connection::{Connection, build_response_error};
 use crate::shards::{ShardResults, Shards, format_shards};
@@ -135,9 +135,11 @@ pub fn require_equal_schemas(schemas: &[(usize, String)]) -> anyhow::Result<()> 
     compare_schemas(schemas, |_| {})
 }
 
-/// Like `require_equal_schemas`, but ignores `survives`, on which no update or event depends.
+/// Like `require_equal_schemas`, but ignores `survives`, on which no update or event depends. It also ignores a requested seal,
+/// which a restored shard begins only after the replay.
 pub fn require_compatible_schemas(schemas: &[(usize, String)]) -> anyhow::Result<()> {
-    compare_schemas(schemas, |definition| drop(definition.home_region.take_if(|name| name == SPANNING_REGION_NAME)))
+    let schemas = Vec::from_iter(schemas.iter().map(|(index, text)| (*index, text.replace(SEAL_REQUEST_COMMENT, ""))));
+    compare_schemas(&schemas, |definition| drop(definition.home_region.take_if(|name| name == SPANNING_REGION_NAME)))
 }
 
 fn compare_schemas(

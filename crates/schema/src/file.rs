@@ -199,6 +199,8 @@ impl Keyspace {
 }
 
 const MOVE_PREFIX: &str = "# moved: ";
+/// Follows the table header of an open keyspace that `schema seal` will close.
+pub const SEAL_REQUEST_COMMENT: &str = " # its seal is requested";
 
 /// Returns the source of each finished move by its destination. `text` is a result of `Schema::format_toml`.
 pub fn parse_move_sources(text: &str) -> BTreeMap<String, String> {
@@ -209,20 +211,25 @@ pub fn parse_move_sources(text: &str) -> BTreeMap<String, String> {
 impl Schema {
     /// Returns a schema file with every definition. A retired keyspace appears only as a comment.
     pub fn format_toml(&self) -> String {
+        self.format_toml_with_seal_requests(&[])
+    }
+
+    /// Like `format_toml`, with a comment on each open keyspace whose name is in `requested_seals`.
+    pub fn format_toml_with_seal_requests(&self, requested_seals: &[String]) -> String {
         let has_spanning_keyspace = self.get_keyspaces().iter().any(Keyspace::is_spanning);
         self.get_keyspaces()
             .iter()
-            .map(|keyspace| self.format_keyspace(keyspace, has_spanning_keyspace))
+            .map(|keyspace| self.format_keyspace(keyspace, has_spanning_keyspace, requested_seals))
             .collect::<Vec<_>>()
             .join("\n")
     }
 
     /// Returns the part of `format_toml` that defines `keyspace`.
     pub fn format_keyspace_table(&self, keyspace: &Keyspace) -> String {
-        self.format_keyspace(keyspace, self.get_keyspaces().iter().any(Keyspace::is_spanning))
+        self.format_keyspace(keyspace, self.get_keyspaces().iter().any(Keyspace::is_spanning), &[])
     }
 
-    fn format_keyspace(&self, keyspace: &Keyspace, has_spanning_keyspace: bool) -> String {
+    fn format_keyspace(&self, keyspace: &Keyspace, has_spanning_keyspace: bool, requested_seals: &[String]) -> String {
         if keyspace.is_retired {
             let move_comment =
                 keyspace.moved_to.as_ref().map(|name| format!("{MOVE_PREFIX}{} to {name}\n", keyspace.name));
@@ -232,6 +239,7 @@ impl Schema {
             return format!("# destination of an unfinished move: {}\n", keyspace.name);
         }
         let comment = match keyspace.seal_state {
+            SealState::Open if requested_seals.contains(&keyspace.name) => SEAL_REQUEST_COMMENT,
             SealState::Open => "",
             SealState::Sealing => " # closed, and its seal is in progress",
             SealState::Sealed => " # sealed",

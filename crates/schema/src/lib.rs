@@ -40,7 +40,7 @@ mod validate;
 
 pub use change::{KeyspaceDefinition, SchemaChange, TriggerCondition, TriggerDefinition};
 pub use error::SchemaError;
-pub use file::parse_move_sources;
+pub use file::{SEAL_REQUEST_COMMENT, parse_move_sources};
 pub use key_move::MoveSource;
 pub use name_pattern::NamePattern;
 pub use schema::{Group, Keyspace, Schema, Trigger};

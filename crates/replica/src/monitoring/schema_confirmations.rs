@@ -34,8 +34,8 @@ impl SchemaConfirmations {
 /// Returns `false` if the request has to wait.
 fn answer_request(state: &mut ReplicatedState, outbox: &mut Outbox, id: RequestId, received_at: Micros) -> bool {
     let response = if state.poll_schema_confirmation(received_at) {
-        let schema = state.get_store().get_schema();
-        Ok(AdminResponse::ConfirmedSchema { text: schema.format_toml(), group_count: schema.get_groups().len() as u32 })
+        let group_count = state.get_store().get_schema().get_groups().len() as u32;
+        Ok(AdminResponse::ConfirmedSchema { text: state.format_schema(), group_count })
     } else if state.get_time() >= received_at + CONFIRMATION_TIMEOUT {
         Err(NOT_CONFIRMED)
     } else {

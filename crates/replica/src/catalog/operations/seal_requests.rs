@@ -43,6 +43,14 @@ pub(super) fn find_unfilled_request_key(state: &ReplicatedState, keyspace: &str)
         .then(|| format_request_key(iter_open_keyspaces(state, 0).count()))
 }
 
+impl ReplicatedState {
+    /// Returns the schema file with every request, also one that waits for `accept-loss` and is not passed to the store.
+    pub(crate) fn format_schema(&self) -> String {
+        let requested_seals = Vec::from_iter(iter_open_keyspaces(self, 0).flatten());
+        self.get_store().get_schema().format_toml_with_seal_requests(&requested_seals)
+    }
+}
+
 /// Passes the requests to the store.
 #[derive(Default)]
 pub(super) struct SealRequestReader {
