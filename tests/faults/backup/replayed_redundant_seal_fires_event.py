@@ -1,7 +1,7 @@
 """The replay of a `SEAL` that followed `schema seal` fires no event that the lost cluster did not have.
 
-Steps: after a backup, run `schema seal`. A late `SEAL` of an unwritten key gets `OK`, and fires nothing. Restore the backup, and follow
-docs/backup.md#restore: send that `SEAL` again in step 4, run `accept-loss`, and repeat `schema seal` in step 7.
+Steps: after a backup, run `schema seal`. A late `SEAL` of an unwritten key fires nothing. Restore the backup, and follow
+docs/backup.md#restore: send that `SEAL` again in step 4 unless it was refused, run `accept-loss`, and repeat `schema seal` in step 7.
 CONTROL=1 omits the `SEAL` from the replay.
 Promises: docs/backup.md#restore (the steps reproduce the events of the lost cluster).
 Expected: the feed of the restored cluster is empty, like that of the lost one.
@@ -12,6 +12,7 @@ Tags: promise
 from fault_steps import IS_CONTROL, read_events
 from harness import Cluster, Verdict, require_equal, run_checks
 from known_defaults_support import start_restored_cluster
+from resp import Error
 
 SCHEMA = """
 [keyspaces.board]
@@ -26,11 +27,12 @@ def check_feed(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu", schema=SCHEMA)
     cluster.run_latchdb("backup", "daily.backup", at="eu-1")
     cluster.run_latchdb(*SEAL_KEYSPACE, at="eu-1")
-    cluster.write_updates("eu-1", ("SEAL", "board:unplayed"))
+    reply = cluster.execute_command("eu-1", "SEAL", "board:unplayed")
+    require_equal(reply in ("OK", Error("SEALED")), True, f"a permanent reply to the late SEAL, which got {reply}")
     require_equal(read_events(cluster, "eu-1", "ended", "payer", 1000), [], "events before the restore")
 
     start_restored_cluster(cluster, "daily.backup", "--regions", "eu")
-    if not IS_CONTROL:
+    if reply == "OK" and not IS_CONTROL:
         cluster.write_updates("eu-1", ("SEAL", "board:unplayed"))
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
     cluster.run_latchdb(*SEAL_KEYSPACE, at="eu-1")

@@ -4,9 +4,24 @@ use latchdb_command::{ErrorCode, Update};
 use latchdb_lattice::LatticeType;
 
 use super::Preparation;
+use super::admission::reject_late_update;
 use super::outcome::{ValidationOutcome, reject_update};
 use crate::codec::payload::Change;
 use crate::keyspace::{Keyspace, Target};
+
+/// Validates a `SEAL` in a sealed keyspace, which needs no record. It is late if it would have fired an event that the seal of the
+/// keyspace has not: that of an unwritten key. If it were acknowledged, its replay after a restore would fire that event.
+#[cold]
+pub(super) fn check_redundant_seal(
+    update: &Update<'_>,
+    keyspace: &Keyspace,
+    target: &Target<'_>,
+) -> Result<(), ValidationOutcome> {
+    let would_fire = keyspace.accepts_seal()
+        && keyspace.triggers.iter().any(|trigger| trigger.condition.is_outcome())
+        && keyspace.find_entry(target).is_none();
+    if would_fire { Err(reject_late_update(update, keyspace, &keyspace.read_key(target))) } else { Ok(()) }
+}
 
 impl Preparation<'_> {
     #[cold]

@@ -6,6 +6,7 @@ use latchdb_schema::SealState;
 
 use super::Preparation;
 use super::outcome::{ValidationOutcome, refuse_update, reject_update};
+use super::seals::check_redundant_seal;
 use crate::deduplication::writers::compute_fingerprint;
 use crate::keyspace::{Keyspace, Layout, SPANNING_CATALOG_PREFIX, Target, get_inline_number};
 use crate::store::convert_type_error;
@@ -59,7 +60,7 @@ impl<'a> Preparation<'a> {
         let mut lattice_update = match self.convert_operation(update, keyspace)? {
             ConvertedOperation::Lattice(lattice_update) => lattice_update,
             ConvertedOperation::Seal => return self.prepare_seal(update, keyspace, target),
-            ConvertedOperation::RedundantSeal => return Ok(()),
+            ConvertedOperation::RedundantSeal => return check_redundant_seal(update, keyspace, target),
             ConvertedOperation::Rule(ruling) => return self.prepare_ruling(update, ruling, keyspace, target),
             ConvertedOperation::SpanningCatalogFill(value) => {
                 return self.prepare_spanning_catalog_fill(update, value, keyspace, target);

@@ -181,3 +181,22 @@ fn seal_of_an_open_key_is_refused_until_its_keyspace_is_sealed() {
         assert_eq!(validate_seal(&mut replica), Outcome::Contained);
     }
 }
+
+/// After a restore, the replay of an acknowledged `SEAL` precedes `schema seal`.
+#[test]
+fn sealed_keyspace_rejects_a_seal_whose_replay_would_fire_a_new_event() {
+    let mut replica = Replica::new(0);
+    replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+    replica.commit_update("prizes:closed", Operation::Seal, 1);
+    replica.commit_update("prizes:open", create_tally("a"), 1);
+    begin_seal(&mut replica, "prizes");
+    finish_seal(&mut replica, "prizes");
+    replica.finish_maintenance();
+    replica.commit_update("prizes:closed", Operation::FeedAck { trigger: "closed", group: "ledger" }, 2);
+    replica.finish_eviction();
+    assert_eq!(replica.get_cold_statistics().key_count, 1);
+    let mut validate_seal = |key| replica.validate_update(create_update(key, Operation::Seal));
+    assert_eq!(validate_seal("prizes:closed"), Outcome::Contained);
+    assert_eq!(validate_seal("prizes:open"), Outcome::Contained);
+    assert_eq!(validate_seal("prizes:unwritten"), Outcome::Rejected(ErrorCode::Sealed));
+}
