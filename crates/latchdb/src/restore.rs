@@ -47,6 +47,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let input = InputFile::open_backup(&arguments.backup_file)?;
     let fallback = arguments.fallback_backup.as_deref().map(InputFile::open_backup).transpose()?;
     let mut backup = Backup::open(&input.path)?;
+    let uses_fallback = fallback.is_some() && !backup.list_missing_shards().is_empty();
     if let Some(fallback) = &fallback {
         for index in backup.list_missing_shards() {
             eprintln!("warning: shard {index} comes from --fallback-backup, and lacks the updates since that");
@@ -56,6 +57,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     arguments.completeness.check_snapshots(&backup)?;
     backup.iter_snapshots().try_for_each(verify_records).context("no replica could start from the backup")?;
     backup.begin_partial_moves()?;
+    let is_incomplete = backup.iter_snapshots().any(|snapshot| snapshot.header.omission.is_some());
     let mut schemas = Vec::new();
     for BackupSnapshot { header, .. } in backup.iter_snapshots() {
         schemas.push((
@@ -71,8 +73,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         eprintln!("warning: {error:#}");
     }
     println!(
-        "\nOnly the keys that were final in the backup are final. Send the updates since the backup again, and then run \
-         `latchdb replica accept-loss`."
+        "\nOnly the keys that were final in the backup are final. Repeat the schema changes, the updates and the FEEDACK of each \
+         race event, run `latchdb replica accept-loss`, and then repeat the rulings."
     );
+    let backup_name = if uses_fallback { "the backup of each shard" } else { "the backup" };
+    match is_incomplete {
+        true => println!(
+            "The backup is incomplete, so start each of these steps from when the first replica became unreachable or fell \
+             behind, before {backup_name}."
+        ),
+        false => println!("Start each of these steps from when {backup_name} began."),
+    }
     Ok(exit_code)
 }

@@ -1,17 +1,16 @@
 """The steps after the restore of an incomplete backup keep a race position that was paid before that backup.
 
 Steps: cut off eu, the home region of a race with one position. `paid` wins it there, and `late` loses. Then take a backup in us with
-`--allow-incomplete`, restore it, and follow docs/backup.md#restore as written. Step 4 replays the updates since eu became unreachable, in
-another order. Step 5 acknowledges the events that were "delivered since the backup", which are none.
-CONTROL=1 extends step 5 to the events since eu became unreachable. Make that the default once the manual says so.
+`--allow-incomplete`, restore it, and follow docs/backup.md#restore: replay the updates since eu became unreachable in another order, and
+acknowledge the events that were delivered since then.
 Promises: Q18, and docs/backup.md#restore (nobody else wins a prize that has been paid).
-Expected: position 1 is delivered for no other key.
+Expected: `latchdb restore` names that start of the replay, and position 1 is delivered for no other key.
 
 Tags: wrong
 """
 
-from fault_steps import IS_CONTROL, read_events
-from harness import Cluster, Verdict, require_equal, run_checks
+from fault_steps import read_events
+from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks
 from known_defaults_support import start_restored_cluster
 
 SCHEMA = """
@@ -28,6 +27,13 @@ def read_positions(cluster: Cluster) -> dict[str, int]:
     return {key: position for key, _, position in read_events(cluster, "eu-1", "race", "payer", 3000)}
 
 
+def read_restore_instruction(cluster: Cluster) -> str:
+    cluster.stop_processes()
+    topology = cluster.write_restored_topology(*EU_NAMES)
+    options = ("--output-directory", "unused", "--insecure", "--allow-incomplete")
+    return cluster.run_latchdb("restore", "incomplete.backup", "--topology", topology, *options).splitlines()[-1]
+
+
 def check_position(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu,us", schema=SCHEMA)
     cluster.run_action("partition", "eu", "us")
@@ -38,11 +44,14 @@ def check_position(cluster: Cluster) -> Verdict:
 
     start_restored_cluster(cluster, "incomplete.backup", "--regions", "eu,us", "--allow-incomplete")
     cluster.write_updates("eu-1", *FINISHERS[::-1])
-    if IS_CONTROL:
-        cluster.write_updates("eu-1", ACKNOWLEDGEMENT)
+    cluster.write_updates("eu-1", ACKNOWLEDGEMENT)
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
     positions = read_positions(cluster)
-    return Verdict("wins:late" not in positions, f"wins:paid was paid for position 1; the feed delivers {positions}")
+    instruction = read_restore_instruction(cluster)
+    return Verdict(
+        "wins:late" not in positions and "became unreachable" in instruction,
+        f"wins:paid was paid for position 1; the feed delivers {positions}; `latchdb restore` prints {instruction!r}",
+    )
 
 
 run_checks(check_position)
