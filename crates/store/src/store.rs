@@ -282,11 +282,13 @@ impl Store {
                 checked_sequence: 0,
                 unchecked_close_timestamp: 0,
             });
+            self.track_suspended_finishers(self.inactive_groups.len() - 1);
         }
     }
 
     pub(crate) fn remove_inactive_groups(&mut self, is_selected: impl FnMut(&mut InactiveGroup) -> bool) {
         for group in self.inactive_groups.extract_if(.., is_selected) {
+            self.observers.feeds.remove_suspended_finishers(group.group_index);
             self.maintenance.release_value(group.marked_keys.into());
         }
     }

@@ -101,6 +101,11 @@ impl StreamSuccession for AppliedStreams<'_> {
         self.is_restored
     }
 
+    fn has_restored_batch(&self, region: RegionId) -> bool {
+        let genesis_stream = self.replicator.get_membership().get_genesis_descriptor(region).stream;
+        self.replicator.get_table().get_stream(genesis_stream).is_some_and(|state| state.get_batch_count() > 0)
+    }
+
     fn has_all_restored_batches(&self) -> bool {
         let table = self.replicator.get_table();
         !table.list_regions().any(|region| table.lacks_restored_batch(region))

@@ -13,7 +13,7 @@ mod suspended_events;
 mod unmarked_values;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::mem::take;
 use std::ops::Range;
 
@@ -73,6 +73,9 @@ pub struct Feeds {
     /// By the index of an inactive group.
     unmarked_values: BTreeMap<u32, UnmarkedValues>,
     lowest_changed_close_timestamp: Option<Timestamp>,
+    /// By the index of an inactive group, during the suspension after a restore: the unacknowledged keys that meet the threshold of
+    /// its undecided race.
+    suspended_finishers: BTreeMap<u32, BTreeSet<Vec<u8>>>,
 }
 
 /// The events of a trigger as one group sees them.
@@ -176,6 +179,9 @@ impl Feeds {
 
     /// Acknowledges `key`, whether or not it has fired here. Returns whether it was unacknowledged.
     pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, epoch: Epoch) -> bool {
+        if let Some(names) = self.suspended_finishers.get_mut(&group_index) {
+            names.remove(key.name);
+        }
         let group = &mut self.groups[group_index as usize];
         let events = &mut self.triggers[group.trigger_index as usize].events;
         let location = events.stamp_key(key, epoch);

@@ -1,19 +1,57 @@
 //! Finds the old events of an inactive group that cannot fire during the suspension after a restore.
 //!
 //! The lost cluster had made these keys final, and decided their claims, when it activated the group. The replay continues
-//! only after the activation, so their events are acknowledged before they fire.
+//! only after the activation, so their events are acknowledged before they fire. In a race, that applies to every finisher,
+//! because the replayed `FEEDACK` of another group can give a position to one that has no claim.
 
 use latchdb_command::Timestamp;
 use latchdb_schema::{Trigger, TriggerCondition};
 
 use super::activation::EVENTS_PER_STEP;
-use super::{EventState, InactiveGroup};
+use super::{EventState, Feeds, InactiveGroup};
 use crate::Store;
 use crate::finality::outcome::can_fire_for_round;
 use crate::keyspace::{Keyspace, Residency, Summary};
-use crate::table::Entry;
+use crate::table::{Entry, HashedName};
+
+impl Feeds {
+    #[inline(always)]
+    pub fn has_suspended_races(&self) -> bool {
+        !self.suspended_finishers.is_empty()
+    }
+
+    /// Call it when `key` meets the threshold of the undecided race of `trigger`.
+    #[cold]
+    pub fn add_suspended_finisher(&mut self, trigger: &Trigger, key: HashedName<'_>) {
+        for &group_index in &trigger.group_indexes {
+            if self.get_feed(group_index).get_event_state(key) != EventState::Acknowledged
+                && let Some(names) = self.suspended_finishers.get_mut(&group_index)
+            {
+                names.insert(key.name.to_vec());
+            }
+        }
+    }
+
+    pub fn remove_suspended_finishers(&mut self, group_index: u32) {
+        self.suspended_finishers.remove(&group_index);
+    }
+}
 
 impl Store {
+    /// During the suspension, starts to collect the finishers for the races of `inactive_groups[first_index..]`. A backfill finds
+    /// those in memory, and the sweep of each group the cold ones.
+    pub(crate) fn track_suspended_finishers(&mut self, first_index: usize) {
+        for group in &self.inactive_groups[first_index..] {
+            let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
+            if self.gate.is_suspended_by_restore() && self.observers.decisions.is_race_undecided(trigger) {
+                self.observers.feeds.suspended_finishers.entry(group.group_index).or_default();
+                if self.keyspaces[group.keyspace_index as usize].table.get_key_count() > 0 {
+                    self.maintenance.add_backfill(trigger.index);
+                }
+            }
+        }
+    }
+
     /// Whether the key of `entry` is closed during the suspension, and fires the outcome `trigger` once that has ended.
     pub(super) fn has_suspended_outcome(&self, keyspace: &Keyspace, trigger: &Trigger, entry: Entry<'_>) -> bool {
         if !self.gate.is_suspended_by_restore() || !trigger.condition.is_outcome() {
@@ -42,7 +80,10 @@ impl Store {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         let mut names = Vec::new();
-        if trigger.winner_count.is_some() || trigger.condition == TriggerCondition::Decided {
+        if let Some(finishers) = self.observers.feeds.suspended_finishers.get(&group.group_index) {
+            let old_names = finishers.iter().filter(|name| !group.marked_keys.contains(name));
+            names.extend(old_names.take(EVENTS_PER_STEP).cloned());
+        } else if trigger.condition == TriggerCondition::Decided {
             let undecided_names = self.observers.decisions.iter_undecided_names(keyspace.index);
             let old_names = undecided_names
                 .filter(|name| self.needs_acknowledgement(group, name) && self.is_old_event(group, name));

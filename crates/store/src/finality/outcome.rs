@@ -123,6 +123,8 @@ impl Observers {
     pub fn fire_trigger(&mut self, trigger: &Trigger, key: HashedName<'_>) {
         if trigger.winner_count.is_none_or(|count| self.decisions.enter_race(trigger, count, key.name)) {
             self.add_event(trigger.index, key);
+        } else if self.feeds.has_suspended_races() && !self.decisions.has_lost_race(trigger, key.name) {
+            self.feeds.add_suspended_finisher(trigger, key);
         }
     }
 }

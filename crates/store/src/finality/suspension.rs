@@ -31,6 +31,8 @@ impl Store {
     pub fn suspend_finality(&mut self, suspension_id: u32, watermarks: Vec<Timestamp>) {
         let release_key = format!("{CATALOG_KEYSPACE}:release-{suspension_id}").into_bytes();
         self.gate.begin_restore(release_key, watermarks);
+        self.writers.record_restore(self.schema.get_keyspaces().len());
+        self.track_suspended_finishers(0);
         self.assign_watermarks();
     }
 

@@ -91,7 +91,7 @@ impl Store {
             store: self,
             context,
             builder,
-            dots: DotValidator::new(&self.writers, &self.schema, context),
+            dots: DotValidator::new(self, context),
             order: RequestOrder::new(updates, context.is_baseline),
             finishers: FinisherOrder::new(race_context, needs_order),
             replay_order: ReplayOrder::new(race_context.batch_timestamp),

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use latchdb_command::{
-    Answer, Condition, Dot, ErrorCode, Operation, Path, Query, RegionId, RegionSet, ReplicaId, Threshold, WriterId,
+    Answer, Condition, Dot, ErrorCode, Operation, Path, Query, RegionId, RegionSet, ReplicaId, StreamId, Threshold,
+    WriterId,
 };
 use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_store::{MoveCursor, OriginContext, PayloadBuilder};
+use latchdb_store::{MoveCursor, OriginContext, PayloadBuilder, StreamSuccession};
 
 use crate::harness::{
     Batch, Outcome, REGION_NAMES, Replica, STREAM, create_increment, create_registration, create_update,
@@ -194,5 +195,45 @@ fn closed_keys_with_copied_totals_leave_memory_before_the_destination_opens() {
         }
         receiver.apply_batches([&later_increment]);
         assert_eq!(receiver.compute_digest(), origin.compute_digest(), "{options}, is_finished {is_finished}");
+    }
+}
+
+/// A cluster whose last restore had these regions.
+struct RestoredRegions(&'static [u8]);
+
+impl StreamSuccession for RestoredRegions {
+    fn get_genesis_stream(&self) -> StreamId {
+        STREAM
+    }
+
+    fn find_open_stream(&self, stream: StreamId) -> Option<StreamId> {
+        Some(stream)
+    }
+
+    fn has_restored_batch(&self, region: RegionId) -> bool {
+        self.0.contains(&region.0)
+    }
+}
+
+#[test]
+fn writer_from_before_a_move_expires_only_if_a_restore_may_have_dropped_its_alias() {
+    const EXPIRED: Outcome = Outcome::Rejected(ErrorCode::Expired);
+    let foreign_home = format!("type = 'counter', home_region = '{}'", REGION_NAMES[1]);
+    // The writer is of region 0, which is the home of the destination.
+    for (source_options, regions, restore_count, expected) in [
+        ("type = 'counter'", &RestoredRegions(&[0]), 2, Outcome::Added),
+        ("type = 'counter', home_region = 'eu'", &RestoredRegions(&[0]), 2, Outcome::Added),
+        (&foreign_home, &RestoredRegions(&[0, 1]), 1, Outcome::Added),
+        (&foreign_home, &RestoredRegions(&[0]), 1, EXPIRED),
+        (&foreign_home, &RestoredRegions(&[0, 1]), 2, EXPIRED),
+    ] {
+        let mut replica = create_replica(0, source_options);
+        begin_move(&mut replica, "type = 'counter'", 0);
+        finish_move(&mut replica);
+        (1..=restore_count).for_each(|id| replica.suspend_finality(id, Vec::new()));
+        replica.set_backup_timestamp(6);
+        replica.context.streams = regions;
+        let outcome = replica.validate_update(create_update("new:a", create_increment(0, 1, 1)));
+        assert_eq!(outcome, expected, "{source_options}, regions {:?}, {restore_count} restores", regions.0);
     }
 }

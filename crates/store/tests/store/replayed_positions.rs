@@ -1,9 +1,14 @@
 //! The positions of a race while updates are replayed after a restore or a loss of logs.
 
+use std::sync::Arc;
+
 use latchdb_command::{ErrorCode, Operation, RegionId};
+use latchdb_disk::MemoryFileSystem;
+use latchdb_schema::SchemaChange;
 use latchdb_store::{LossWatermarks, PayloadBuilder};
 
 use crate::harness::{Batch, Outcome, Replica, create_feed_query, create_tally, create_update};
+use crate::recovery::acknowledge_old_events;
 
 const SCHEMA: &str =
     "keyspaces.laps = { type = 'tally', triggers.race = { at_least = 1, first = 3, groups = ['payer', 'auditor'] } }";
@@ -97,5 +102,49 @@ fn replayed_acknowledgement_needs_a_finisher_a_globally_admitted_stream_and_an_u
         replica.context.is_admitted_globally = true;
         accept_loss(&mut replica, 30);
         assert_eq!(validate(&mut replica), Outcome::Rejected(ErrorCode::Lagging));
+    }
+}
+
+#[test]
+fn group_without_backfill_skips_every_replayed_finisher_and_no_later_one() {
+    let build_schema = |groups| {
+        format!(
+            "keyspaces.laps = {{ type = 'tally', sealable = true, triggers.race = {{ at_least = 1, first = 2, groups = [{groups}] }} }}"
+        )
+    };
+    for (is_cold, old_names, expected) in [
+        (false, &["ada", "bob", "cy"][..], &[][..]),
+        (true, &["ada", "bob", "cy"], &[]),
+        (false, &["cy"], &["laps:new"]),
+        (true, &["cy"], &["laps:new"]),
+    ] {
+        let mut replica = Replica::new(0);
+        replica.extend_schema(&build_schema("'payer'"), None);
+        await_replay(&mut replica, true);
+        for (timestamp, name) in (10..).zip(old_names) {
+            finish_key(&mut replica, name, timestamp);
+            // Only a tally with many events is worth a stub.
+            let tallies = (0..100).map(|event_id| create_tally(event_id.to_string().leak()));
+            for operation in tallies.chain([Operation::Seal]) {
+                replica.commit_update(&format!("laps:{name}"), operation, timestamp);
+            }
+        }
+        if is_cold {
+            replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+            replica.finish_eviction();
+            assert_eq!(replica.get_cold_statistics().file_count, 1);
+        }
+        replica.extend_schema(&build_schema("'payer', 'mailer'"), Some(false));
+        finish_key(&mut replica, "new", 15);
+        replica.finish_eviction();
+        assert_eq!(acknowledge_old_events(&mut replica, 16).len(), old_names.len());
+        let activation = SchemaChange::ActivateGroup { trigger: "race".into(), group: "mailer".into() };
+        replica.apply_schema_change(&activation).unwrap();
+
+        replica.commit_update("laps:cy", ACKNOWLEDGEMENT, 20);
+        accept_loss(&mut replica, 30);
+        replica.finalize_keys(30);
+        replica.finish_eviction();
+        assert_eq!(replica.read_feed("race", "mailer"), expected, "is_cold = {is_cold}");
     }
 }

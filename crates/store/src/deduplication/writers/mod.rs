@@ -84,6 +84,8 @@ pub struct Writers {
     max_writer_count: usize,
     /// See `Store::set_backup_timestamp`.
     backup_timestamp: Option<Timestamp>,
+    /// The number of keyspaces in the backups of the last two restores, oldest first.
+    restored_keyspace_counts: [usize; 2],
 }
 
 impl Default for Writers {
@@ -97,6 +99,7 @@ impl Default for Writers {
             own_region: None,
             max_writer_count: MAX_WRITER_COUNT,
             backup_timestamp: None,
+            restored_keyspace_counts: [0; 2],
         }
     }
 }

@@ -1,10 +1,11 @@
 //! The dots of a writer that may have used the source of a move, whose increments any region can have logged.
 
 use latchdb_command::{Dot, RegionId, RegionSet, Timestamp, WriterId};
-use latchdb_schema::{Keyspace as Definition, Schema};
+use latchdb_schema::Keyspace as Definition;
 
 use super::Writers;
-use super::validation::ALIAS_FLAG;
+use super::table::Writer;
+use super::validation::{ALIAS_FLAG, StreamSuccession};
 use super::window::DotState;
 use crate::keyspace::Keyspace;
 use crate::store::Store;
@@ -28,27 +29,56 @@ impl Store {
     pub fn set_backup_timestamp(&mut self, timestamp: Timestamp) {
         self.writers.backup_timestamp = Some(timestamp);
     }
-}
 
-impl Writers {
-    /// Whether a restore may have dropped an alias of a writer that was issued at `issued_at`.
-    pub(super) fn is_issued_before_backup(&self, issued_at: Timestamp) -> bool {
-        self.backup_timestamp.is_some_and(|timestamp| issued_at <= timestamp)
-    }
-
-    /// Whether a restore may have dropped an alias under which that writer has increments in the totals of `destination`. That needs
+    /// Whether a restore may have dropped an alias under which `writer_id` has increments in the totals of `destination`. That needs
     /// a move that had finished in the backup, because a restore requires the home region of the source of any later one.
     pub(super) fn may_lack_source_alias(
         &self,
-        schema: &Schema,
         destination: &Definition,
-        issued_at: Timestamp,
+        (writer_id, issued_at): (WriterId, Timestamp),
+        streams: &dyn StreamSuccession,
     ) -> bool {
-        let mut sources = std::iter::successors(destination.moved_from, |source| {
-            schema.get_keyspaces()[source.keyspace_index as usize].moved_from
-        });
-        self.backup_timestamp
-            .is_some_and(|timestamp| sources.any(|source| (issued_at..=timestamp).contains(&source.copy_timestamp)))
+        let Some(backup_timestamp) = self.writers.backup_timestamp else { return false };
+        let mut keyspace = destination;
+        while let Some(moved_from) = keyspace.moved_from {
+            let source = &self.schema.get_keyspaces()[moved_from.keyspace_index as usize];
+            if (issued_at..=backup_timestamp).contains(&moved_from.copy_timestamp)
+                && !self.has_source_dots(source, keyspace, writer_id, streams)
+            {
+                return true;
+            }
+            keyspace = source;
+        }
+        false
+    }
+
+    /// Whether every restore since the move from `source` to `destination` is known to have kept the dots of `writer_id` in `source`.
+    fn has_source_dots(
+        &self,
+        source: &Definition,
+        destination: &Definition,
+        writer_id: WriterId,
+        streams: &dyn StreamSuccession,
+    ) -> bool {
+        // Only a home region logs increments under an alias, and only those of a writer that it has not issued.
+        let Some(home_name) = &source.home_region else { return true };
+        let Some(index) = self.region_names.iter().position(|name| name == home_name) else { return false };
+        // The catalog has the regions of only the last restore. An earlier one may have omitted the home region.
+        let precedes_two_restores = (destination.index as usize) < self.writers.restored_keyspace_counts[0];
+        self.writers.tables[index].find_writer(writer_id).is_some_and(Writer::is_issued_in_region)
+            || streams.has_restored_batch(RegionId(index as u8)) && !precedes_two_restores
+    }
+}
+
+impl Writers {
+    /// Call for each restore in the catalog, oldest first, with the `keyspace_count` of its backup.
+    pub fn record_restore(&mut self, keyspace_count: usize) {
+        self.restored_keyspace_counts = [self.restored_keyspace_counts[1], keyspace_count];
+    }
+
+    /// Whether a restore may have dropped an alias of a writer that was issued at `issued_at`.
+    pub(super) fn is_issued_before_backup(&self, issued_at: Timestamp) -> bool {
+        self.backup_timestamp.is_some_and(|timestamp| issued_at <= timestamp)
     }
 
     /// Returns the state of `logged_dot` in all windows of its writer but the one under which `region` would log it.

@@ -11,7 +11,6 @@ use std::cell::Cell;
 use latchdb_command::{
     CommandError, Dot, ErrorCode, ReasonCode, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId,
 };
-use latchdb_schema::Schema;
 
 use super::Writers;
 use super::other_regions::OtherRegions;
@@ -19,6 +18,7 @@ use super::table::{Writer, WriterTable};
 use super::window::DotState;
 use crate::codec::payload::{PayloadBuilder, Registration};
 use crate::keyspace::Keyspace;
+use crate::store::Store;
 use crate::validation::{OriginContext, ValidationOutcome};
 
 /// Set in the ID of an alias. No ID that a client sends has this bit.
@@ -44,6 +44,10 @@ pub trait StreamSuccession {
     }
     /// Whether the cluster was restored, so that the issuer of an unknown writer may be a replica of another topology.
     fn is_restored(&self) -> bool {
+        false
+    }
+    /// Whether the last restore has kept or created `region`, and the store has its restored writers.
+    fn has_restored_batch(&self, _region: RegionId) -> bool {
         false
     }
     /// In a restored cluster, whether the store has the restored writers of every region.
@@ -93,7 +97,7 @@ struct OpenRun {
 /// Validates the dots of one request. It looks up only the first dot of a run.
 pub struct DotValidator<'a> {
     writers: &'a Writers,
-    schema: &'a Schema,
+    store: &'a Store,
     context: &'a OriginContext<'a>,
     run: Option<OpenRun>,
 }
@@ -154,8 +158,8 @@ fn reject_unjudged_dot() -> ValidationOutcome {
 }
 
 impl<'a> DotValidator<'a> {
-    pub fn new(writers: &'a Writers, schema: &'a Schema, context: &'a OriginContext<'a>) -> DotValidator<'a> {
-        DotValidator { writers, schema, context, run: None }
+    pub fn new(store: &'a Store, context: &'a OriginContext<'a>) -> DotValidator<'a> {
+        DotValidator { writers: &store.writers, store, context, run: None }
     }
 
     /// Returns the dot under which this origin may log the increment, or `None` if the same increment is applied.
@@ -257,7 +261,11 @@ impl<'a> DotValidator<'a> {
             }
             match self.writers.find_source_dot(self.context.region, logged_dot, issued_at) {
                 DotState::Unused { .. }
-                    if self.writers.may_lack_source_alias(self.schema, &keyspace.definition, issued_at) =>
+                    if self.store.may_lack_source_alias(
+                        &keyspace.definition,
+                        (dot.writer_id, issued_at),
+                        self.context.streams,
+                    ) =>
                 {
                     return Err(reject_forgotten_dot(dot));
                 }
