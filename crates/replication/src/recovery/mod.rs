@@ -5,3 +5,4 @@ pub(crate) mod lost_streams;
 pub(crate) mod minority_copier;
 pub(crate) mod redundancy;
 pub(crate) mod refill;
+pub(crate) mod synced_report;

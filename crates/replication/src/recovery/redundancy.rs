@@ -24,6 +24,7 @@ use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::member_poll::{MemberPoll, scale_retry_interval};
 use crate::message::Message;
 use crate::outbox::Outbox;
+use crate::recovery::synced_report::SyncedReports;
 use crate::view::{ClusterView, Random};
 
 /// A requested audit follows one that found two copies after this fraction of the round interval.
@@ -110,6 +111,7 @@ pub(crate) struct RedundancyMonitor {
     unconfirmed: Option<(u64, Frontier)>,
     /// The number of the last audit whose frontier was found to have two copies of every batch of this region.
     confirmed_number: u64,
+    pub synced_reports: SyncedReports,
 }
 
 impl RedundancyMonitor {

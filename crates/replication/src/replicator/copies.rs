@@ -189,7 +189,27 @@ impl Replicator {
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
         if self.disk.is_log_working() && !self.catch_up.is_state_damaged {
             let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.voting.can_vote_on_truncation());
-            self.outbox.send_after_sync(auditor, Message::ReportDisk { audit_id, report });
+            let ((written, synced), sync_delay) =
+                (self.outbox.get_sync_progress(), self.view.status.role.sync_delay_us.into());
+            match self
+                .redundancy
+                .synced_reports
+                .find_synced_part(&report, synced, sync_delay)
+                .filter(|_| synced < written)
+            {
+                Some(report) => self.outbox.send_message(auditor, Message::ReportDisk { audit_id, report }),
+                None => self.outbox.send_after_sync(auditor, Message::ReportDisk { audit_id, report }),
+            }
+        }
+    }
+
+    /// Call it after records have been written. Without that call, `report_disk` waits for their sync.
+    pub(super) fn record_disk_report(&mut self) {
+        if self.disk.is_log_working() {
+            let (written, sync_delay) = (self.outbox.get_sync_progress().0, self.view.status.role.sync_delay_us.into());
+            self.redundancy.synced_reports.record_write(written, sync_delay, || {
+                self.held.build_disk_report(self.disk.get_checkpoint(), self.voting.can_vote_on_truncation())
+            });
         }
     }
 

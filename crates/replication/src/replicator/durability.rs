@@ -67,6 +67,7 @@ impl Replicator {
     /// Reports that the records up to `ticket` are on disk, except those whose failure was reported.
     pub fn handle_sync(&mut self, ticket: SyncTicket) {
         self.disk.handle_sync(&self.view, &mut self.outbox, ticket);
+        self.redundancy.synced_reports.handle_sync(ticket);
         if self.disk.is_log_working() && !self.view.status.can_vote {
             self.voting.handle_log_recovery(&mut self.view.status);
             self.held.handle_log_recovery();
@@ -78,6 +79,7 @@ impl Replicator {
     /// restart can cause too, so the replica continues as a new incarnation.
     pub fn handle_sync_failure(&mut self) {
         self.disk.handle_sync_failure(self.view.now, &mut self.outbox);
+        self.redundancy.synced_reports.handle_sync_failure();
         self.origin.abandon_stream();
         self.voting.handle_log_failure(&mut self.view.status, || self.random.random());
     }

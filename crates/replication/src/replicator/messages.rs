@@ -57,6 +57,7 @@ impl Replicator {
         while let Some(message) = self.outbox.pop_loopback() {
             self.dispatch_message(self.view.replica, message);
         }
+        self.record_disk_report();
     }
 
     fn dispatch_message(&mut self, source: ReplicaId, message: Message) {

@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
 use latchdb_command::{
-    Answer, Dot, ErrorCode, Operation, Path, Query, RegionId, Request, Update, UpdatePacker, WriterId,
+    Answer, Dot, ErrorCode, Operation, Path, Query, RegionId, Request, ResponseBody, Update, UpdatePacker, WriterId,
 };
 use latchdb_replica::{RequestId, Settings};
 
@@ -159,5 +159,33 @@ fn retry_at_the_destination_of_a_move_counts_once_while_its_first_attempt_is_in_
         assert_eq!(script.run_update(0, "moved:a", next), None);
         let answer = script.run_query(owner, &Query::Progress { key: b"moved:a", path: Path::ROOT });
         assert_eq!(answer, Ok(Answer::Progress(2)));
+    });
+}
+
+/// Each sync takes 2 s on average, so a report that waits for two would mostly outlast the request.
+#[test]
+fn retry_is_acknowledged_although_syncs_take_seconds() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let dot = create_counter_dot(script);
+        commit_increment(script, 0, dot);
+        (0..3).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = 4 * SECOND);
+        let run_load = |script: &mut Script| {
+            (0..3).for_each(|node| _ = script.submit_scores(node, 1));
+            script.run_for(SECOND / 2);
+        };
+        (0..20).for_each(|_| run_load(script));
+        let replies = [(); 10].map(|()| {
+            let id = submit_increment(script, 0, dot);
+            while !script.has_reply(id) {
+                run_load(script);
+            }
+            match script.wait_for_response(id).body {
+                ResponseBody::Updates { failures } => failures.first().map(|(_, error)| error.code),
+                body => panic!("the retry got {body:?}"),
+            }
+        });
+        // A full commit window can still make an update wait too long for its validation.
+        let count_replies = |expected| replies.iter().filter(|&&reply| reply == expected).count();
+        assert!(count_replies(None) >= 5 && count_replies(Some(ErrorCode::Unknown)) <= 2, "{replies:?}");
     });
 }
