@@ -24,3 +24,9 @@ covers the lengths of the streams that are recorded so. Both follow from the app
 That changes no format, and takes up to 18 bytes for each shortened stream. Release 0.4.0 computes another hash after an undetected rollback, so during an upgrade
 such a rollback can end sessions that have lost nothing. The tests are `token_is_refused_if_an_undetected_rollback_shortens_a_stream_that_a_stale_one_has_retired`
 and `replicas_agree_on_stale_streams_if_only_one_has_forgotten_a_shortened_stream`.
+
+**Limit.** Until the stale stream is retired, which takes seconds, a token names it and the streams that it has retired. It omits one that its issuer has forgotten, which needs 64 newer
+retired streams, and a checkpoint of a majority. If an undetected rollback then shortens that stream, while the stale one survives in a log, the token still counts as covered.
+Keeping such a stream does not help, because it can be forgotten before the loss. A second stale alias would be unknown to release 0.4.0, and would leave the same gap for the next rollback.
+Such a rollback already [breaks every guarantee](../rollback-witnesses.md#what-has-no-fix) for the lost updates.
+`token_is_refused_if_its_issuer_has_forgotten_the_stream_that_a_rollback_shortens` is expected to fail.

@@ -274,6 +274,17 @@ mod tests {
         assert!(tables.iter().all(|table| table.get_stream(build_descriptor(5).stream).unwrap().is_intact()));
     }
 
+    /// A known issue: see `journal/bugs/second_loss_hides_behind_retirement.md`.
+    #[test]
+    #[should_panic(expected = "the token is covered")]
+    fn token_is_refused_if_its_issuer_has_forgotten_the_stream_that_a_rollback_shortens() {
+        let [_, mut issuer, mut survivor] = build_tables_with_loss_and_rollback();
+        let close = build_close(build_membership().get_genesis_descriptor(REGION), 0, None);
+        [&mut issuer, &mut survivor].into_iter().for_each(|table| table.apply_entry(&close, &build_membership()));
+        issuer.forget_streams(REGION, &[build_descriptor(2).stream].into());
+        assert!(!covers_token(&survivor, &issuer), "the token is covered");
+    }
+
     /// Such a batch does not tell whether it was written before or after the loss.
     #[test]
     fn batch_of_wire_version_5_ends_no_session() {
