@@ -11,4 +11,13 @@ region to those of the next. Each holds the query for 2 s, so five use up `reque
 does not record that it has left the region, so the next read repeats this. The concurrent requests of a connector kept enough replicas
 penalized for it to deliver, but each prize with a verdict took 14 to 19 s.
 
+**Fix.** `RegionFailover`: after three `LAGGING` replies of one region, each other region gets one attempt, and then the usual order resumes.
+The session records the region that has answered, and starts its queries there for 30 s, or until one fails there. Feed reads have their own
+record, because an empty page must not move other queries across a partition.
+
+**Rejected.** Leaving the region for good after three attempts. A session of the second half of a split region would never reach that half.
+
+**Cost.** The first query of each session still takes up to 6 s, and so does one every 30 s. A session can read remotely for 30 s after a heal.
+In a split region, the second half is reached one attempt later for each other listed region, which can exceed `request_timeout`.
+
 **Test.** `regions/rust_query_stays_in_large_dark_region`.

@@ -75,6 +75,20 @@ impl Client {
         Client::start_session(self.shards.clone())
     }
 
+    /// Like `create_session`, but once one of the related sessions has left a region because of `LAGGING`, the queries of
+    /// all start in the region that has answered. It suits short sessions that read the same keyspaces.
+    pub fn create_related_session(&self) -> Client {
+        let sessions = self.parts.sessions.iter().map(|session| Arc::new(session.create_related())).collect();
+        let parts = Arc::new(SessionParts { sessions, carried_parts: Mutex::default() });
+        Client { shards: self.shards.clone(), parts }
+    }
+
+    /// Like `create_session`, but the requests for the shard at `shard_index` go only to `replica_name`, which is one of
+    /// `list_connected_replicas`. The handle does not follow a replacement of replicas.
+    pub fn create_replica_session(&self, shard_index: usize, replica_name: &str) -> Client {
+        Client::start_session(Arc::new(self.shards.pin_replica(shard_index, replica_name)))
+    }
+
     /// Returns the session's token as URL-safe text, which `SESSION` and `AFTER` accept too. An empty session is `new`.
     pub fn export_session(&self) -> String {
         let mut token = lock_mutex(&self.parts.carried_parts).clone();

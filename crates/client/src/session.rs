@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use latchdb_command::{QueryPacker, SessionToken};
 
 use crate::batcher::Batcher;
-use crate::query::QueryResults;
+use crate::query::{FailoverRecord, QueryResults};
 use crate::transport::lock_mutex;
 
 const MAX_RETIRED_STREAMS: usize = 4;
@@ -26,9 +26,20 @@ pub(crate) struct Session {
     state: Mutex<TokenState>,
     /// Queries are batched within a session only, so that one session's token cannot delay another's queries.
     pub(crate) query_batcher: Batcher<QueryPacker, QueryResults>,
+    /// Of other queries, and of feed reads, whose failover must not move the former across a partition.
+    failovers: Arc<[Mutex<Option<FailoverRecord>>; 2]>,
 }
 
 impl Session {
+    /// Returns an empty session that shares the failovers of this one.
+    pub(crate) fn create_related(&self) -> Session {
+        Session { failovers: self.failovers.clone(), ..Session::default() }
+    }
+
+    pub(crate) fn get_failover(&self, is_feed_read: bool) -> &Mutex<Option<FailoverRecord>> {
+        &self.failovers[usize::from(is_feed_read)]
+    }
+
     pub(crate) fn get_token(&self) -> Option<Arc<SessionToken>> {
         lock_mutex(&self.state).token.clone()
     }

@@ -2,10 +2,12 @@
 
 mod answers;
 mod methods;
+mod region_failover;
 mod sharding;
 mod standings;
 mod submission;
 
 pub use answers::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Verdict};
+pub(crate) use region_failover::FailoverRecord;
 pub use standings::ReachedPage;
 pub(crate) use submission::{QueryResults, validate_wait};

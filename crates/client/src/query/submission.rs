@@ -11,6 +11,7 @@ use latchdb_command::{
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::{Instant, timeout_at};
 
+use super::region_failover::RegionFailover;
 use crate::batcher::Batch;
 use crate::shards::ShardClient;
 use crate::transport::{
@@ -96,23 +97,25 @@ impl ShardClient {
         // A lagging replica holds a waiting query for its whole wait. So while other replicas are left to try, one that
         // is not known to cover the session first gets a probe: the same queries with no wait, which can be hedged.
         let mut probes_left = if wait.is_zero() { 0 } else { pool.get_options().addresses.len() - 1 };
-        let (mut lagging_results, mut first_region) = (None, None);
+        let mut lagging_results = None;
         let is_feed_read = queries.get_count() > 0 && queries.iter().all(|query| matches!(query, Query::Feed { .. }));
+        let mut failover = RegionFailover::new(self.session.get_failover(is_feed_read));
         loop {
-            let route = pool.select_route(&mut schedule, |_| true).await;
-            let is_remote_feed_read = is_feed_read
-                && route.as_ref().is_ok_and(|route| {
-                    let region = &route.get_identity().region;
-                    first_region.get_or_insert_with(|| region.clone()) != region
-                });
+            let target_region = failover.select_region(pool);
+            let is_eligible = |region: &String| target_region.as_ref().is_none_or(|target| target == region);
+            let route = pool.select_route(&mut schedule, |replica| is_eligible(&replica.region)).await;
+            let used_route = route.as_ref().ok().cloned();
+            let region = used_route.as_ref().map(|route| route.get_identity().region.as_str());
+            let is_remote_feed_read = is_feed_read && region.is_some_and(|region| failover.begin_attempt(region));
             let deadline = schedule.deadline;
             let exchange_queries =
                 |route, wait| self.exchange_queries(route, &queries, wait, deadline, is_final, is_remote_feed_read);
             let results = match route {
                 Ok(route) if probes_left > 0 && !route.is_known_to_cover(self.session.get_token().as_deref()) => {
                     probes_left -= 1;
-                    match exchange_queries(route, Duration::ZERO).await {
+                    match exchange_queries(route.clone(), Duration::ZERO).await {
                         Ok(results) if has_undecided_answer(&results) => {
+                            failover.record_answer(&route.get_identity().region);
                             probes_left = 0;
                             schedule.forget_last_attempt();
                             continue;
@@ -129,6 +132,7 @@ impl ShardClient {
                             if has_undecided_answer(&results) && Instant::now() + remaining_wait / 100 < wait_end =>
                         {
                             route.record_staleness();
+                            failover.record_failure(&route.get_identity().region, false);
                             continue;
                         }
                         results => results,
@@ -136,6 +140,12 @@ impl ShardClient {
                 }
                 Err(error) => Err(error),
             };
+            match region {
+                Some(region) if has_lagging_result(&results) => failover.record_failure(region, true),
+                Some(region) if is_answered(&results) => failover.record_answer(region),
+                Some(region) => failover.record_failure(region, false),
+                None => {}
+            }
             let results = match results {
                 Err(error) if error.code == ErrorCode::Lagging => lagging_results.insert(Err(error)).clone(),
                 Ok(_) if !is_final(&results) => lagging_results.insert(results).clone(),
@@ -222,7 +232,10 @@ fn is_answered(results: &QueryResults) -> bool {
 
 /// Like `is_answered`, but no query may have got `LAGGING`.
 fn is_finished(results: &QueryResults) -> bool {
-    let is_lagging =
-        |result: &Result<_, CommandError>| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging);
-    is_answered(results) && !results.iter().flatten().any(is_lagging)
+    is_answered(results) && !has_lagging_result(results)
+}
+
+fn has_lagging_result(results: &QueryResults) -> bool {
+    let query_errors = results.iter().flatten().filter_map(|result| result.as_ref().err());
+    query_errors.chain(results.as_ref().err()).any(|error| error.code == ErrorCode::Lagging)
 }

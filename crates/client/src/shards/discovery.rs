@@ -28,6 +28,8 @@ pub(super) struct Discovery {
     listing: ShardListing,
     /// The replica that has answered at each of `options.addresses`.
     replica_names: Vec<Option<String>>,
+    /// The last known region of each of `options.addresses`. It outlasts the removal of that address's replica.
+    address_regions: Vec<Option<String>>,
     /// Gives each client its own order of replicas, which spreads the queries.
     hasher: RandomState,
     /// By name, how often a replica has failed together with all others that were selected from its shard and region.
@@ -37,13 +39,24 @@ pub(super) struct Discovery {
 impl Discovery {
     pub(super) async fn start(pool: Pool) -> Result<Discovery, ConnectError> {
         let (options, listing) = (pool.get_options().clone(), fetch_listing(&pool).await?);
-        Ok(Discovery {
+        let mut discovery = Discovery {
+            address_regions: vec![None; options.addresses.len()],
             options,
             listing,
             replica_names: pool.list_replica_names(),
             hasher: RandomState::new(),
             failure_counts: HashMap::new(),
-        })
+        };
+        discovery.record_regions();
+        Ok(discovery)
+    }
+
+    fn record_regions(&mut self) {
+        for index in 0..self.address_regions.len() {
+            if let Some(replica) = self.find_replica(index) {
+                self.address_regions[index] = Some(replica.region.clone());
+            }
+        }
     }
 
     pub(super) fn get_assignment(&self) -> &ShardAssignment {
@@ -66,7 +79,7 @@ impl Discovery {
     fn select_addresses(&self, shard_index: usize) -> Vec<String> {
         let given = Vec::from_iter((0..self.replica_names.len()).filter_map(|index| self.find_replica(index)));
         let mut regions = Vec::new();
-        for region in given.iter().map(|replica| &replica.region).chain([&self.listing.region]) {
+        for region in self.address_regions.iter().flatten().chain([&self.listing.region]) {
             if !regions.contains(&region) {
                 regions.push(region);
             }
@@ -134,6 +147,7 @@ impl Discovery {
         for (&index, name) in indexes.iter().zip(join_all(requests).await) {
             self.replica_names[index] = name;
         }
+        self.record_regions();
     }
 
     async fn refresh_listing(&mut self, table: &ShardTable) -> Result<(), ConnectError> {
@@ -145,6 +159,7 @@ impl Discovery {
         };
         if listing.assignment.map == self.listing.assignment.map {
             self.listing.replicas = listing.replicas;
+            self.record_regions();
         }
         Ok(())
     }
@@ -184,7 +199,8 @@ mod tests {
         }
         let assignment =
             ShardAssignment { index: 0, map: ShardMap::divide_evenly(&[ClusterId(1), ClusterId(2)]).unwrap() };
-        Discovery {
+        let mut discovery = Discovery {
+            address_regions: vec![None; addresses.len()],
             options: ClientOptions::new(addresses),
             listing: ShardListing {
                 assignment,
@@ -195,7 +211,17 @@ mod tests {
             replica_names: vec![None; addresses.len()],
             hasher: RandomState::new(),
             failure_counts: HashMap::new(),
-        }
+        };
+        discovery.record_regions();
+        discovery
+    }
+
+    #[test]
+    fn keeps_the_region_of_a_removed_replica() {
+        let mut discovery = build_discovery(&["us-0-0", "eu-0-0"], 1);
+        discovery.listing.replicas.retain(|replica| replica.name != "us-0-0");
+        discovery.record_regions();
+        assert_eq!(discovery.select_addresses(1), ["us-1-0", "eu-1-0"]);
     }
 
     #[test]
@@ -203,6 +229,7 @@ mod tests {
         let mut discovery = build_discovery(&["balancer", "eu-0-0"], 1);
         assert_eq!(discovery.select_addresses(1), ["eu-1-0"]);
         discovery.replica_names[0] = Some("us-0-0".to_owned());
+        discovery.record_regions();
         assert_eq!(discovery.select_addresses(1), ["us-1-0", "eu-1-0"]);
     }
 

@@ -89,6 +89,21 @@ impl ShardTable {
         Ok(table)
     }
 
+    /// Returns a table with the current connections, which uses only `replica_name` for the shard at `shard_index`.
+    pub(crate) fn pin_replica(&self, shard_index: usize, replica_name: &str) -> ShardTable {
+        let build_entry = |index| match self.get_shared(index) {
+            shared if index == shard_index => Mutex::new(Shared::new(shared.pool.pin_replica(replica_name))),
+            shared => Mutex::new(shared),
+        };
+        ShardTable {
+            options: self.options.clone(),
+            entries: (0..self.entries.len()).map(build_entry).collect(),
+            assignment: self.assignment.clone(),
+            is_cluster_sharded: self.is_cluster_sharded,
+            counters: self.counters.clone(),
+        }
+    }
+
     pub(crate) fn get_options(&self) -> &ClientOptions {
         &self.options
     }

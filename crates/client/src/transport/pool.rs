@@ -74,8 +74,10 @@ pub(crate) struct Pool {
     pub(super) hedge_budget: HedgeBudget,
     pub(crate) overload_budget: OverloadBudget,
     pub(super) counters: Arc<RequestCounters>,
+    /// The only replica that is selected, if any.
+    pinned_replica: Option<String>,
     /// Dropping the set aborts the tasks, which closes the sockets.
-    _connection_tasks: JoinSet<()>,
+    connection_tasks: Arc<JoinSet<()>>,
 }
 
 impl Pool {
@@ -90,8 +92,27 @@ impl Pool {
             hedge_budget: HedgeBudget::default(),
             overload_budget: OverloadBudget::default(),
             counters,
-            _connection_tasks: connection_tasks,
+            pinned_replica: None,
+            connection_tasks: Arc::new(connection_tasks),
         }
+    }
+
+    /// Returns a pool with the same connections, which selects only the replica `replica_name`.
+    pub(crate) fn pin_replica(&self, replica_name: &str) -> Pool {
+        Pool {
+            endpoints: self.endpoints.clone(),
+            origins: Mutex::default(),
+            hedge_budget: HedgeBudget::default(),
+            overload_budget: OverloadBudget::default(),
+            counters: self.counters.clone(),
+            pinned_replica: Some(replica_name.to_owned()),
+            connection_tasks: self.connection_tasks.clone(),
+        }
+    }
+
+    fn list_selectable_routes(&self, states: &[EndpointState]) -> impl Iterator<Item = Route> {
+        list_routes(states)
+            .filter(|route| self.pinned_replica.as_ref().is_none_or(|name| *name == route.get_identity().name))
     }
 
     /// Returns the identity of a replica once it is connected, or fails once the first attempt on every address has.
@@ -179,7 +200,8 @@ impl Pool {
         if self.get_options().is_origin_routing_enabled && self.get_options().addresses.len() > 1 {
             let (now, mut origins) = (Instant::now(), lock_mutex(&self.origins));
             origins.refresh_names(&route, now);
-            let origin = list_routes(&lock_mutex(&self.endpoints.states))
+            let origin = self
+                .list_selectable_routes(&lock_mutex(&self.endpoints.states))
                 .filter(|other| other.get_identity().region == route.get_identity().region)
                 .filter(|other| origins.rank_route(other) < origins.rank_route(&route))
                 .filter(|other| schedule.count_attempts(other.index) == 0)
@@ -201,7 +223,7 @@ impl Pool {
         let selection = self.endpoints.wait_until(|states| {
             let now = Instant::now();
             let mut ranked_routes = Vec::new();
-            for route in list_routes(states).filter(|route| is_eligible(route.get_identity())) {
+            for route in self.list_selectable_routes(states).filter(|route| is_eligible(route.get_identity())) {
                 let attempt_count = schedule.count_attempts(route.index);
                 let rank = route
                     .connection
@@ -237,7 +259,7 @@ impl Pool {
     pub(super) fn select_hedge_route(&self, used_routes: &[Route], class: LatencyClass) -> Option<Route> {
         let region = &used_routes.first()?.get_identity().region;
         let (now, origins) = (Instant::now(), lock_mutex(&self.origins));
-        let mut routes = Vec::from_iter(list_routes(&lock_mutex(&self.endpoints.states)));
+        let mut routes = Vec::from_iter(self.list_selectable_routes(&lock_mutex(&self.endpoints.states)));
         routes.retain(|route| route.get_identity().region == *region);
         let is_large_region = routes.len() > MAX_SMALL_REGION_SIZE;
         routes.retain(|route| used_routes.iter().all(|used| used.get_identity().name != route.get_identity().name));

@@ -160,6 +160,42 @@ async fn query_fails_over_if_only_its_own_result_is_lagging() {
 }
 
 #[tokio::test]
+async fn query_leaves_a_large_lagging_region_and_only_related_sessions_follow() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1", "eu-c-1", "eu-a-2", "eu-b-2", "eu-c-2", "us-a-1"]).await;
+    replicas[..6].iter().for_each(|replica| replica.set_reaction(answer_with(Err(ErrorCode::Lagging))));
+    let count_eu_requests = || replicas[..6].iter().map(|replica| replica.list_requests().len()).sum::<usize>();
+    let client = connect_client(&replicas, |_| {}).await;
+    for session in [client.clone(), client.clone(), client.create_related_session()] {
+        assert_eq!(session.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+        assert_eq!(count_eu_requests(), 3);
+    }
+    replicas[..6].iter().for_each(|replica| replica.set_reaction(Reaction::Succeed));
+    assert_eq!(client.create_session().check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+    assert_eq!(count_eu_requests(), 4);
+    replicas[6].set_reaction(fail_with(ErrorCode::Refused));
+    assert_eq!(client.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+    assert_eq!(count_eu_requests(), 5);
+}
+
+#[tokio::test]
+async fn query_returns_to_a_large_region_after_one_attempt_in_another() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1", "eu-c-1", "eu-a-2", "us-a-1", "us-b-1"]).await;
+    [0, 1, 2, 4, 5].into_iter().for_each(|index| replicas[index].set_reaction(fail_with(ErrorCode::Lagging)));
+    assert_eq!(connect_client(&replicas, |_| {}).await.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+    assert_eq!(replicas.each_ref().map(|replica| replica.list_requests().len()), [1, 1, 1, 1, 1, 0]);
+}
+
+#[tokio::test]
+async fn replica_session_uses_no_other_replica() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    let session = connect_client(&replicas, |_| {}).await.create_replica_session(0, "eu-b-1");
+    assert!(session.raise_max("best:a", 1).await.is_acknowledged());
+    replicas[1].set_reaction(fail_with(ErrorCode::Lagging));
+    assert_eq!(session.check_at_least("wins:a", 1, NO_WAIT).await.unwrap_err().code, ErrorCode::Lagging);
+    assert!(replicas[0].list_requests().is_empty());
+}
+
+#[tokio::test]
 async fn query_that_times_out_keeps_its_own_earlier_lagging() {
     let replicas = start_replicas(["eu-a-1"]).await;
     let attempt_count = AtomicUsize::new(0);
