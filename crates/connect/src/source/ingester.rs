@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::join_all;
@@ -16,6 +16,7 @@ use super::accepted_fills::AcceptedFills;
 use super::dead_letters::{MAX_REASON_BYTES, publish_dead_letter};
 use super::keyspaces::KnownMoves;
 use super::mapping::{MappedUpdate, Mapping};
+use super::shard_health::ShardFailures;
 use super::stages::{Pipeline, PipelineBuilder, StagedItem};
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor, format_single_line};
@@ -38,7 +39,8 @@ pub trait QueueMessage {
     fn format_position(&self) -> String;
 
     fn get_byte_count(&self) -> usize {
-        self.get_payload().len().clamp(MIN_MESSAGE_BYTES, MAX_PENDING_BYTES - MAX_BATCH_BYTES)
+        let byte_count = self.get_payload().len() + self.get_key().map_or(0, <[u8]>::len);
+        byte_count.clamp(MIN_MESSAGE_BYTES, MAX_PENDING_BYTES - MAX_BATCH_BYTES)
     }
 }
 
@@ -93,17 +95,30 @@ pub struct Ingester {
     metrics: SourceMetrics,
     pending_bytes: Arc<Semaphore>,
     accepted_fills: Mutex<AcceptedFills>,
+    shard_failures: Mutex<ShardFailures>,
 }
 
 impl Ingester {
     pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
         let moves = KnownMoves::new(cluster.clone());
         let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
-        Ingester { cluster, mapping, moves, metrics, pending_bytes, accepted_fills: Mutex::default() }
+        Ingester {
+            cluster,
+            mapping,
+            moves,
+            metrics,
+            pending_bytes,
+            accepted_fills: Mutex::default(),
+            shard_failures: Mutex::default(),
+        }
     }
 
     fn lock_accepted_fills(&self) -> MutexGuard<'_, AcceptedFills> {
         self.accepted_fills.lock().expect("a panic aborts the process")
+    }
+
+    fn lock_shard_failures(&self) -> MutexGuard<'_, ShardFailures> {
+        self.shard_failures.lock().expect("a panic aborts the process")
     }
 
     /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
@@ -248,10 +263,12 @@ impl Ingester {
     async fn submit_request(&self, Request { batch, items }: Request) -> Vec<(StagedItem, Disposition)> {
         let outcome = self.cluster.create_session().submit_updates(batch).await;
         if outcome.get_failures().is_empty() && !items.iter().any(|item| item.is_probe) {
+            let shard_indexes = outcome.get_updates().iter().map(|update| self.cluster.find_shard(update.key));
+            self.lock_shard_failures().record_successes(shard_indexes, Instant::now());
             return Vec::new();
         }
         let (mut failures, mut dispositions) = (outcome.get_failures().iter().peekable(), Vec::new());
-        let mut retry_reason = None;
+        let (mut retry_reason, mut failed_shards, mut working_shards) = (None, HashSet::new(), HashSet::new());
         for (index, (update, item)) in outcome.get_updates().iter().zip(items).enumerate() {
             let error = failures.next_if(|failure| failure.index as usize == index).map(|failure| &failure.error);
             if error.is_some_and(|error| self.moves.record_move(update.key, error)) {
@@ -266,8 +283,14 @@ impl Ingester {
                     None => format!("retrying key {}: its keyspace does not exist yet", quote_bytes(update.key)),
                 });
                 dispositions.push((item, Disposition::Retried));
+                failed_shards.insert(self.cluster.find_shard(update.key));
+                continue;
             }
+            working_shards.insert(self.cluster.find_shard(update.key));
         }
+        let (mut shard_failures, now) = (self.lock_shard_failures(), Instant::now());
+        failed_shards.into_iter().for_each(|index| shard_failures.record_failure(index, &self.metrics.health, now));
+        shard_failures.record_successes(working_shards.into_iter(), now);
         if let Some(reason) = retry_reason {
             self.metrics.health.record_failure(&reason);
         }
@@ -279,4 +302,30 @@ impl Ingester {
 /// right can be granted, and `ERR` comes from a replica whose schema lacks the keyspace.
 fn is_rejection(error: &CommandError, is_probe: bool) -> bool {
     error.code == ErrorCode::Retired || error.code == ErrorCode::Sealed && !is_probe
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct KeyedMessage(Vec<u8>);
+
+    impl QueueMessage for KeyedMessage {
+        fn get_payload(&self) -> &[u8] {
+            b"{}"
+        }
+
+        fn get_key(&self) -> Option<&[u8]> {
+            Some(&self.0)
+        }
+
+        fn format_position(&self) -> String {
+            String::new()
+        }
+    }
+
+    #[test]
+    fn key_counts_toward_the_pending_bytes() {
+        assert_eq!(KeyedMessage(vec![0; 100_000]).get_byte_count(), 100_002);
+    }
 }

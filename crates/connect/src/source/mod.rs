@@ -10,6 +10,7 @@ mod mapping;
 mod nats;
 mod offset_committer;
 mod offsets;
+mod shard_health;
 mod stages;
 mod unparsable_messages;
 

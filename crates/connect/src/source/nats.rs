@@ -12,7 +12,7 @@ use async_nats::jetstream::context::GetStreamByNameErrorKind;
 use async_nats::jetstream::{self, AckKind, Message, stream};
 use futures::StreamExt;
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -124,6 +124,7 @@ impl NatsSource {
         };
         tokio::spawn(stop.clone().run_until_cancelled_owned(reader.scan_after_connections()));
         let redelivery_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+        let retry_signal = Arc::new(Notify::new());
         let reception = async {
             let stream = stream.filter_map(|result| ready(result.inspect_err(|error| health.log_warning(error)).ok()));
             let mut stream = stream.boxed();
@@ -135,11 +136,15 @@ impl NatsSource {
             while let Some((messages, permit)) = ingester.receive_batch(&mut stream).await {
                 for (messages, permit) in separate_redeliveries(messages, permit, &redelivery_bytes) {
                     let (ingester, dead_letters, sender) = (ingester.clone(), dead_letters.clone(), sender.clone());
+                    let retry_signal = retry_signal.clone();
                     tokio::spawn(async move {
                         let result = match permit {
                             Some(_) => ingester.ingest_messages(messages, dead_letters.get()).await,
                             None => AttemptResult { finished: Vec::new(), unfinished: messages },
                         };
+                        if !result.unfinished.is_empty() {
+                            retry_signal.notify_one();
+                        }
                         // If the receiver has failed, the server delivers the messages again.
                         _ = sender.send((result, permit));
                     });
@@ -150,11 +155,19 @@ impl NatsSource {
             let _stop_guard = stop.drop_guard_ref();
             acknowledge_batches(&consumer, receiver, health).await
         };
-        let provision = async {
+        let provision = stop.run_until_cancelled(async {
             if dead_letters.get().is_none() {
-                stop.run_until_cancelled(provision).await;
+                provision.await;
             }
-        };
+            // The cause of a retry can be that the stream of the dead letters was deleted.
+            loop {
+                retry_signal.notified().await;
+                if let Err(error) = self.provide_dead_letter_stream(&context, &source.cached_info().config).await {
+                    health.log_warning(&error);
+                }
+                tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            }
+        });
         futures::future::join3(reception, acknowledgement, provision).await.1?;
         ensure!(shutdown.is_cancelled(), "the server ended the subscription of consumer {:?}", self.consumer);
         Ok(client.flush().await?)
