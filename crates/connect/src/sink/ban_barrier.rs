@@ -47,11 +47,13 @@ impl ShardBarrier {
                     tokio::time::sleep_until(barrier.start_time + MIN_BARRIER_INTERVAL).await;
                 }
                 let start_time = Instant::now();
-                let result = self.seal_new_key(client.create_session(), keyspace).await;
+                let result = self.seal_new_key(client.create_related_session(), keyspace).await;
                 last_barrier.insert(Barrier { start_time, result: result.map_err(|error| format!("{error:#}")) })
             }
         };
-        Ok(client.import_session(barrier.result.as_ref().map_err(|error| anyhow!("{error}"))?)?)
+        let session = client.create_related_session();
+        session.join_session(barrier.result.as_ref().map_err(|error| anyhow!("{error}"))?)?;
+        Ok(session)
     }
 
     async fn seal_new_key(&self, session: Client, keyspace: &str) -> anyhow::Result<String> {

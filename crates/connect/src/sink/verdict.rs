@@ -46,6 +46,7 @@ impl VerdictConfig {
             ban_key,
             barriers: OnceLock::new(),
             moves: OnceLock::new(),
+            root_session: OnceLock::new(),
         })
     }
 
@@ -61,9 +62,15 @@ pub struct VerdictDecider {
     barriers: OnceLock<Vec<ShardBarrier>>,
     /// The attempt that finds the verdicts or the bans moved fails, and the next one uses their new keyspace.
     moves: OnceLock<KnownMoves>,
+    /// All sessions are related to it, so that only the first has to find out that a region is cut off.
+    root_session: OnceLock<Client>,
 }
 
 impl VerdictDecider {
+    fn create_session(&self, cluster: &Cluster) -> Client {
+        self.root_session.get_or_init(|| cluster.create_session()).create_related_session()
+    }
+
     /// Proposes a verdict unless it is final, and returns whether the final one is `pay`. A conflict withholds the prize.
     /// It adds nothing to `feed_session`, which must not depend on the regions of the verdicts and the bans.
     pub async fn is_payable(
@@ -72,7 +79,8 @@ impl VerdictDecider {
         feed_session: &Client,
         event: &FeedEvent,
     ) -> anyhow::Result<bool> {
-        let (moves, client) = (self.moves.get_or_init(|| KnownMoves::new(cluster.clone())), cluster.create_session());
+        let (moves, client) =
+            (self.moves.get_or_init(|| KnownMoves::new(cluster.clone())), self.create_session(cluster));
         let mut key = format!("{}:{}", self.keyspace, event.event_id).into();
         moves.create_resolver().follow_moves(&mut key);
         let key = key.into_owned();
@@ -150,7 +158,7 @@ impl VerdictDecider {
         }
 
         // `feed_session` can be limited to one region.
-        let client = cluster.create_session();
+        let client = self.create_session(cluster);
         let barriers = self.barriers.get_or_init(|| (0..cluster.get_shard_count()).map(ShardBarrier::new).collect());
         let reads = keys.iter().map(|key| async {
             let barrier = &barriers[cluster.find_shard(key)];
