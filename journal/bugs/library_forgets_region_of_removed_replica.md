@@ -9,4 +9,7 @@ asks to update the addresses after a change of members, but both libraries other
 **Cause.** `Discovery::select_addresses` in `crates/client/src/shards/discovery.rs`, and `ShardTable._build_router` in the Python library,
 derive the regions from the current listing each time. An address whose replica is no longer listed contributes no region.
 
+**Fix.** Both libraries keep the last known region of each of the caller's addresses. There is no cost. A client that starts after the
+removal still cannot know that region.
+
 **Test.** `shards/library_forgets_region_of_removed_replica`.

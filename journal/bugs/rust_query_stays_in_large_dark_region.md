@@ -15,9 +15,13 @@ penalized for it to deliver, but each prize with a verdict took 14 to 19 s.
 The session records the region that has answered, and starts its queries there for 30 s, or until one fails there. Feed reads have their own
 record, because an empty page must not move other queries across a partition.
 
+The Python library had the same fault if no earlier request had demoted the replicas. It now follows the same rule of three replies. It
+spends a retry on each address whose region it does not know yet, so with about 30 of those, the first such query can end after 6 s.
+
 **Rejected.** Leaving the region for good after three attempts. A session of the second half of a split region would never reach that half.
 
 **Cost.** The first query of each session still takes up to 6 s, and so does one every 30 s. A session can read remotely for 30 s after a heal.
 In a split region, the second half is reached one attempt later for each other listed region, which can exceed `request_timeout`.
 
-**Test.** `regions/rust_query_stays_in_large_dark_region`.
+**Test.** `regions/rust_query_stays_in_large_dark_region`, `crates/client/tests/scripted/queries.rs` and
+`clients/python/tests/test_shard_table.py`.

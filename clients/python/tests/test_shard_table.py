@@ -1,4 +1,4 @@
-"""The selection of a shard's addresses, with scripted replicas."""
+"""The selection of addresses, with scripted replicas."""
 
 from __future__ import annotations
 
@@ -6,12 +6,17 @@ import asyncio
 from collections.abc import Coroutine
 from typing import cast
 
+import pytest
+
 import latchdb
 from latchdb._core.batch import Reply, Request
 from latchdb._core.connection import ReplicaIdentity
-from latchdb._core.query_flow import connect_replica
+from latchdb._core.query_flow import connect_replica, run_queries
+from latchdb._core.routing import Router
+from latchdb._core.session import Session
 from latchdb._core.shard_table import ShardTable
 from latchdb._core.transport import Address, Transport
+from latchdb.queries import Filled
 
 # The name of a replica is its region, its shard and a number. Shard 1 has no replica in eu, which answers the listing.
 NAMES = ["eu-0-0", "us-0-0", *(f"us-1-{number}" for number in range(18))]
@@ -98,3 +103,26 @@ def test_addresses_of_a_remote_shard_are_replaced_once_all_have_failed() -> None
             assert len(set(shard.router.addresses) - set(transport.failed_addresses)) == len(addresses)
 
     asyncio.run(run_steps())
+
+
+@pytest.mark.parametrize(
+    ("answering_name", "expected_regions"), [("us-0-0", "eu eu eu us"), ("eu-0-3", "eu eu eu us eu")]
+)
+def test_query_tries_another_region_once_after_three_lagging_replies(
+    monkeypatch: pytest.MonkeyPatch, answering_name: str, expected_regions: str
+) -> None:
+    transport, regions = ScriptedTransport(), []
+
+    async def exchange_request(connection: ScriptedConnection, request: Request, deadline: float) -> Reply:
+        regions.append(connection.get_identity().region)
+        if connection.get_identity().name == answering_name:
+            return Reply([latchdb.RetiredError("the query has reached this replica")])
+        transport.time += 2
+        return Reply([latchdb.LaggingError("scripted")])
+
+    monkeypatch.setattr(ScriptedConnection, "exchange_request", exchange_request)
+    addresses = [f"{region}-0-{number}:1" for region in ("eu", "us") for number in range(6)]
+    router, query = Router(addresses, latchdb.ClientOptions(), cast("Transport", transport)), Filled("rounds:1")
+    with pytest.raises(latchdb.RetiredError):
+        asyncio.run(run_queries(router, Session(), [query], [query.pack_item()], 0))
+    assert regions == expected_regions.split()

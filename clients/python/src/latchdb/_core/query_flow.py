@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import TypeVar, cast
 
@@ -21,6 +22,8 @@ _Answer = TypeVar("_Answer")
 _MAX_REQUEST_WAIT_SECONDS = 5.0
 # As long as the longest demotion.
 _FAILOVER_SECONDS = 30.0
+# A replica holds a query for 2 s before it replies `LAGGING`. After this many in one region, each other region gets one attempt.
+_MAX_LAGGING_COUNT = 3
 _UNSENT_ERROR = RefusedError("the request was not sent")
 
 
@@ -80,6 +83,13 @@ class _QueryOperation(_ReadOperation):
         self._items = items
         self._wait_end = wait_end
         self._first_region: str | None = None
+        self._lagging_counts: Counter[str] = Counter()
+        """By region."""
+
+    def accepts_region(self, region: str) -> bool:
+        counts = self._lagging_counts
+        is_exhausted = region in counts and max(counts.values()) >= _MAX_LAGGING_COUNT
+        return not (is_exhausted and self._router.has_endpoint_outside(counts))
 
     async def run_until_decided(self) -> None:
         """Repeats the undecided queries until the wait ends or an error occurs."""
@@ -106,6 +116,8 @@ class _QueryOperation(_ReadOperation):
         start_time = self._router.transport.get_time()
         reply = await route.exchange_request(QueryRequest(items, len(self._open_indexes), wait_ms, sent_token))
         self._record_results(reply.results)
+        if any(isinstance(result, LaggingError) for result in reply.results):
+            self._lagging_counts[route.identity.region] += 1
         self._first_region = self._first_region or route.identity.region
         has_left_region = route.identity.region != self._first_region
         failover_end = self._router.transport.get_time() + _FAILOVER_SECONDS

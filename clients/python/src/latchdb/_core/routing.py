@@ -6,7 +6,7 @@ import math
 import random
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Container, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -127,6 +127,10 @@ class Router:
     def have_all_endpoints_failed(self) -> bool:
         return all(endpoint.has_failed for endpoint in self._endpoints)
 
+    def has_endpoint_outside(self, regions: Container[str | None]) -> bool:
+        """Whether an address that has not failed may be in none of `regions`."""
+        return any(endpoint.region not in regions and not endpoint.has_failed for endpoint in self._endpoints)
+
     async def refresh_origins(self, route: Route) -> CommandError | None:
         """Asks the replica of `route` for the origins of its region, if that is due. Returns a connection failure."""
         now = self.transport.get_time()
@@ -223,6 +227,7 @@ class Router:
                 await self.transport.sleep_for(backoff)
             attempt_counts[endpoint] += 1
             retry_count += 1
+            was_region_unknown = endpoint.region is None
             error = await self._run_attempt(operation, endpoint, deadline, region)
             # A cached IP address may belong to another server by now, whose rejection says nothing about this one.
             if error is not None and not error.is_transient and self.transport.invalidate_lookup(endpoint.address):
@@ -233,6 +238,9 @@ class Router:
                     endpoints.remove(endpoint)
             elif operation.is_finished():
                 return
+            elif was_region_unknown and endpoint.region is not None and not operation.accepts_region(endpoint.region):
+                # The attempt may only have learned the region, which `operation` can accept again later.
+                attempt_counts[endpoint] -= 1
 
     async def _run_attempt(
         self, operation: Operation, endpoint: _Endpoint, deadline: float, region: str | None

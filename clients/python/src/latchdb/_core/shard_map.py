@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import binascii
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -44,9 +44,14 @@ class ShardListing:
         return next((replica for replica in self.replicas if replica.address == address or replica.name == name), None)
 
     def select_addresses(
-        self, shard_index: int, given: Sequence[ShardReplica], seed: float, failure_counts: Counter[str]
+        self,
+        shard_index: int,
+        regions: Iterable[str],
+        given: Sequence[ShardReplica],
+        seed: float,
+        failure_counts: Counter[str],
     ) -> list[str]:
-        """Returns addresses in order of preference: by region as in `given`, those first, and the rest as `seed` orders.
+        """Returns addresses in order of preference: by `regions`, in each the `given` first, and the rest as `seed` orders.
 
         In a large region, it selects the addresses with the lowest `failure_counts`.
         """
@@ -60,7 +65,7 @@ class ShardListing:
             key=lambda replica: (replica.is_ready is False, failure_counts[replica.address], rank_replica(replica))
         )
         addresses = []
-        for region in dict.fromkeys([*(replica.region for replica in given), self.region]):
+        for region in dict.fromkeys([*regions, self.region]):
             candidates = [replica for replica in replicas if replica.region == region]
             selected = candidates[:_MAX_ADDRESS_COUNT]
             # The selected replicas may all be in one failure group that is down.

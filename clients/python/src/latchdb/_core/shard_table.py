@@ -48,6 +48,8 @@ class ShardTable:
         self._listing = ShardListing([], [], "", [])
         self._replica_names: dict[str, str] = {}
         """The replica that has answered at each of the caller's addresses."""
+        self._address_regions: dict[str, str | None] = dict.fromkeys(addresses)
+        """The last known region of each of those addresses. It outlasts the removal of that address's replica."""
         self._order_seed = random.random()
         self._failure_counts: Counter[str] = Counter()
         """How often each address has failed together with all others of its router. A listing has no remote readiness."""
@@ -90,8 +92,13 @@ class ShardTable:
 
     def _build_router(self, shard_index: int) -> Router:
         listing, names = self._listing, self._replica_names
-        given = filter(None, (listing.find_replica(text, names.get(text)) for text in self._seed_router.addresses))
-        addresses = listing.select_addresses(shard_index, list(given), self._order_seed, self._failure_counts)
+        given = []
+        for address in self._seed_router.addresses:
+            if replica := listing.find_replica(address, names.get(address)):
+                given.append(replica)
+                self._address_regions[address] = replica.region
+        regions = filter(None, self._address_regions.values())
+        addresses = listing.select_addresses(shard_index, regions, given, self._order_seed, self._failure_counts)
         return Router(addresses, self._options, self.transport, listing.cluster_ids[shard_index])
 
     async def _refresh_addresses(self) -> None:
