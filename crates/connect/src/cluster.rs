@@ -72,7 +72,7 @@ impl Cluster {
         }
         schemas.changed().await?;
         tracing::info!("connected to the cluster");
-        let (sender, region_clients) = watch::channel(RegionClients::new());
+        let (sender, region_clients) = watch::channel(RegionClients::default());
         if needs_region_clients {
             tokio::spawn(connect_regions(options, sender));
         }
@@ -84,15 +84,20 @@ impl Cluster {
         self.client.create_session()
     }
 
-    /// Returns the regions of the addresses that have replied, unless there is only one.
+    /// Returns the regions that have a client, unless there is only one.
     pub fn list_regions(&self) -> Vec<String> {
-        let clients = self.region_clients.borrow();
+        let clients = &self.region_clients.borrow().clients;
         clients.keys().filter(|_| clients.len() > 1).cloned().collect()
+    }
+
+    /// Fails if `list_regions` may lack a region of the addresses.
+    pub fn check_region_coverage(&self) -> anyhow::Result<()> {
+        self.region_clients.borrow().check_coverage()
     }
 
     /// Returns a session that uses only the replicas of `region`, which `list_regions` must have returned.
     pub fn create_region_session(&self, region: &str) -> Client {
-        self.region_clients.borrow()[region].create_session()
+        self.region_clients.borrow().clients[region].create_session()
     }
 
     pub fn get_shard_count(&self) -> usize {

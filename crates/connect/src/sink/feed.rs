@@ -91,6 +91,10 @@ impl FeedReader {
         self.region.as_deref()
     }
 
+    pub fn get_shard_index(&self) -> usize {
+        self.shard_index
+    }
+
     pub fn get_stop_token(&self) -> &CancellationToken {
         &self.stop
     }
@@ -144,10 +148,25 @@ impl FeedReader {
     }
 
     pub async fn read_page(&self, client: &Client, cursor: &mut Vec<u8>) -> anyhow::Result<Vec<FeedEvent>> {
+        self.query_feed(client, cursor, PAGE_SIZE, FEED_WAIT).await
+    }
+
+    /// Returns whether the feed has an event, without waiting for one.
+    pub async fn probe_feed(&self, client: &Client) -> anyhow::Result<bool> {
+        Ok(!timeout(FEED_WAIT, self.query_feed(client, &mut Vec::new(), 1, Duration::ZERO)).await??.is_empty())
+    }
+
+    async fn query_feed(
+        &self,
+        client: &Client,
+        cursor: &mut Vec<u8>,
+        count: u32,
+        wait: Duration,
+    ) -> anyhow::Result<Vec<FeedEvent>> {
         let (trigger, group) = (self.source.trigger.as_str(), self.group.as_str());
         let (shard_index, shard_count) = (self.shard_index as u32, client.get_shard_count() as u32);
-        let query = Query::Feed { trigger, group, shard_index, shard_count, cursor, count: PAGE_SIZE };
-        match client.submit_query(&query, FEED_WAIT).await.with_context(|| format!("cannot read feed {trigger:?}"))? {
+        let query = Query::Feed { trigger, group, shard_index, shard_count, cursor, count };
+        match client.submit_query(&query, wait).await.with_context(|| format!("cannot read feed {trigger:?}"))? {
             Answer::Feed { cursor: next_cursor, events } => {
                 *cursor = next_cursor;
                 Ok(events)

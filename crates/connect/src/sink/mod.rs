@@ -12,6 +12,7 @@ mod feed;
 mod key_layout;
 mod postgres;
 mod postgres_connection;
+mod replica_scanner;
 mod standby;
 mod tls;
 mod verdict;
@@ -93,17 +94,31 @@ pub struct Sink {
 struct WatcherKey {
     trigger: String,
     region: Option<String>,
+    /// Whether it is a `replica_scanner`.
+    is_scanner: bool,
     is_of_leader: bool,
 }
 
-/// Returns the regions in which to watch the feed of `trigger`. `None` stands for the preferred replica.
-fn list_watched_regions(cluster: &Cluster, schema: &Schema, trigger: &Trigger, is_leader: bool) -> Vec<Option<String>> {
-    let regions = cluster.list_regions();
-    // A region that lacks updates of a spanning keyspace replies `LAGGING`, so the client fails over by itself.
-    if regions.is_empty() || schema.get_keyspaces()[trigger.keyspace_index as usize].is_spanning() {
-        return if is_leader { Vec::new() } else { vec![None] };
+/// A replica that lacks updates of a spanning keyspace replies `LAGGING`, so the client fails over by itself.
+fn needs_region_watchers(schema: &Schema, trigger: &Trigger) -> bool {
+    !schema.get_keyspaces()[trigger.keyspace_index as usize].is_spanning()
+}
+
+/// Returns the watchers of the feed of `trigger`. The region `None` stands for the preferred replica.
+fn list_watcher_keys(cluster: &Cluster, schema: &Schema, trigger: &Trigger, is_of_leader: bool) -> Vec<WatcherKey> {
+    let is_ordinary = needs_region_watchers(schema, trigger);
+    let mut regions = Vec::from_iter(cluster.list_regions().into_iter().filter(|_| is_ordinary).map(Some));
+    if regions.is_empty() {
+        regions.push(None);
     }
-    regions.into_iter().map(Some).collect()
+    let mut keys = Vec::new();
+    for region in regions {
+        let build_key =
+            |is_scanner| WatcherKey { trigger: trigger.name.clone(), region: region.clone(), is_scanner, is_of_leader };
+        keys.extend((region.is_some() || !is_of_leader).then(|| build_key(false)));
+        keys.extend(is_ordinary.then(|| build_key(true)));
+    }
+    keys
 }
 
 impl Sink {
@@ -141,7 +156,7 @@ impl Sink {
     }
 
     /// Runs a reader for each matching trigger while this instance is the leader for the shard at `shard_index`, and
-    /// the watchers of `list_watched_regions`.
+    /// the watchers of `list_watcher_keys`.
     async fn consume_shard(
         &self,
         cluster: &Cluster,
@@ -155,6 +170,7 @@ impl Sink {
         let mut watchers = HashMap::<WatcherKey, FeedWatcher>::new();
         let watcher_context = WatcherContext::new(self.region_health.clone());
         let (shard_health, mut was_active) = (self.feed_health.create_unlisted_copy(), None);
+        let mut coverage_failure = None;
         while !shutdown.is_cancelled() {
             let can_deliver = !shard_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
             let is_active = election.update_role(can_deliver, self.deliverer.has_slow_calls()).await;
@@ -179,6 +195,18 @@ impl Sink {
                     shard_health.record_success();
                 }
             }
+            match cluster.check_region_coverage() {
+                Err(error)
+                    if triggers.values().any(|trigger| needs_region_watchers(&schemas[shard_index], trigger)) =>
+                {
+                    // The first check logs nothing, because the clients of the regions connect at the start.
+                    match coverage_failure {
+                        Some(_) => self.region_health.log_warning(&error),
+                        None => coverage_failure = Some(self.region_health.begin_task_failure()),
+                    }
+                }
+                _ => coverage_failure = None,
+            }
             readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
             let mut old_watchers = std::mem::take(&mut watchers);
             for trigger in triggers.into_values() {
@@ -186,11 +214,13 @@ impl Sink {
                     let (source, health) = (EventSource::new(&schemas[shard_index], trigger), shard_health.clone());
                     FeedReader::new(self, cluster.clone(), source, shard_index, health, shutdown.child_token())
                 };
-                for region in list_watched_regions(cluster, &schemas[shard_index], trigger, is_active) {
-                    let key = WatcherKey { trigger: trigger.name.clone(), region, is_of_leader: is_active };
+                for key in list_watcher_keys(cluster, &schemas[shard_index], trigger, is_active) {
                     let watcher = old_watchers.remove(&key).unwrap_or_else(|| {
                         let exclusion = if is_active { Exclusion::RunningTaskOrRetry } else { Exclusion::RunningTask };
                         let reader = create_reader().create_secondary(key.region.clone(), exclusion);
+                        if key.is_scanner {
+                            return FeedWatcher::spawn_scanner(&tasks, watcher_context.clone(), reader);
+                        }
                         // The leader's own watchers repeat none of its calls, because of `exclusion`.
                         let takeover_delay = if is_active { Duration::ZERO } else { REDELIVERY_TIMEOUT };
                         FeedWatcher::spawn_task(&tasks, watcher_context.clone(), reader, takeover_delay)

@@ -19,9 +19,10 @@ use tokio_util::sync::DropGuard;
 use tokio_util::task::TaskTracker;
 
 use super::feed::{FeedReader, PAGE_SIZE};
+use super::replica_scanner::scan_replicas;
 use crate::monitoring::Health;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the interval between the attempts. It exceeds the duration of an election.
 pub const OVERDUE_TIMEOUT: Duration = Duration::from_secs(10);
 const TAKEOVER_DURATION: Duration = Duration::from_secs(30);
@@ -51,10 +52,10 @@ impl TakeoverTimer {
 /// A leader starts the events in the order of the feed, and serves its feeds in round-robin order. So the events of a
 /// backlog that it is reducing are not overdue.
 #[derive(Default)]
-struct PendingEvents(Vec<(FeedEvent, Instant)>);
+pub struct PendingEvents(Vec<(FeedEvent, Instant)>);
 
 impl PendingEvents {
-    fn record_page(&mut self, mut page: Vec<FeedEvent>, now: Instant) {
+    pub fn record_page(&mut self, mut page: Vec<FeedEvent>, now: Instant) {
         let mut page_ids: HashSet<_> = page.iter().map(|event| event.event_id.clone()).collect();
         let unchanged_count = self.0.iter().take_while(|(event, _)| page_ids.remove(&event.event_id)).count();
         self.0.truncate(unchanged_count);
@@ -62,7 +63,7 @@ impl PendingEvents {
         self.0.extend(page.into_iter().map(|event| (event, now)));
     }
 
-    fn list_overdue_events(&self, now: Instant, timeout: Duration) -> Vec<&FeedEvent> {
+    pub fn list_overdue_events(&self, now: Instant, timeout: Duration) -> Vec<&FeedEvent> {
         self.0.iter().filter(|(_, time)| now - *time >= timeout).map(|(event, _)| event).collect()
     }
 }
@@ -84,7 +85,7 @@ impl WatcherContext {
         *self.overdue_timeout.lock().expect("a panic aborts the process") = timeout;
     }
 
-    fn get_overdue_timeout(&self) -> Duration {
+    pub fn get_overdue_timeout(&self) -> Duration {
         *self.overdue_timeout.lock().expect("a panic aborts the process")
     }
 }
@@ -106,6 +107,15 @@ impl FeedWatcher {
         let (is_delivering, _stop_guard) = (Arc::<AtomicBool>::default(), reader.get_stop_token().clone().drop_guard());
         FeedWatcher {
             task: tasks.spawn(watch_feed(context, reader, is_delivering.clone(), takeover_delay)),
+            is_delivering,
+            _stop_guard,
+        }
+    }
+
+    pub fn spawn_scanner(tasks: &TaskTracker, context: Arc<WatcherContext>, reader: Arc<FeedReader>) -> FeedWatcher {
+        let (is_delivering, _stop_guard) = (Arc::<AtomicBool>::default(), reader.get_stop_token().clone().drop_guard());
+        FeedWatcher {
+            task: tasks.spawn(scan_replicas(context, reader, is_delivering.clone())),
             is_delivering,
             _stop_guard,
         }
@@ -178,7 +188,7 @@ async fn watch_feed(
     }
 }
 
-async fn take_over_feed(reader: &FeedReader, client: &Client) {
+pub async fn take_over_feed(reader: &FeedReader, client: &Client) {
     let (trigger, reader) = (reader.get_trigger_name(), reader.create_child());
     tracing::warn!(
         "the active instance left events of {trigger:?} pending, so this one delivers for {TAKEOVER_DURATION:?}"
