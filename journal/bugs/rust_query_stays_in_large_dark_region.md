@@ -15,7 +15,7 @@ penalized for it to deliver, but each prize with a verdict took 14 to 19 s.
 The session records the region that has answered, and starts its queries there for 30 s, or until one fails there. Feed reads have their own
 record, because an empty page must not move other queries across a partition.
 
-The Python library had the same fault if no earlier request had demoted the replicas. It now follows the same rule of three replies. It
+The Python library had the same fault if no earlier request had demoted the replicas. It now tries one other region after three replies. It
 spends a retry on each address whose region it does not know yet, so with about 30 of those, the first such query can end after 6 s.
 
 **Rejected.** Leaving the region for good after three attempts. A session of the second half of a split region would never reach that half.

@@ -22,7 +22,7 @@ _Answer = TypeVar("_Answer")
 _MAX_REQUEST_WAIT_SECONDS = 5.0
 # As long as the longest demotion.
 _FAILOVER_SECONDS = 30.0
-# A replica holds a query for 2 s before it replies `LAGGING`. After this many in one region, each other region gets one attempt.
+# A replica holds a query for 2 s before it replies `LAGGING`. After this many in one region, another region gets one attempt.
 _MAX_LAGGING_COUNT = 3
 _UNSENT_ERROR = RefusedError("the request was not sent")
 
@@ -87,9 +87,8 @@ class _QueryOperation(_ReadOperation):
         """By region."""
 
     def accepts_region(self, region: str) -> bool:
-        counts = self._lagging_counts
-        is_exhausted = region in counts and max(counts.values()) >= _MAX_LAGGING_COUNT
-        return not (is_exhausted and self._router.has_endpoint_outside(counts))
+        is_exhausted = len(self._lagging_counts) == 1 and self._lagging_counts[region] >= _MAX_LAGGING_COUNT
+        return not (is_exhausted and self._router.has_endpoint_outside(region))
 
     async def run_until_decided(self) -> None:
         """Repeats the undecided queries until the wait ends or an error occurs."""

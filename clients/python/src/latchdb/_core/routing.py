@@ -6,7 +6,7 @@ import math
 import random
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable, Container, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -127,9 +127,9 @@ class Router:
     def have_all_endpoints_failed(self) -> bool:
         return all(endpoint.has_failed for endpoint in self._endpoints)
 
-    def has_endpoint_outside(self, regions: Container[str | None]) -> bool:
-        """Whether an address that has not failed may be in none of `regions`."""
-        return any(endpoint.region not in regions and not endpoint.has_failed for endpoint in self._endpoints)
+    def has_endpoint_outside(self, region: str) -> bool:
+        """Whether an address that has not failed may be outside `region`."""
+        return any(endpoint.region != region and not endpoint.has_failed for endpoint in self._endpoints)
 
     async def refresh_origins(self, route: Route) -> CommandError | None:
         """Asks the replica of `route` for the origins of its region, if that is due. Returns a connection failure."""
