@@ -205,6 +205,11 @@ impl Replica {
         self.state.get_store().iter_race_keyspaces()
     }
 
+    /// See `Store::is_replay_open`.
+    pub fn is_replay_open(&self) -> bool {
+        self.state.get_store().is_replay_open()
+    }
+
     pub fn get_decision_count(&self) -> u64 {
         self.state.get_store().get_decision_count()
     }

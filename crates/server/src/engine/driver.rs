@@ -51,6 +51,7 @@ pub(super) struct Driver {
     /// The catalog version of the published triggers, and whether it was current.
     published_catalog: Option<(u32, bool)>,
     published_decision_count: u64,
+    was_replay_open: bool,
     is_stale: bool,
     next_deadline_refresh_at: Micros,
     /// Its file is deleted once the region has started.
@@ -89,6 +90,7 @@ pub(crate) fn start_engine(
         completions: Vec::new(),
         published_catalog: None,
         published_decision_count: 0,
+        was_replay_open: false,
         is_stale: false,
         next_deadline_refresh_at: 0,
         permit,
@@ -294,6 +296,10 @@ impl Driver {
             let index = Arc::make_mut(&mut published);
             (index.catalog_version, index.is_schema_current) = catalog;
             index.update_triggers(self.replica.get_schema());
+        }
+        let is_replay_open = self.replica.is_replay_open();
+        if std::mem::replace(&mut self.was_replay_open, is_replay_open) != is_replay_open {
+            Arc::make_mut(&mut self.handle.triggers.write().unwrap()).is_replay_open = is_replay_open;
         }
         let decision_count = self.replica.get_decision_count();
         if std::mem::replace(&mut self.published_decision_count, decision_count) != decision_count || is_catalog_new {

@@ -14,6 +14,8 @@ pub(crate) struct TriggerIndex {
     pub unsealable_keyspaces: HashSet<Vec<u8>>,
     /// The names of the keyspaces with a race that has an undecided position.
     pub race_keyspaces: HashSet<Vec<u8>>,
+    /// Whether a restore or a loss of logs is not accepted yet, so that a `FEEDACK` can give its key a position.
+    pub is_replay_open: bool,
     /// The number of triggers in the schema that `race_keyspaces` reflects.
     pub trigger_count: u32,
     /// An upper bound on the memory of `spanning_keyspaces` in the response to a request for a writer.

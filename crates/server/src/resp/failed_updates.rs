@@ -12,6 +12,7 @@ use latchdb_command::{
 
 use super::backlog_barriers::BacklogBarriers;
 use super::group::GroupIndex;
+use super::replay_barriers::ReplayBarriers;
 use crate::engine::TriggerIndex;
 
 /// Beyond this size, the oldest failures are forgotten. A pool retries most of them on other connections.
@@ -37,16 +38,17 @@ pub(super) struct Barriers {
 pub(super) struct FailedUpdates {
     key_barriers: KeyBarriers,
     seal_barriers: SealBarriers,
+    replay_barriers: ReplayBarriers,
     hasher: DefaultHashBuilder,
 }
 
 impl FailedUpdates {
     pub fn is_empty(&self) -> bool {
-        self.key_barriers.is_empty() && self.seal_barriers.failures.is_empty()
+        self.key_barriers.is_empty() && self.seal_barriers.failures.is_empty() && self.replay_barriers.is_empty()
     }
 
     pub fn get_heap_size(&self) -> usize {
-        self.seal_barriers.byte_count + self.key_barriers.get_heap_size()
+        self.seal_barriers.byte_count + self.key_barriers.get_heap_size() + self.replay_barriers.get_heap_size()
     }
 
     /// Records that the update at `index` of the open group starts at `input_offset` of the connection.
@@ -82,6 +84,9 @@ impl FailedUpdates {
         errors: Vec<(u32, &CommandError)>,
     ) {
         let (mut errors, now) = (errors.into_iter().peekable(), Instant::now());
+        if !keyspaces.is_replay_open {
+            self.replay_barriers = ReplayBarriers::default();
+        }
         for (update, index) in updates.iter().zip(0..) {
             let error = errors.next_if(|error| error.0 == index).map(|error| error.1);
             let barrier = error.and_then(|error| RetryBarrier::from_failure(&update.operation, error));
@@ -92,7 +97,11 @@ impl FailedUpdates {
                 && error.is_some_and(|error| error.code.is_transient())
                 && keyspaces.race_keyspaces.contains(get_keyspace(update.key))
             {
-                self.key_barriers.insert_barrier(compute_trigger_hash(&self.hasher, trigger), group);
+                let trigger_hash = compute_trigger_hash(&self.hasher, trigger);
+                self.key_barriers.insert_barrier(trigger_hash, group);
+                if keyspaces.is_replay_open {
+                    self.replay_barriers.insert_failure(trigger_hash, self.hasher.hash_one(update));
+                }
             }
             if keyspaces.unsealable_keyspaces.contains(get_keyspace(update.key)) {
                 continue;
@@ -120,9 +129,13 @@ impl FailedUpdates {
             // An update without an offset was read before every barrier.
             let input_offset = input_offsets.pop_front_if(|entry| entry.0 == index).map_or(0, |entry| entry.1);
             let id = compute_failure_id(&self.hasher, update);
-            if self.key_barriers.is_blocked(id.0, input_offset)
-                || matches!(update.operation, Operation::FeedAck { trigger, .. }
-                    if self.key_barriers.is_blocked(compute_trigger_hash(&self.hasher, trigger), input_offset))
+            if self.key_barriers.is_blocked(id.0, input_offset) {
+                return Some(RetryBarrier::AllUpdates);
+            }
+            if let Operation::FeedAck { trigger, .. } = update.operation
+                && let trigger_hash = compute_trigger_hash(&self.hasher, trigger)
+                && (self.key_barriers.is_blocked(trigger_hash, input_offset)
+                    || !self.replay_barriers.admit_acknowledgement(trigger_hash, id.1))
             {
                 return Some(RetryBarrier::AllUpdates);
             }

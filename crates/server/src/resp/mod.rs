@@ -16,6 +16,7 @@ mod info;
 mod pipeline;
 mod race_order;
 mod read_set;
+mod replay_barriers;
 mod session;
 #[cfg(test)]
 mod tests;

@@ -226,6 +226,11 @@ impl FinalityGate {
             && (phase == Some(SuspensionPhase::Replaying) || self.is_reopened_by_loss(keyspace, cell))
     }
 
+    /// Whether `find_replay_timestamp` may return a timestamp for some keyspace.
+    pub fn is_replay_open(&self) -> bool {
+        self.restore.is_some() || self.loss.is_some()
+    }
+
     /// Returns the lowest timestamp that no watermark of `keyspace` can have reached, while it accepts replayed updates.
     pub fn find_replay_timestamp(
         &self,

@@ -40,6 +40,11 @@ impl ReplayOrder {
 }
 
 impl Store {
+    /// Whether a restore or a loss of logs is not accepted yet, so that an acknowledgement can come with a claim.
+    pub fn is_replay_open(&self) -> bool {
+        self.gate.is_replay_open()
+    }
+
     /// Returns the timestamp of the claims that acknowledgements get in the races of `keyspace`.
     fn find_replayed_claim_timestamp(&self, keyspace: &Keyspace) -> Option<Timestamp> {
         self.gate.find_replay_timestamp(keyspace, self.get_release_timestamp()).filter(|_| !keyspace.is_moving)

@@ -133,6 +133,26 @@ fn acknowledgement_is_refused_behind_a_failed_one_of_its_undecided_race() {
     }
 }
 
+#[test]
+fn replayed_acknowledgement_that_arrives_after_an_error_is_refused_until_a_retry() {
+    let gateway = create_gateway();
+    for (is_replay_open, expected_counts) in [(true, [1, 0, 0, 1, 1, 0, 0]), (false, [0; 7])] {
+        *gateway.engine.triggers.write().unwrap() = Arc::new(crate::engine::TriggerIndex {
+            keyspace_names: [b"laps".to_vec()].into(),
+            race_keyspaces: [b"laps".to_vec()].into(),
+            is_replay_open,
+            ..Default::default()
+        });
+        let mut harness = Harness::new(&gateway);
+        let mut send_command = |arguments| harness.count_blocked_commands(&format!("FEEDACK {arguments}\r\n"));
+        let [failing, second, third] = ["race g laps:unfinished", "race g laps:b-fired", "race g laps:c-fired"];
+        send_command(failing);
+        // The first retry fails again, and the second one omits the key that has not finished.
+        let commands = [second, "other g laps:fired", failing, second, third, second, third];
+        assert_eq!(commands.map(send_command), expected_counts);
+    }
+}
+
 /// No connection can pass this: see `journal/bugs/unread_update_passes_failed_seal.md`.
 #[test]
 #[should_panic(expected = "the update has passed the SEAL")]
