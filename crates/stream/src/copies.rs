@@ -152,7 +152,8 @@ impl<'a> RegionDisks<'a> {
                 );
             }
         }
-        let closes = states.filter_map(|(state, sequence)| state.close.clone().filter(|close| close.length < sequence));
+        let closes = states
+            .filter_map(|(state, sequence)| state.close.as_ref().filter(|close| close.length < sequence).cloned());
         missing.extend(closes.flat_map(|close| self.list_close_copies(close)));
         missing
     }

@@ -9,6 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use rangemap::RangeSet;
 
+use crate::checksummed::Checksummed;
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
 use crate::log_history::LogHistory;
 use crate::loss::list_uncopied_holders;
@@ -77,7 +78,7 @@ struct HeldStream {
     promised: Ballot,
 
     accepted: Option<(Ballot, CloseValue)>,
-    close: Option<Close>,
+    close: Checksummed<Option<Close>>,
     /// Set by a forced close, whose length is the longest applied prefix: no batch may be applied until it is decided.
     is_frozen: bool,
     /// Whether `accepted` followed a forced promise.
@@ -253,7 +254,7 @@ impl HeldStreams {
     /// Returns the entry at `sequence` if it is stored and known to be committed.
     pub fn get_committed_entry(&self, stream: StreamId, sequence: u64) -> Option<Entry> {
         let held = self.streams.get(&stream)?;
-        match &held.close {
+        match &*held.close {
             Some(close) if sequence == close.length + 1 => Some(Entry::Close(Box::new(close.clone()))),
             _ if sequence <= held.committed => held.batches.get(&sequence).cloned().map(Entry::Batch),
             _ => None,
@@ -333,7 +334,7 @@ impl HeldStreams {
             Record::Close(close) => {
                 held.descriptor = Some(close.descriptor);
                 held.committed = close.length;
-                held.close = Some(*close);
+                held.close = Some(*close).into();
                 held.is_close_logged = true;
             }
             Record::Removed(_) | Record::Probe => {}

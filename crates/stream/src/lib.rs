@@ -32,6 +32,7 @@
 //! 8. Pass to [`StreamTable::forget_streams`] only streams whose `Close` has passed [`Truncation`] in their region.
 //! 9. Evaluate a report only with the [`Voters`] that its sender knew, and report during a change only once that is synced.
 
+mod checksummed;
 mod copies;
 mod counted;
 mod entry;
@@ -53,6 +54,7 @@ mod voters;
 mod watermark;
 mod witness;
 
+pub use checksummed::Checksummed;
 pub use copies::{MissingCopy, RegionDisks};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder, Loss};
 pub use holder::{Effect, HeldStreams, HolderState, may_commit_at_mirror};

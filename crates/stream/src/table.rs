@@ -154,7 +154,7 @@ impl StreamTable {
             Entry::Batch(batch) => self.apply_batch(batch, region, membership),
             Entry::Close(close) => {
                 let index = self.insert_stream(close.descriptor, region);
-                self.streams[index].close = Some(Close::clone(close));
+                self.streams[index].close = Some(Close::clone(close)).into();
                 self.lossy_indexes.extend(close.loss.map(|_| index));
                 self.counted.close_stream(index);
                 for &target in close.list_named_streams() {

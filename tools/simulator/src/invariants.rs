@@ -243,7 +243,7 @@ impl Invariants {
             }
             let state = tables.iter().filter_map(|table| table.get_stream(stream)).max_by_key(|state| state.sequence);
             history.applied_count = state.map_or(0, StreamState::get_batch_count);
-            history.close = state.and_then(|state| state.close.clone());
+            history.close = state.and_then(|state| state.close.as_ref().cloned());
             history.lossy_close = None;
         }
     }
@@ -308,7 +308,12 @@ impl Invariants {
         if self.lossy_region == Some(history.region) {
             return check_survivors(nodes, node, state, history.applied_count);
         }
-        state.close.clone().or(history.close.clone()).map_or(Ok(()), |close| history.check_close(node, &close))?;
+        state
+            .close
+            .as_ref()
+            .cloned()
+            .or(history.close.clone())
+            .map_or(Ok(()), |close| history.check_close(node, &close))?;
         if has_new_update { check_copies(nodes, &self.get_applied_updates(), None, "single_copy") } else { Ok(()) }
     }
 

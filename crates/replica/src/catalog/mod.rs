@@ -19,7 +19,7 @@ use latchdb_command::shards::ShardAssignment;
 use latchdb_command::{Frontier, RegionId, ReplicaId, SPANNING_REGION_NAME, Timestamp};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::Store;
-use latchdb_stream::{Membership, Voters};
+use latchdb_stream::{Checksummed, Membership, Voters};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -140,11 +140,11 @@ fn are_ending_replay(changes: &[SchemaChange]) -> bool {
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(from = "CatalogChange")]
-pub(crate) struct EncodedChange(Arc<[u8]>);
+pub(crate) struct EncodedChange(Checksummed<Arc<[u8]>>);
 
 impl From<CatalogChange> for EncodedChange {
     fn from(change: CatalogChange) -> EncodedChange {
-        EncodedChange(encode_value(&change)[..].into())
+        EncodedChange(Arc::<[u8]>::from(&encode_value(&change)[..]).into())
     }
 }
 
@@ -630,7 +630,7 @@ mod tests {
     #[test]
     fn outdated_replica_reads_an_activation_without_the_changes_after_it() {
         let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest + 1);
-        let unknown_change = EncodedChange([127].into());
+        let unknown_change = EncodedChange(Arc::<[u8]>::from([127]).into());
         let changes = vec![CatalogChange::Void.into(), activation.into(), unknown_change];
         let result = check_encoded_changes(&encode_value(&changes), WireVersions::SUPPORTED);
         assert!(matches!(result, Err(StartError::Outdated { .. })), "{result:?}");

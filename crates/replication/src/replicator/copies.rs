@@ -176,7 +176,7 @@ impl Replicator {
         }
         let is_earlier_process = |holder: Holder| holder.replica == view.replica && !view.is_own_process(holder);
         for state in view.table.list_unimplied_streams(checkpoint, [view.region].into_iter().collect()) {
-            if let Some(close) = &state.close
+            if let Some(close) = &*state.close
                 && checkpoint.get_sequence(state.descriptor.stream) < state.sequence
                 && state.descriptor.list_known_holders().any(is_earlier_process)
                 && let Some(record) = self.held.store_close_copy(Box::new(close.clone()))

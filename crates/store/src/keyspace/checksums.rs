@@ -86,6 +86,16 @@ mod tests {
         assert!(is_change_detected(cell, changed), "the change is not detected");
     }
 
+    /// A known issue: see `journal/bugs/corruption_of_close_or_catalog.md`.
+    #[test]
+    #[should_panic(expected = "the change is not detected")]
+    fn change_of_a_decoded_keyspace_definition_is_detected() {
+        let mut keyspace = build_keyspace(Cell::new(Max::new(2).into()));
+        keyspace.definition.is_sealable = false;
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| keyspace.accepts_seal()));
+        assert!(result.is_err(), "the change is not detected");
+    }
+
     #[test]
     fn change_of_a_closed_value_or_of_its_timestamp_is_detected() {
         let is_detected = |changed| is_change_detected(build_closed_cell(2, 100), changed);

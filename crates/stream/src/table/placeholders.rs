@@ -69,7 +69,8 @@ impl StreamState {
                 loss: None,
                 is_unverified: false,
                 admitted: Vec::new(),
-            }),
+            })
+            .into(),
             byte_count: 1,
             ..StreamState::new(descriptor, region)
         }
@@ -78,8 +79,11 @@ impl StreamState {
     /// It counts as a stream with updates.
     pub fn new_merge_dependency(descriptor: Descriptor, region: RegionId) -> StreamState {
         let recovery_dependency = StreamState::new_recovery_dependency(descriptor, region);
-        let close =
-            recovery_dependency.close.clone().map(|close| Close { length: MERGE_DEPENDENCY_SEQUENCE - 1, ..close });
+        let close = recovery_dependency
+            .close
+            .as_ref()
+            .map(|close| Close { length: MERGE_DEPENDENCY_SEQUENCE - 1, ..close.clone() })
+            .into();
         StreamState { sequence: MERGE_DEPENDENCY_SEQUENCE, close, update_timestamp: 1, ..recovery_dependency }
     }
 

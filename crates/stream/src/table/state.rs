@@ -7,6 +7,7 @@ use latchdb_command::{RegionId, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::forgotten::{ForgottenStreams, StreamIdSet};
+use crate::checksummed::Checksummed;
 use crate::entry::{Close, Descriptor};
 use crate::membership::Membership;
 use crate::validation::are_in_range;
@@ -19,7 +20,7 @@ pub struct StreamState {
     pub region: RegionId,
     /// The number of applied entries, `Close` included.
     pub sequence: u64,
-    pub close: Option<Close>,
+    pub close: Checksummed<Option<Close>>,
     /// The bounds of the last applied batch, by scope.
     pub(super) bounds: [StreamBounds; 2],
     /// The timestamps of the last batch with any update, and of the last with a sealable one.
@@ -61,7 +62,7 @@ enum EncodedEnding {
 
 impl From<StreamState> for EncodedState {
     fn from(state: StreamState) -> EncodedState {
-        let ending = match (state.close, state.forgotten) {
+        let ending = match (Option::clone(&state.close), state.forgotten) {
             (close, None) if let Some(sequence) = state.first_stale_sequence => EncodedEnding::Stale(close, sequence),
             (None, _) => EncodedEnding::Open,
             (Some(close), None) => EncodedEnding::Closed(close),
@@ -86,7 +87,7 @@ impl From<EncodedState> for StreamState {
         let (descriptor, region, sequence) = position;
         let mut state = StreamState { sequence, admissions, retirements, ..StreamState::new(descriptor, region) };
         (state.bounds, state.update_timestamp, state.sealable_timestamp, state.byte_count) = totals;
-        (state.close, state.forgotten) = match ending {
+        let (close, forgotten) = match ending {
             EncodedEnding::Open => (None, None),
             EncodedEnding::Closed(close) => (Some(close), None),
             EncodedEnding::ClosedGenesis(close, forgotten) => (Some(close), Some(Arc::new(forgotten))),
@@ -98,17 +99,17 @@ impl From<EncodedState> for StreamState {
                 (close, None)
             }
         };
-        state
+        StreamState { close: close.into(), forgotten, ..state }
     }
 }
 
 impl StreamState {
-    pub(super) fn new(descriptor: Descriptor, region: RegionId) -> StreamState {
+    pub(crate) fn new(descriptor: Descriptor, region: RegionId) -> StreamState {
         StreamState {
             descriptor,
             region,
             sequence: 0,
-            close: None,
+            close: None.into(),
             bounds: Default::default(),
             update_timestamp: 0,
             sealable_timestamp: 0,

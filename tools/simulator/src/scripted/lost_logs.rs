@@ -131,7 +131,9 @@ fn replay_other_streams(script: &Script, survivor: NodeIndex, delayed_stream: St
             let (stream, last_sequence) = state.get_position();
             match table.get_sequence(stream) + 1 {
                 sequence if sequence > last_sequence => None,
-                sequence if sequence > state.get_batch_count() => state.close.clone().map(Box::new).map(Entry::Close),
+                sequence if sequence > state.get_batch_count() => {
+                    state.close.as_ref().cloned().map(Box::new).map(Entry::Close)
+                }
                 sequence => script.cluster.get_invariants().get_batch((stream, sequence)).cloned().map(Entry::Batch),
             }
         });
