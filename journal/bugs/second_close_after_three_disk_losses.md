@@ -12,3 +12,5 @@
 - **Rejected:** recording a copy only after a checkpoint of the replica's own. That takes as long as the store is large, and a harmless second loss meanwhile would raise `logs_lost`.
 - **Not verified:** the seed no longer replays. `repaired_holder_has_the_closes_of_its_lost_log_on_its_own_disk` tests the rule, and not the whole sequence.
 - **Limit:** a holder that gets a stream as already forgotten has no `Close` to log. A majority had checkpointed it by then, so a second one takes the loss of all those disks before this holder's next checkpoint.
+- **Not reproduced:** `forgotten_stream_gets_no_second_close_after_three_disk_faults` scripts that limit in a region of three, with every other copy of the `Close` cut off. The stream stayed open
+  until the heal, `logs_lost` was raised, and the replicas converged. That is one sequence, and no proof.

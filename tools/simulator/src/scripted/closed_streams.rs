@@ -6,6 +6,7 @@ use latchdb_stream::StreamTable;
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
+use super::witnesses::{roll_back_nodes, take_snapshots};
 use crate::cluster::NodeIndex;
 use crate::time::SECOND;
 
@@ -95,5 +96,33 @@ fn updates_of_an_unknown_stream_arrive_after_newer_streams_are_forgotten() {
         script.wait_for_keys();
         script.wait_until(|script| script.get_status(0).is_ready);
         script.time_seal(0);
+    });
+}
+
+/// Node 1 gets the stream as forgotten, so its log has no `Close` of it when the two checkpoints with that are lost.
+#[test]
+fn forgotten_stream_gets_no_second_close_after_three_disk_faults() {
+    run_scripts(&[3, 3], &build_settings(), |script| {
+        let (local_nodes, remote_nodes, stream) = ([0, 1, 2], [3, 4, 5], get_own_stream(script, 0));
+        let snapshots = take_snapshots(script, &[0]);
+        write_scores(script, 0, 1);
+        forget_stream(script, stream);
+        script.wait_until(|script| local_nodes.iter().all(|&node| get_table(script, node).is_forgotten(stream)));
+        stop_nodes(script, &[1]);
+        wipe_disk(script, 1);
+        start_nodes(script, &[1]);
+        script.wait_until(|script| script.get_status(1).is_ready && script.get_status(1).restart_blocker.is_none());
+
+        script.cut(&local_nodes, &remote_nodes);
+        stop_nodes(script, &local_nodes);
+        script.cluster.suspend_region_checks(0, true);
+        roll_back_nodes(script, snapshots);
+        wipe_disk(script, 2);
+        start_nodes(script, &local_nodes);
+        script.run_for(8 * SECOND);
+        // Node 1 may have completed a checkpoint, and the stream is then forgotten again.
+        assert!(local_nodes.iter().all(|&node| get_table(script, node).get_close(stream).is_none()));
+        script.heal(&local_nodes, &remote_nodes);
+        script.wait_for_keys();
     });
 }
