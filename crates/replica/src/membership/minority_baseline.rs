@@ -23,7 +23,7 @@ const BASELINE_WIRE_VERSION: u16 = 7;
 
 pub(crate) struct MinorityBaseline {
     file: StoredValue<Option<u64>>,
-    /// `None` outside a minority, and until it is known.
+    /// `None` outside a minority, and until one is known. It can still grow during `poll`.
     baseline_bytes: Option<u64>,
     /// The baseline of the previous process. If that had none, it reached a majority when it wrote its checkpoint.
     initial_bytes: u64,
@@ -73,12 +73,15 @@ impl MinorityBaseline {
     fn inherit_baseline(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.poll.take_if(|_| state.get_replicator().has_reached_majority());
         let Some(poll) = self.poll.as_mut().filter(|_| state.get_replicator().has_probed_peers()) else { return };
-        let mut missing = state.list_reachable_members(state.get_region());
-        missing.retain(|&peer| peer != state.get_id() && !poll.has_reply(peer));
         let known_bytes = poll.get_replies().values().copied().chain([self.baseline_bytes]).max().flatten();
+        self.baseline_bytes = known_bytes.map(|bytes| bytes.max(self.initial_bytes));
         // Without any baseline, no reachable member has accepted an update in a minority.
-        let current_bytes = get_applied_bytes(state);
-        state.set_minority_baseline(known_bytes.map_or(current_bytes, |bytes| bytes.max(self.initial_bytes)));
+        state.set_minority_baseline(self.baseline_bytes.unwrap_or(get_applied_bytes(state)));
+        // A known baseline may be from an earlier cut. A peer that had none reports a later one once it has compared the two.
+        let has_answered =
+            |peer| poll.get_replies().get(&peer).is_some_and(|bytes| bytes.is_some() || known_bytes.is_none());
+        let mut missing = state.list_reachable_members(state.get_region());
+        missing.retain(|&peer| peer != state.get_id() && !has_answered(peer));
         if missing.is_empty() {
             self.poll.take_if(|_| state.get_replicator().is_serving());
         } else if poll.poll_request(state.get_time(), REQUEST_INTERVAL) {

@@ -1,5 +1,7 @@
 //! Exposes the size from which a minority counts its writes, so that the caller can keep it across restarts.
 
+use std::collections::BTreeMap;
+
 use super::Replicator;
 
 impl Replicator {
@@ -16,5 +18,26 @@ impl Replicator {
     /// Whether a majority of this region has been reachable since the start of this process.
     pub fn has_reached_majority(&self) -> bool {
         self.has_reached_majority
+    }
+
+    /// Raises the baseline by what the streams of unreachable origins have grown since the last call. Those batches arrive
+    /// through other regions, and are no writes of this minority.
+    pub(super) fn exclude_writes_of_unreachable_origins(&mut self) {
+        let (view, previous_sizes) = (&self.view, self.minority_stream_bytes.take());
+        let Some(baseline_bytes) = &mut self.majority_bytes else { return };
+        // A genesis stream grows by the sizes of forgotten streams.
+        let streams = view
+            .table
+            .get_streams()
+            .iter()
+            .filter(|state| state.region == view.region && !state.descriptor.is_genesis());
+        let sizes = BTreeMap::from_iter(streams.map(|state| (state.descriptor.stream, state.get_byte_count())));
+        if let Some(previous_sizes) = previous_sizes {
+            for (stream, byte_count) in sizes.iter().filter(|(stream, _)| !view.is_live(stream.get_origin())) {
+                *baseline_bytes += byte_count.saturating_sub(previous_sizes.get(stream).copied().unwrap_or(0));
+            }
+            self.inherited_majority_bytes = self.inherited_majority_bytes.and(self.majority_bytes);
+        }
+        self.minority_stream_bytes = Some(sizes);
     }
 }

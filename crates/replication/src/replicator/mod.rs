@@ -33,8 +33,10 @@ mod timers;
 mod voters;
 mod witnesses;
 
+use std::collections::BTreeMap;
+
 use latchdb_command::admin::Redundancy;
-use latchdb_command::{RegionId, ReplicaId, Timestamp};
+use latchdb_command::{RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{Descriptor, HeldStreams, LogId, Membership, StreamTable};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -138,10 +140,12 @@ pub struct Replicator {
     is_log_registered: bool,
     /// See `set_fenced_peers`.
     fenced_peers: Vec<ReplicaId>,
-    /// The applied bytes of this region when a majority of it was last reachable.
+    /// The applied bytes of this region when a majority of it was last reachable, plus those of unreachable origins since.
     majority_bytes: Option<u64>,
     /// See `set_minority_baseline`.
     inherited_majority_bytes: Option<u64>,
+    /// The size of each stream of this region at the last timer run, if this replica was in a minority.
+    minority_stream_bytes: Option<BTreeMap<StreamId, u64>>,
     has_reached_majority: bool,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
@@ -237,6 +241,7 @@ impl Replicator {
             fenced_peers: Vec::new(),
             majority_bytes: None,
             inherited_majority_bytes: None,
+            minority_stream_bytes: None,
             has_reached_majority: false,
             backlogged_since: None,
             bulk_backlog_bytes: 0,

@@ -160,6 +160,7 @@ impl Replicator {
             self.get_minority_baseline().unwrap_or_else(estimate_baseline)
         });
         self.inherited_majority_bytes.take_if(|_| !is_in_minority);
+        self.exclude_writes_of_unreachable_origins();
     }
 
     /// Whether most members are reachable, and the others share a failure group. Those commit nothing, even if they have most

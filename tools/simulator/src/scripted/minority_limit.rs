@@ -71,3 +71,14 @@ fn limit_excludes_the_writes_from_before_the_cut_after_a_restart() {
         assert!((1..MAX_REQUEST_COUNT).contains(&count_acknowledged_requests(script, origins[0])));
     });
 }
+
+#[test]
+fn limit_counts_only_the_minority_while_both_sides_reach_another_region() {
+    run_scripts(&[5, 3], &build_settings(), |script| {
+        script.cut(&[0, 4], &[1, 2, 3]);
+        script.run_for(4 * SECOND);
+        assert_eq!(count_acknowledged_requests(script, 1), MAX_REQUEST_COUNT);
+        script.run_for(4 * SECOND);
+        assert!((1..MAX_REQUEST_COUNT).contains(&count_acknowledged_requests(script, 0)));
+    });
+}
