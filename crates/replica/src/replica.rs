@@ -634,6 +634,7 @@ impl Replica {
                 ranks,
                 connection_schema,
                 denied_creators,
+                memory_pressure,
             } => {
                 if let Some(tokens) =
                     tokens.map_or(Some(UpdateTokens::default()), |tokens| UpdateTokens::decode(&tokens))
@@ -645,7 +646,13 @@ impl Replica {
                         source,
                         request,
                         tokens,
-                        ForwardOptions { timeouts: Some(timeouts), ranks, connection_schema, denied_creators },
+                        ForwardOptions {
+                            timeouts: Some(timeouts),
+                            ranks,
+                            connection_schema,
+                            denied_creators,
+                            memory_pressure,
+                        },
                     )
                 }
             }

@@ -11,7 +11,7 @@ use crate::state::ReplicatedState;
 const SINGLE_COPY_ALARM: &str = "some updates are on disk in only one reachable failure group of this region: replace no \
                                  disk until they are copied, which needs a running replica in a second failure group";
 const SLOW_DISK_ALARM: &str = "syncs of the log are blocked, or much slower than at the other origins of this region: \
-                               this replica forwards its updates, and mirrors no new stream";
+                               this replica forwards its updates, and mirrors a new stream only if no other can";
 
 /// A cluster on loopback addresses is a local one, whose operator knows that it has one site.
 fn describe_placement_error(state: &ReplicatedState) -> Option<String> {

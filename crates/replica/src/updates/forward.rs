@@ -335,6 +335,7 @@ fn build_forward_message(
             ranks,
             connection_schema,
             denied_creators,
+            memory_pressure: sub_request.memory_pressure,
         };
     }
     match tokens {

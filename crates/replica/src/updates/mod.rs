@@ -97,6 +97,7 @@ pub(crate) struct ForwardOptions {
     pub ranks: Option<FinisherRanks>,
     pub connection_schema: Option<ConnectionSchema>,
     pub denied_creators: Option<Vec<latchdb_command::CreatorId>>,
+    pub memory_pressure: MemoryPressure,
 }
 
 pub(crate) struct UpdatePipeline {
@@ -198,7 +199,8 @@ impl UpdatePipeline {
         requester: Requester,
         updates: PackedUpdates,
     ) {
-        let sub_request = self.open.open_request(requester, updates, state.get_time());
+        let mut sub_request = self.open.open_request(requester, updates, state.get_time());
+        sub_request.memory_pressure = self.memory_pressure;
         self.admit_sub_request(state, outbox, sub_request, &[]);
     }
 
@@ -218,6 +220,7 @@ impl UpdatePipeline {
         sub_request.race_report_id = context.needs_race_report.then_some(id);
         sub_request.connection_schema = context.connection_schema;
         sub_request.denied_creators = context.denied_creators;
+        sub_request.memory_pressure = self.memory_pressure;
         sub_request.is_backdated = counted_delay > 0;
         sub_request.deadlines.ruling -= context.delay.min(MAX_UNCOUNTED_DELAY);
         self.admit_sub_request(state, outbox, sub_request, &context.failed_updates);
@@ -230,7 +233,7 @@ impl UpdatePipeline {
         source: ReplicaId,
         request: ForwardedRequest,
         (tokens, token_timeout): (UpdateTokens, Micros),
-        ForwardOptions { timeouts, ranks, connection_schema, denied_creators }: ForwardOptions,
+        ForwardOptions { timeouts, ranks, connection_schema, denied_creators, memory_pressure }: ForwardOptions,
     ) {
         let ForwardedRequest { incarnation, issuer, id, hop_count, kind, after, updates } = request;
         let Ok(updates) = PackedUpdates::parse(updates) else { return };
@@ -251,6 +254,7 @@ impl UpdatePipeline {
         (sub_request.after, sub_request.ranks) = (Some(Arc::new(after)), ranks.map(Arc::new));
         sub_request.connection_schema = connection_schema;
         sub_request.denied_creators = denied_creators.map(Arc::from);
+        sub_request.memory_pressure = memory_pressure;
         let timeouts = timeouts.unwrap_or_else(|| Timeouts::from_hop_count(hop_count));
         sub_request.deadlines.apply_timeouts(state.get_time(), timeouts);
         (sub_request.tokens, sub_request.token_deadline) =
@@ -503,7 +507,7 @@ impl UpdatePipeline {
                 }
                 update_count += sub_request.updates.get_count();
                 let permissions = UpdatePermissions {
-                    memory_pressure: self.memory_pressure,
+                    memory_pressure: self.memory_pressure.max(sub_request.memory_pressure),
                     is_privileged: sub_request.is_privileged(),
                     is_baseline: sub_request.kind == RequestKind::Baseline,
                     is_import: matches!(sub_request.kind, RequestKind::Baseline | RequestKind::Import),

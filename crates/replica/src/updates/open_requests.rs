@@ -12,7 +12,7 @@ use latchdb_command::{
     Response, ResponseBody, RetryBarrier, RetryBarriers, UpdatePacker, UpdateTokens, get_keyspace,
 };
 use latchdb_replication::Micros;
-use latchdb_store::{ConnectionSchema, FinisherRanks, RankGroup, SPANNING_CATALOG_PREFIX};
+use latchdb_store::{ConnectionSchema, FinisherRanks, MemoryPressure, RankGroup, SPANNING_CATALOG_PREFIX};
 use serde::{Deserialize, Serialize};
 
 use crate::interface::RequestId;
@@ -154,6 +154,8 @@ pub(crate) struct SubRequest {
     pub connection_schema: Option<ConnectionSchema>,
     /// See `UpdateContext::denied_creators`.
     pub denied_creators: Option<Arc<[latchdb_command::CreatorId]>>,
+    /// That of the client's replica when the request arrived. The origin applies it in addition to its own.
+    pub memory_pressure: MemoryPressure,
     pub kind: RequestKind,
     /// Whether it has only repeated increments, whose originals had two copies after the request arrived.
     pub has_confirmed_copies: bool,
@@ -337,6 +339,7 @@ impl OpenRequests {
             race_keyspaces: None,
             connection_schema: None,
             denied_creators: None,
+            memory_pressure: MemoryPressure::Normal,
             kind: requester.get_kind(),
             has_confirmed_copies: false,
             is_awaiting_finality: false,

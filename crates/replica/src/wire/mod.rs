@@ -224,6 +224,7 @@ pub(crate) enum PeerMessage {
         ranks: Option<latchdb_store::FinisherRanks>,
         connection_schema: Option<latchdb_store::ConnectionSchema>,
         denied_creators: Option<Vec<CreatorId>>,
+        memory_pressure: latchdb_store::MemoryPressure,
     },
     /// A `RequestWriter` for a client with an access token. Since wire version 7.
     RequestBoundWriter {

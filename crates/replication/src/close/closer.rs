@@ -243,7 +243,8 @@ impl Closer {
                 candidate.suspected_at = None;
                 continue;
             };
-            let delay = view.overload.scale_timeout(delay + if is_current { 0 } else { COMPETITOR_TIMEOUT });
+            let delay = view.overload.scale_timeout(delay + if is_current { 0 } else { COMPETITOR_TIMEOUT })
+                + get_slow_mirror_delay(view);
             let suspected_at = *candidate.suspected_at.get_or_insert(view.now);
             let is_backing_off =
                 candidate.backoff.is_some_and(|(proposer, end)| view.now < end && view.is_running(proposer));
@@ -390,7 +391,16 @@ fn get_long_lag_timeout(view: &ClusterView) -> Micros {
 
 /// Returns `base_timeout` plus the time that the hops of a heartbeat take at the current load.
 fn get_lag_timeout(view: &ClusterView, base_timeout: Micros) -> Micros {
-    view.overload.scale_timeout(base_timeout) + 4 * (view.get_broadcast_tick() + view.get_batch_interval())
+    view.overload.scale_timeout(base_timeout)
+        + 4 * (view.get_broadcast_tick() + view.get_batch_interval())
+        + get_slow_mirror_delay(view)
+}
+
+/// Returns the time that two rounds wait for this replica's syncs, if it has a slow disk and no other can mirror in its stead.
+/// The heartbeats and ballots of a healthy origin then take that much longer.
+fn get_slow_mirror_delay(view: &ClusterView) -> Micros {
+    let is_only_mirror = view.status.role.has_slow_disk && view.status.can_mirror;
+    if is_only_mirror { 4 * view.get_failure_timeout().min(view.status.role.sync_delay_us.into()) } else { 0 }
 }
 
 impl Candidate {

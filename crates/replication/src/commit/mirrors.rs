@@ -32,6 +32,16 @@ pub(crate) fn can_mirror(view: &ClusterView, holder: Holder) -> bool {
     view.is_running(holder) && view.get_live_status(holder.replica).is_some_and(|status| status.can_mirror)
 }
 
+/// Whether every origin can find a mirror among the peers whose disks are not slow.
+pub(crate) fn has_fast_mirrors(view: &ClusterView) -> bool {
+    let is_fast_mirror = |peer| {
+        peer != view.replica
+            && view.get_live_status(peer).is_some_and(|status| status.can_mirror && !status.role.has_slow_disk)
+    };
+    let first_mirror = view.list_local_peers().find(|&peer| is_fast_mirror(peer));
+    first_mirror.is_some_and(|first| view.membership.spans_failure_groups(first, is_fast_mirror))
+}
+
 /// Whether a new stream would have two working mirrors that are clearly nearer than `mirrors`.
 pub(crate) fn has_nearer_mirrors(view: &ClusterView, mirrors: [Holder; 2]) -> bool {
     let sum_distances = |pair: [Holder; 2]| pair.iter().map(|mirror| view.get_distance(mirror.replica)).sum::<u64>();

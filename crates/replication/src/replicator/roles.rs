@@ -5,10 +5,14 @@ use latchdb_stream::{Descriptor, Record};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::commit::mirrors::{can_mirror, select_mirrors};
+use crate::commit::mirrors::{can_mirror, has_fast_mirrors, select_mirrors};
 use crate::commit::role::{is_unimpaired, is_working_origin};
 use crate::failure_detection::health::{RESPONSE_TIMEOUT, find_region_bytes};
 use crate::message::Message;
+
+/// The first wire version in which a forwarded request has the memory pressure of its sender. Before it, a full replica that
+/// became a learner would stop refusing its own clients' growth.
+const FORWARDED_PRESSURE_WIRE_VERSION: u16 = 7;
 
 impl Replicator {
     /// Whether this replica has the role of an origin. A learner may have a stream for a moment, as the successor in a
@@ -120,7 +124,7 @@ impl Replicator {
         holders.chain(self.roles.list_probed_peers(&self.view)).collect()
     }
 
-    /// Whether this replica mirrors no new stream and is no origin, because its syncs are slow or blocked.
+    /// Whether this replica is no origin, and mirrors new streams only as a last resort, because its syncs are slow or blocked.
     pub fn has_slow_disk(&self) -> bool {
         self.view.status.role.has_slow_disk
     }
@@ -187,7 +191,7 @@ impl Replicator {
         let delay = self.roles.sync_meter.measure_delay(self.view.now, written, synced);
         self.view.status.role.sync_delay_us = delay.try_into().unwrap_or(u32::MAX);
         self.view.status.role.has_slow_disk = self.roles.detect_slow_disk(&self.view);
-        self.view.status.can_mirror &= !self.has_slow_disk();
+        self.view.status.can_mirror &= !(self.has_slow_disk() && has_fast_mirrors(&self.view));
         // An idle log would otherwise be judged by its last sync forever.
         if self.roles.is_last_sync_slow(&self.view) && written == synced {
             self.outbox.write_record(Record::Probe);
@@ -201,12 +205,13 @@ impl Replicator {
         // A change of role delays more updates than a busy origin does. With this delay, a commit takes the response timeout.
         let is_overwhelmed = self.is_serving()
             && (self.is_lagging() || self.is_inbox_backlogged() || self.health.own_delay > RESPONSE_TIMEOUT / 2);
-        let is_full = self.has_reached_memory_limit();
+        let is_full = self.has_reached_memory_limit() && self.origin.wire_version >= FORWARDED_PRESSURE_WIRE_VERSION;
         let is_demoted = self.roles.update_demotion(&self.view, is_overwhelmed, is_full, has_failed);
         let has_mirror = self.is_mirror_available();
         self.view.status.role.is_eligible = has_mirror
             && !is_demoted
             && self.view.status.can_mirror
+            && !self.has_slow_disk()
             && self.find_local_refusal().is_none()
             && self.get_bulk_log_percent() > 0;
         self.view.status.role.is_admitted = self.is_fully_admitted();

@@ -1,12 +1,14 @@
 //! The inputs of validation that are not in the store.
 
 use latchdb_command::{CreatorId, RegionId, StreamId};
+use serde::{Deserialize, Serialize};
 
 use crate::deduplication::writers::StreamSuccession;
 
 /// Which updates that allocate memory are refused with `OVERLOADED`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemoryPressure {
+    #[default]
     Normal,
     /// Those to keyspaces that have neither triggers nor seals.
     High,

@@ -1,7 +1,7 @@
 //! Overload, under which bulk updates are refused before urgent ones.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Operation, Path, ReasonCode, Request, ResponseBody, Update, UpdatePacker};
+use latchdb_command::{ErrorCode, Operation, Path, ReasonCode, Request, ResponseBody, Update, UpdatePacker};
 use latchdb_replica::{RequestId, Settings};
 
 use super::heavy_requests::{enable_processor_model, multiply_costs};
@@ -225,5 +225,20 @@ fn small_backlog_of_one_replica_makes_no_other_refuse() {
         assert!(fast > slow + 2000, "the third replica has applied {slow} of {fast} updates, and is not behind");
         assert_eq!([0, 1].map(|node| script.get_status(node).counters.refused_updates), [0, 0]);
         script.wait_until(|script| script.get_status(2).is_ready);
+    });
+}
+
+#[test]
+fn full_replica_becomes_a_learner_and_still_refuses_growth() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let update = script.submit_scores(1, 1000);
+        script.wait_for_acknowledgement(update);
+        script.cluster.settings.memory_limit_bytes = Some(script.get_status(1).memory_bytes / 2);
+        script.restart_node(0);
+        script.run_for(6 * SECOND);
+        assert!(!script.get_status(0).is_origin);
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), Some(ErrorCode::Overloaded));
+        assert_eq!(script.run_update(1, "best:ada", Operation::Max(1)), None);
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(2)), None);
     });
 }
