@@ -1,13 +1,16 @@
 """The replay after a restore counts the increments of a writer that is older than a move in the backup.
 
 Steps: create a writer, move `shots` to `shots_v2`, and increment `shots_v2:ada`. Take a backup, and increment it again with the next
-dot. Restore the backup to the same region, and follow docs/backup.md#restore: send that increment again, and run `accept-loss`.
+dot. Restore the backup to the same regions, and follow docs/backup.md#restore: send that increment again, and run `accept-loss`.
+In the second check, the home region of `shots` is us, where the writer has an alias.
 CONTROL=1 creates the writer after the move.
 Promises: G6, and step 4 of docs/backup.md#restore.
 Expected: the replayed increment gets `OK`, and the final value is 11.
 
 Tags: loss
 """
+
+from functools import partial
 
 from fault_steps import IS_CONTROL, create_writer, retry_update
 from harness import Cluster, Verdict, run_checks
@@ -16,10 +19,11 @@ from known_defaults_support import start_restored_cluster
 COUNTER = '{ type = "counter", sealable = true, home_region = "eu" }'
 
 
-def check_replay(cluster: Cluster) -> Verdict:
-    cluster.start_regions("eu", schema=f"[keyspaces]\nshots = {COUNTER}\n")
+def check_replay(cluster: Cluster, regions: str = "eu", source_home: str = "eu") -> Verdict:
+    cluster.start_regions(regions, schema=f"[keyspaces]\nshots = {COUNTER.replace('eu', source_home)}\n")
     moved_path = cluster.write_file("moved.toml", f"[keyspaces]\nshots_v2 = {COUNTER}\n")
     writer_id = create_writer(cluster, "eu-1")
+    retry_update(cluster, "eu-1", "INCRBY", "shots:bob", 1, "DOT", writer_id, 3)
     cluster.run_latchdb("schema", "move", "shots", "shots_v2", "--schema", moved_path, "--yes", at="eu-1")
     if IS_CONTROL:
         writer_id = create_writer(cluster, "eu-1")
@@ -28,7 +32,7 @@ def check_replay(cluster: Cluster) -> Verdict:
     increment = ("INCRBY", "shots_v2:ada", 10, "DOT", writer_id, 2)
     retry_update(cluster, "eu-1", *increment)
 
-    start_restored_cluster(cluster, "daily.backup", "--regions", "eu")
+    start_restored_cluster(cluster, "daily.backup", "--regions", regions)
     reply = cluster.execute_command("eu-1", *increment)
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
     retry_update(cluster, "eu-1", "SEAL", "shots_v2:ada")
@@ -36,4 +40,4 @@ def check_replay(cluster: Cluster) -> Verdict:
     return Verdict(total == 11, f"the replayed increment gets {reply}; FINAL replies {total}, expected 11")
 
 
-run_checks(check_replay)
+run_checks(check_replay, partial(check_replay, regions="eu,us", source_home="us"))
