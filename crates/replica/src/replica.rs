@@ -451,7 +451,7 @@ impl Replica {
                 let origins = state.get_replicator().list_origins().into_iter();
                 Ok(AdminResponse::Origins(origins.map(|origin| state.get_member_name(origin).to_owned()).collect()))
             }
-            AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
+            AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.format_schema())),
             AdminRequest::GetConfirmedSchema => return self.schema_confirmations.submit_request(state, outbox, id),
             AdminRequest::StartRegion => start_region(state),
             AdminRequest::GetJoinCatalog => describe_join(state),
