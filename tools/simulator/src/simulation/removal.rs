@@ -35,6 +35,8 @@ impl Simulation {
         self.cluster.network.restore_links(&links);
         self.end_fault_phase()?;
         self.wait_for_replies()?;
+        // A coordinator that has only just restarted can still complete a removal from its disk.
+        self.run_for(2 * SECOND)?;
 
         // A removal with an unknown outcome may have taken effect, and the operator then completes it.
         let is_removed = |&node: &NodeIndex| {
