@@ -744,6 +744,7 @@ A file in this directory records one design decision: the problem, each option w
 - [active_sink_without_one_shard_keeps_its_role](bugs/active_sink_without_one_shard_keeps_its_role.md)
 - [backfill_stalls_with_parts_at_several_replicas](bugs/backfill_stalls_with_parts_at_several_replicas.md)
 - [backfill_stops_without_all_consumers](bugs/backfill_stops_without_all_consumers.md)
+- [backup_splits_counter_of_cold_key](bugs/backup_splits_counter_of_cold_key.md)
 - [ban_misses_hash_tag_before_colon](bugs/ban_misses_hash_tag_before_colon.md)
 - [ban_misses_player_after_hash_tag](bugs/ban_misses_player_after_hash_tag.md)
 - [ban_recipe_fails_for_rotated_quest](bugs/ban_recipe_fails_for_rotated_quest.md)
@@ -759,11 +760,14 @@ A file in this directory records one design decision: the problem, each option w
 - [cold_pipeline_starves_other_updates](bugs/cold_pipeline_starves_other_updates.md)
 - [concurrent_changes_void_each_other](bugs/concurrent_changes_void_each_other.md)
 - [corrupt_kafka_record_counts](bugs/corrupt_kafka_record_counts.md)
+- [corruption_of_close_or_catalog](bugs/corruption_of_close_or_catalog.md)
 - [corruption_of_large_or_open_value](bugs/corruption_of_large_or_open_value.md)
 - [current_schema_after_restore_pays_twice](bugs/current_schema_after_restore_pays_twice.md)
 - [cut_off_first_region_hides_prizes](bugs/cut_off_first_region_hides_prizes.md)
 - [cut_off_replica_hides_stalled_seals](bugs/cut_off_replica_hides_stalled_seals.md)
+- [cut_off_replica_shows_outdated_schema](bugs/cut_off_replica_shows_outdated_schema.md)
 - [damaged_counter_block_stalls_stream](bugs/damaged_counter_block_stalls_stream.md)
+- [dark_first_region_delays_verdicts](bugs/dark_first_region_delays_verdicts.md)
 - [dark_region_hides_new_keyspace](bugs/dark_region_hides_new_keyspace.md)
 - [dark_region_pages_for_acknowledged_event](bugs/dark_region_pages_for_acknowledged_event.md)
 - [dashboard_hides_failures_of_one_shard](bugs/dashboard_hides_failures_of_one_shard.md)
@@ -778,10 +782,12 @@ A file in this directory records one design decision: the problem, each option w
 - [declaration_stays_in_other_region](bugs/declaration_stays_in_other_region.md)
 - [default_budgets_exceed_cgroup_with_full_store](bugs/default_budgets_exceed_cgroup_with_full_store.md)
 - [default_readiness_gates_block_full_restart](bugs/default_readiness_gates_block_full_restart.md)
+- [deleted_dead_letter_stream_stays_missing](bugs/deleted_dead_letter_stream_stays_missing.md)
 - [disk_loss_during_removal_raises_logs_lost](bugs/disk_loss_during_removal_raises_logs_lost.md)
 - [disruption_budget_counts_failed_replica](bugs/disruption_budget_counts_failed_replica.md)
 - [divided_finishers_commit_one_by_one](bugs/divided_finishers_commit_one_by_one.md)
 - [earlier_command_line_seals_one_shard](bugs/earlier_command_line_seals_one_shard.md)
+- [earlier_move_expires_replayed_increments](bugs/earlier_move_expires_replayed_increments.md)
 - [edited_rotation_file_splits_period](bugs/edited_rotation_file_splits_period.md)
 - [ended_race_blocks_move_after_division](bugs/ended_race_blocks_move_after_division.md)
 - [events_that_time_out_delay_others](bugs/events_that_time_out_delay_others.md)
@@ -794,6 +800,8 @@ A file in this directory records one design decision: the problem, each option w
 - [failing_events_hide_prize_from_standby](bugs/failing_events_hide_prize_from_standby.md)
 - [fallback_backup_is_ignored_for_emptied_shard](bugs/fallback_backup_is_ignored_for_emptied_shard.md)
 - [fallback_shard_lacks_retired_names](bugs/fallback_shard_lacks_retired_names.md)
+- [false_name_statement_pays_twice](bugs/false_name_statement_pays_twice.md)
+- [false_replay_statement_delivers_skipped_events](bugs/false_replay_statement_delivers_skipped_events.md)
 - [finished_seal_accepts_no_replay](bugs/finished_seal_accepts_no_replay.md)
 - [first_audit_raises_false_single_copy](bugs/first_audit_raises_false_single_copy.md)
 - [flipped_bit_changes_final_value](bugs/flipped_bit_changes_final_value.md)
@@ -803,6 +811,7 @@ A file in this directory records one design decision: the problem, each option w
 - [forwarded_tokens_drop_other_updates](bugs/forwarded_tokens_drop_other_updates.md)
 - [frozen_group_makes_shard_unavailable](bugs/frozen_group_makes_shard_unavailable.md)
 - [frozen_shard_blocks_ioredis_for_other_shard](bugs/frozen_shard_blocks_ioredis_for_other_shard.md)
+- [full_origin_refuses_increments_of_ready_replica](bugs/full_origin_refuses_increments_of_ready_replica.md)
 - [full_origin_refuses_updates_of_ready_learner](bugs/full_origin_refuses_updates_of_ready_learner.md)
 - [group_loss_after_replacement_stops_feeds](bugs/group_loss_after_replacement_stops_feeds.md)
 - [group_without_backfill_exceeds_memory_limit](bugs/group_without_backfill_exceeds_memory_limit.md)
@@ -817,12 +826,15 @@ A file in this directory records one design decision: the problem, each option w
 - [import_misreads_tsv_of_databases](bugs/import_misreads_tsv_of_databases.md)
 - [import_with_stale_schema_pays_again](bugs/import_with_stale_schema_pays_again.md)
 - [import_writes_unvalidated_rows_of_changed_file](bugs/import_writes_unvalidated_rows_of_changed_file.md)
+- [incomplete_backup_replay_pays_position_twice](bugs/incomplete_backup_replay_pays_position_twice.md)
+- [install_gate_waits_for_unrequested_entries](bugs/install_gate_waits_for_unrequested_entries.md)
 - [interrupted_rekeying_refuses_replay](bugs/interrupted_rekeying_refuses_replay.md)
 - [interrupted_removal_raises_logs_lost](bugs/interrupted_removal_raises_logs_lost.md)
 - [invalid_addition_changes_one_shard](bugs/invalid_addition_changes_one_shard.md)
 - [invalid_message_counts_before_its_keyspace_exists](bugs/invalid_message_counts_before_its_keyspace_exists.md)
 - [invented_token_delays_shared_request](bugs/invented_token_delays_shared_request.md)
 - [ioredis_closes_connections_in_large_shard](bugs/ioredis_closes_connections_in_large_shard.md)
+- [ioredis_master_change_lets_seal_pass](bugs/ioredis_master_change_lets_seal_pass.md)
 - [ioredis_seal_passes_earlier_updates](bugs/ioredis_seal_passes_earlier_updates.md)
 - [ioredis_slot_refresh_lets_seal_pass](bugs/ioredis_slot_refresh_lets_seal_pass.md)
 - [isolated_new_region_is_lost_without_alarm](bugs/isolated_new_region_is_lost_without_alarm.md)
@@ -830,6 +842,7 @@ A file in this directory records one design decision: the problem, each option w
 - [isolated_replica_hides_new_keyspace](bugs/isolated_replica_hides_new_keyspace.md)
 - [isolated_replica_never_replies_lagging](bugs/isolated_replica_never_replies_lagging.md)
 - [kafka_consumer_protocol_stops_source](bugs/kafka_consumer_protocol_stops_source.md)
+- [kafka_keys_exceed_pending_limit](bugs/kafka_keys_exceed_pending_limit.md)
 - [kafka_offset_beyond_log_end_skips_messages](bugs/kafka_offset_beyond_log_end_skips_messages.md)
 - [key_layout_ignores_ban_of_tagged_player](bugs/key_layout_ignores_ban_of_tagged_player.md)
 - [key_layout_pays_banned_player_after_move](bugs/key_layout_pays_banned_player_after_move.md)
@@ -845,18 +858,23 @@ A file in this directory records one design decision: the problem, each option w
 - [late_update_at_learner_fails_other_keys](bugs/late_update_at_learner_fails_other_keys.md)
 - [late_update_at_learner_splits_client_session](bugs/late_update_at_learner_splits_client_session.md)
 - [late_updates_fill_forward_window](bugs/late_updates_fill_forward_window.md)
+- [layout_inside_hash_tag_pays_banned_player](bugs/layout_inside_hash_tag_pays_banned_player.md)
 - [learner_drops_forwarded_updates](bugs/learner_drops_forwarded_updates.md)
 - [learner_timeout_disputes_closed_round](bugs/learner_timeout_disputes_closed_round.md)
+- [library_forgets_region_of_removed_replica](bugs/library_forgets_region_of_removed_replica.md)
 - [library_keeps_six_failed_addresses](bugs/library_keeps_six_failed_addresses.md)
 - [limited_nats_consumer_is_healthy_and_idle](bugs/limited_nats_consumer_is_healthy_and_idle.md)
 - [long_s3_download_is_not_resumed](bugs/long_s3_download_is_not_resumed.md)
 - [long_type_stops_schema_readers](bugs/long_type_stops_schema_readers.md)
+- [lost_coordinator_leaves_silent_fence](bugs/lost_coordinator_leaves_silent_fence.md)
 - [lost_disks_accept_no_replay_with_member_down](bugs/lost_disks_accept_no_replay_with_member_down.md)
 - [lost_increments_cannot_be_replayed](bugs/lost_increments_cannot_be_replayed.md)
 - [lost_region_accepts_no_replay_with_member_down](bugs/lost_region_accepts_no_replay_with_member_down.md)
 - [many_keyspaces_delay_eviction](bugs/many_keyspaces_delay_eviction.md)
 - [many_update_tokens_stall_replica](bugs/many_update_tokens_stall_replica.md)
 - [merge_drops_increments_of_state_deltas](bugs/merge_drops_increments_of_state_deltas.md)
+- [minority_counts_writes_of_majority](bugs/minority_counts_writes_of_majority.md)
+- [minority_uses_baseline_of_earlier_cut](bugs/minority_uses_baseline_of_earlier_cut.md)
 - [missing_kafka_topic_is_healthy](bugs/missing_kafka_topic_is_healthy.md)
 - [mistyped_field_is_hash_tag](bugs/mistyped_field_is_hash_tag.md)
 - [move_across_cut_is_rejected_but_happens](bugs/move_across_cut_is_rejected_but_happens.md)
@@ -873,7 +891,9 @@ A file in this directory records one design decision: the problem, each option w
 - [new_session_keeps_positions_of_dark_region](bugs/new_session_keeps_positions_of_dark_region.md)
 - [old_client_evicts_writers_of_dark_region](bugs/old_client_evicts_writers_of_dark_region.md)
 - [old_disk_knows_no_living_peer](bugs/old_disk_knows_no_living_peer.md)
+- [one_large_origin_lifts_memory_limit_of_region](bugs/one_large_origin_lifts_memory_limit_of_region.md)
 - [one_way_cut_keeps_sink_on_standby](bugs/one_way_cut_keeps_sink_on_standby.md)
+- [only_mirror_with_slow_disk_stops_mirroring](bugs/only_mirror_with_slow_disk_stops_mirroring.md)
 - [orphaned_transaction_blocks_ledger](bugs/orphaned_transaction_blocks_ledger.md)
 - [outage_keeps_closed_keys_in_memory](bugs/outage_keeps_closed_keys_in_memory.md)
 - [outcomes_of_ruled_round_stall_replica](bugs/outcomes_of_ruled_round_stall_replica.md)
@@ -907,6 +927,7 @@ A file in this directory records one design decision: the problem, each option w
 - [refused_feedack_loses_position](bugs/refused_feedack_loses_position.md)
 - [refused_region_removal_changes_one_shard](bugs/refused_region_removal_changes_one_shard.md)
 - [refused_retirement_deletes_moved_keys](bugs/refused_retirement_deletes_moved_keys.md)
+- [region_down_at_start_is_not_watched](bugs/region_down_at_start_is_not_watched.md)
 - [region_is_added_to_one_shard](bugs/region_is_added_to_one_shard.md)
 - [region_outage_stops_cold_file_checks](bugs/region_outage_stops_cold_file_checks.md)
 - [region_removal_accepts_loss](bugs/region_removal_accepts_loss.md)
@@ -916,6 +937,7 @@ A file in this directory records one design decision: the problem, each option w
 - [reloaded_asynchronous_commit_loses_rows](bugs/reloaded_asynchronous_commit_loses_rows.md)
 - [remote_status_hides_unadmitted_home](bugs/remote_status_hides_unadmitted_home.md)
 - [removal_after_addition_is_refused](bugs/removal_after_addition_is_refused.md)
+- [removal_misses_loss_of_all_witnesses](bugs/removal_misses_loss_of_all_witnesses.md)
 - [remove_discards_last_copy_of_unseen_member](bugs/remove_discards_last_copy_of_unseen_member.md)
 - [removed_address_is_refused_for_other_shard](bugs/removed_address_is_refused_for_other_shard.md)
 - [removed_initial_members_block_other_region](bugs/removed_initial_members_block_other_region.md)
@@ -930,13 +952,18 @@ A file in this directory records one design decision: the problem, each option w
 - [replay_gives_race_position_twice](bugs/replay_gives_race_position_twice.md)
 - [replay_to_source_exceeds_old_cap](bugs/replay_to_source_exceeds_old_cap.md)
 - [replayed_delta_blocks_sessions](bugs/replayed_delta_blocks_sessions.md)
+- [replayed_dispute_loses_decided_event](bugs/replayed_dispute_loses_decided_event.md)
+- [replayed_feedack_gives_old_event_to_other_group](bugs/replayed_feedack_gives_old_event_to_other_group.md)
 - [replayed_feedack_reorders_cold_winners](bugs/replayed_feedack_reorders_cold_winners.md)
 - [replayed_feedack_skips_acknowledged_winner](bugs/replayed_feedack_skips_acknowledged_winner.md)
 - [replayed_increment_expires_after_move](bugs/replayed_increment_expires_after_move.md)
+- [replayed_no_backfill_pays_cold_finishers](bugs/replayed_no_backfill_pays_cold_finishers.md)
 - [replayed_no_backfill_reassigns_race_position](bugs/replayed_no_backfill_reassigns_race_position.md)
 - [replayed_no_backfill_skips_later_rounds](bugs/replayed_no_backfill_skips_later_rounds.md)
+- [replayed_redundant_seal_fires_event](bugs/replayed_redundant_seal_fires_event.md)
 - [replayed_seal_delivers_skipped_events](bugs/replayed_seal_delivers_skipped_events.md)
 - [requested_seal_gives_wrongtype](bugs/requested_seal_gives_wrongtype.md)
+- [restart_drops_early_batches](bugs/restart_drops_early_batches.md)
 - [restart_forgets_removal_in_other_shard](bugs/restart_forgets_removal_in_other_shard.md)
 - [restart_loads_paid_tallies](bugs/restart_loads_paid_tallies.md)
 - [restart_raises_false_single_copy](bugs/restart_raises_false_single_copy.md)
@@ -944,6 +971,7 @@ A file in this directory records one design decision: the problem, each option w
 - [restart_with_inactive_group_scans_own_keyspace](bugs/restart_with_inactive_group_scans_own_keyspace.md)
 - [restarted_destroyed_region_raises_no_alarm](bugs/restarted_destroyed_region_raises_no_alarm.md)
 - [restarted_minority_counts_writes_before_cut](bugs/restarted_minority_counts_writes_before_cut.md)
+- [restarted_replica_exceeds_memory_limit](bugs/restarted_replica_exceeds_memory_limit.md)
 - [restarted_source_ships_whole_nested_value](bugs/restarted_source_ships_whole_nested_value.md)
 - [restore_accepts_incomplete_backup](bugs/restore_accepts_incomplete_backup.md)
 - [restore_accepts_records_of_other_type](bugs/restore_accepts_records_of_other_type.md)
@@ -955,6 +983,7 @@ A file in this directory records one design decision: the problem, each option w
 - [restored_local_cluster_cannot_resume](bugs/restored_local_cluster_cannot_resume.md)
 - [restored_move_of_one_shard_refuses_replay](bugs/restored_move_of_one_shard_refuses_replay.md)
 - [restored_region_misdirects_lost_writer](bugs/restored_region_misdirects_lost_writer.md)
+- [restored_schema_hides_requested_seal](bugs/restored_schema_hides_requested_seal.md)
 - [resumed_region_rejects_new_keyspace](bugs/resumed_region_rejects_new_keyspace.md)
 - [resumed_replica_rejects_new_keyspace](bugs/resumed_replica_rejects_new_keyspace.md)
 - [retired_round_drops_win_of_accepted_result](bugs/retired_round_drops_win_of_accepted_result.md)
@@ -976,17 +1005,20 @@ A file in this directory records one design decision: the problem, each option w
 - [rust_hedge_disputes_closed_round](bugs/rust_hedge_disputes_closed_round.md)
 - [rust_merged_query_takes_two_timeouts](bugs/rust_merged_query_takes_two_timeouts.md)
 - [rust_merged_update_splits_other_sessions](bugs/rust_merged_update_splits_other_sessions.md)
+- [rust_query_stays_in_large_dark_region](bugs/rust_query_stays_in_large_dark_region.md)
 - [rust_retry_joins_tokens_of_two_shards](bugs/rust_retry_joins_tokens_of_two_shards.md)
 - [rust_spanning_increment_fails_whole_batch](bugs/rust_spanning_increment_fails_whole_batch.md)
 - [saturated_links_refuse_all_updates](bugs/saturated_links_refuse_all_updates.md)
 - [saturated_tally_forgets_counted_event](bugs/saturated_tally_forgets_counted_event.md)
 - [saturated_tally_rejects_absent_event](bugs/saturated_tally_rejects_absent_event.md)
+- [schedule_misses_late_removal](bugs/schedule_misses_late_removal.md)
 - [seal_after_fallback_restore_hides_unmoved_keys](bugs/seal_after_fallback_restore_hides_unmoved_keys.md)
 - [seal_after_move_is_rejected_elsewhere](bugs/seal_after_move_is_rejected_elsewhere.md)
 - [seal_guard_expires](bugs/seal_guard_expires.md)
 - [seal_on_other_connection_omits_unknown_increment](bugs/seal_on_other_connection_omits_unknown_increment.md)
 - [seal_stalls_in_split_region](bugs/seal_stalls_in_split_region.md)
 - [sealed_keyspace_blocks_region_removal](bugs/sealed_keyspace_blocks_region_removal.md)
+- [sealed_keyspace_without_home_accepts_no_ruling](bugs/sealed_keyspace_without_home_accepts_no_ruling.md)
 - [sealed_keyspace_without_home_rejects_retries](bugs/sealed_keyspace_without_home_rejects_retries.md)
 - [second_late_updates_raise_no_alarm](bugs/second_late_updates_raise_no_alarm.md)
 - [second_move_of_bans_stops_sink](bugs/second_move_of_bans_stops_sink.md)
@@ -994,6 +1026,7 @@ A file in this directory records one design decision: the problem, each option w
 - [second_sink_overrides_ban](bugs/second_sink_overrides_ban.md)
 - [session_of_dark_region_stops_verdicts](bugs/session_of_dark_region_stops_verdicts.md)
 - [shard_option_splits_schema](bugs/shard_option_splits_schema.md)
+- [sharded_verdicts_cannot_be_moved](bugs/sharded_verdicts_cannot_be_moved.md)
 - [short_origin_pause_disputes_closed_round](bugs/short_origin_pause_disputes_closed_round.md)
 - [short_s3_outage_fails_backup](bugs/short_s3_outage_fails_backup.md)
 - [silent_destination_prevents_failover](bugs/silent_destination_prevents_failover.md)
@@ -1003,19 +1036,25 @@ A file in this directory records one design decision: the problem, each option w
 - [slash_in_name_escapes_ban](bugs/slash_in_name_escapes_ban.md)
 - [slow_link_stalls_state_delta](bugs/slow_link_stalls_state_delta.md)
 - [slow_mirror_refuses_updates](bugs/slow_mirror_refuses_updates.md)
+- [slow_syncs_leave_retry_unknown](bugs/slow_syncs_leave_retry_unknown.md)
 - [slow_syncs_starve_audits](bugs/slow_syncs_starve_audits.md)
 - [small_machine_refuses_allowed_http_body](bugs/small_machine_refuses_allowed_http_body.md)
 - [small_machine_refuses_http_body_with_paths](bugs/small_machine_refuses_http_body_with_paths.md)
+- [source_is_healthy_without_one_shard](bugs/source_is_healthy_without_one_shard.md)
 - [source_layout_shadows_layout_of_destination](bugs/source_layout_shadows_layout_of_destination.md)
 - [source_of_empty_replica_exceeds_cgroup_limit](bugs/source_of_empty_replica_exceeds_cgroup_limit.md)
 - [source_rejects_constant_hash_tag](bugs/source_rejects_constant_hash_tag.md)
 - [sources_with_one_consumer_divide_messages](bugs/sources_with_one_consumer_divide_messages.md)
 - [spanning_default_gives_one_name_two_definitions](bugs/spanning_default_gives_one_name_two_definitions.md)
 - [spanning_member_forgets_lost_region](bugs/spanning_member_forgets_lost_region.md)
+- [spanning_member_forgets_state_delta](bugs/spanning_member_forgets_state_delta.md)
+- [split_region_hides_prizes](bugs/split_region_hides_prizes.md)
 - [split_regions_reorder_finishers_of_new_race](bugs/split_regions_reorder_finishers_of_new_race.md)
 - [stale_nats_acknowledgement_drops_message](bugs/stale_nats_acknowledgement_drops_message.md)
+- [standby_repeats_calls_after_outage](bugs/standby_repeats_calls_after_outage.md)
 - [standby_repeats_calls_during_backlog](bugs/standby_repeats_calls_during_backlog.md)
 - [standby_repeats_slow_calls](bugs/standby_repeats_slow_calls.md)
+- [start_drops_delta_at_memory_limit](bugs/start_drops_delta_at_memory_limit.md)
 - [status_hides_refused_rounds](bugs/status_hides_refused_rounds.md)
 - [stopped_nats_server_blocks_source_start](bugs/stopped_nats_server_blocks_source_start.md)
 - [successive_disk_losses_raise_logs_lost](bugs/successive_disk_losses_raise_logs_lost.md)
