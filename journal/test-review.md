@@ -64,3 +64,62 @@ Nobody independent has checked these changes.
 - `spanning_admission_needs_global_watermark`: its test cut only sites 0 and 1. It now cuts site 0 from each other site in turn, and the cut from site 2 detects it.
 - `reply_without_catalog_version`: `origin_with_an_old_disk_learns_of_the_seal_from_its_mirror` is unchanged, and passes with the mutation, probably because the origin now
   learns of the seal from its mirror's remote entries. The mutation names `addition_in_a_partition_makes_no_second_majority` instead. Six other tests and early schedules detect it too.
+
+## Tests that the last fixes changed
+
+An independent tester (a model) checked these. It built nothing, so the verdicts on Rust tests and mutations come from reading. "Ran" means on the programs of `e46e4921`.
+
+### Changes from `847ae2e2` to `4f79278c`
+
+| Test | Verdict | Reason |
+|---|---|---|
+| The mutation `late_increment_skips_cold_key` | **Weaker** | It now removes the deferral. Its old edit, `!can_join` in `fetch/inbox.rs`, has no mutation any more. That check still protects late increments before wire version 7, and when the deferred ones reach their limit. |
+| `SetEviction` in the store's `convergence.rs` | As strict in its assertions, with other coverage | It now always evicts closed counters. The random histories thus cover deferred increments, but no longer eviction without that setting, as under wire version 6. |
+| `ioredis_slot_refresh_lets_seal_pass` | As strict | It has the manual's former function, because the new one would hide a regression of the server. Two other scripts run the new one. Ran. |
+| `rotation_ignores_failed_schema_fetch` | As strict | The relay delays the request that the command now sends. Ran, and the fetch did fail. |
+| `new_keyspace_pipeline.py` | As strict | `read_local_schema` sends the request that `schema show` used to send. |
+| `current_schema_after_restore_pays_twice_in_old_cluster`, `moved_event_ids.py` | As strict | The setup moved into a function unchanged. |
+| `change_of_an_open_value_is_detected`, `change_of_a_large_closed_value_is_detected`, `token_is_refused_if_an_undetected_rollback_..` | Stricter | They lost `should_panic`, and keep their assertions. |
+| `logged_update_that_is_applied_after_a_mark_makes_the_event_old` | As strict | The setup follows the divided scan. The assertions are unchanged, and a second test marks the key during the scan. |
+| `retry_at_an_origin_whose_clock_is_behind_..` | As strict | Both assertions moved into a callback. |
+| The changed tests of `cold_data.rs`, `remote_log.rs`, `repaired_losses.rs`, `tie_pledges.rs` and `late_increments.rs` | As strict | Their steps moved into functions, with the same parameters and assertions. |
+| The table of `ban_keys.rs`, `stored-7.txt`, `stored_types_keep_their_encoding` | Stricter | They only gained rows. The new layouts name other keyspaces than the old rows. |
+| The simulator's `links_without_gossip` | As strict | It is empty unless a test fills it. |
+| The simulator's `invariants.rs` and `lost_logs.rs`, and `outdated_replica_reads_an_activation_..` | As strict | Only types changed. |
+| The tests of `shards/discovery.rs`, `test_shard_table.py` | As strict | The former call `record_regions` where the library does. The latter only gained a test. |
+| `expected_failures.txt` | Stricter for old scripts | Eight must now hold, and the five additions are new scripts. |
+| `earlier_move_expires_replayed_increments` | As strict in its assertions, but it drops a case | It gained a second check. In the first too, the writer now increments the source before the move, so a writer that was unused until the move is no longer covered here. |
+| The 2 s wait in the simulator's `Removal` round | As strict in its checks | The round then knows whether a removal took effect, and excuses nothing. Its later deadlines start 2 s later after the faults. |
+| `messages-7.txt` | As strict | Only `ForwardWithTimeouts` changed its encoding and gained variants. No release has that version. |
+| `overload.rs`, `minority_limit.rs` | As strict | They only gained tests. |
+
+### Earlier changes
+
+| Test | Compared with | Verdict | Reason |
+|---|---|---|---|
+| `retire_without_discarding` in `promise_check` | The parent of `d18ecc6d`, since `a40f5f17` lacks it | As strict with one shard. With several, weaker by a documented case. | It never discards events. It accepts a partial retirement only if the command reported it and some shard kept the keyspace. O10 applies to the other shards, and only their keys may get `RETIRED`. |
+| The simulator's `Removal` round | `a40f5f17` | As strict | Apart from the wait above, `removal.rs` is identical. The excuse is deleted, and any `logs_lost` after the round is a violation. |
+| `replica_finds_another_shard_after_all_its_seeds_are_replaced` | The parent of `833b7475`, since `a40f5f17` lacks it | Weaker, because the old test was wrong | It repeats only the `UNKNOWN` about the vote, which one step produces. Every other error fails it. |
+| `logs_are_truncated_after_the_crash_of_any_voter_while_any_failure_group_is_down` | The parent of `4ec0b297`, since `a40f5f17` lacks it | As strict | It has the three groups, the simultaneous stop and the 4 s again. |
+| `test_ban_on_one_side_of_a_partition_has_one_outcome` | `a5dcd6eb` | As strict, together with `test_no_sink_proposes_to_pay_during_a_partition` | That test has the old assertions about the partition and the other player. The conflicting `pay` now comes from a real sink. |
+| `power_loss_contradicts_no_answer` | `a5dcd6eb` | As strict in its assertions | Its disks skip syncs instead of blocking them, because a blocked sync now gives no yes. `survivors_with_slow_disks_forget_lost_region` covers blocked syncs. Ran. |
+| The test of the mutation `spanning_admission_needs_global_watermark` | The parent of `544dae73` | Stricter | The cuts include the old one, with the same bound, and the edit is unchanged. |
+| The mutation `reply_without_catalog_version` | The parent of `544dae73` | The same edit, with weaker evidence | Its new test concerns voters after an addition. No named test shows any more that the check keeps an origin with an old disk from missing a seal. |
+| `expected_failures.txt` | The parent of `544dae73` | Weaker | It gained `slowest_replica_urgent_backlog_grows`, a known issue. `c668be71` no longer lists it. |
+| `import_with_stale_schema_pays_again` | The parent of `5a8b88c7` | As strict | The same pair is cut off before the schema change. Ran. Its minority case still fails on release 0.4.0, with 100 events. |
+
+### Proofs
+
+| Entry | Verdict | Reason |
+|---|---|---|
+| `false_name_statement_pays_twice`, `false_replay_statement_delivers_skipped_events` | Hold | The restored cluster has the same input in both histories. Ran: each script fails, and its control holds with the same steps after the restore. |
+| `retired_round_drops_win_of_accepted_result` | Holds, if a connector cannot delay a retirement | The two executions then differ only in the deleted round. The entry rejects such a delay for its cost. |
+| `lost_increments_cannot_be_replayed` | Holds against its patch, but proves no impossibility | It outlines a safe handover itself. The tests in the patch were not run. |
+| `survivors_in_two_regions_drop_lesser_sum` | Holds for the stored format | Both histories give 5 and 3, with totals of 7 and 6. The paragraph about a bounded record is an argument from cost. |
+| `writer_of_dark_region_is_refused_elsewhere` | Holds for the present writer IDs | Once any writer is forgotten, an unknown ID can be new or forgotten. |
+| `idle_feed_consumer_splits_session` | Holds | A key that both sides have updated defeats a token for each side. |
+| `retry_with_earlier_clock_reorders_finishers` | Holds for the present requests | It assumes that no request says which attempt it is. So it does not show that a round trip is the only remedy: an attempt number from a library is not considered. |
+| `restart_forgets_removal_in_other_shard` | Holds | It needs a replica that reaches no other member of that shard. It does not exclude a check while those are reachable. |
+| `restart_with_group_down_in_region_cut_fills_log` | Holds for the first limit | An old disk is within the fault model, so the peers cannot tell the two executions apart. The entry calls the second limit removable. |
+| `third_disk_fault_raises_logs_lost` | No proof | It excludes only a later fetch by the witness. The earlier proposal, that `check-restart` fails while a loss record is open, was deleted without a refutation. The case of a region of four follows from the rule for fences, which was not checked. |
+| `finished_seal_accepts_no_replay` | No proof, and it claims none | It names a patch that removes the limit. |
