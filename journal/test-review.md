@@ -123,3 +123,6 @@ An independent tester (a model) checked these. It built nothing, so the verdicts
 | `restart_with_group_down_in_region_cut_fills_log` | Holds for the first limit | An old disk is within the fault model, so the peers cannot tell the two executions apart. The entry calls the second limit removable. |
 | `third_disk_fault_raises_logs_lost` | No proof | It excludes only a later fetch by the witness. The earlier proposal, that `check-restart` fails while a loss record is open, was deleted without a refutation. The case of a region of four follows from the rule for fences, which was not checked. |
 | `finished_seal_accepts_no_replay` | No proof, and it claims none | It names a patch that removes the limit. |
+
+After that review, the three losses of coverage were repaired, which nobody independent has checked. The mutation `batch_is_joined_before_its_cold_keys_are_loaded` has the old edit,
+with a unit test. One node of `convergence.rs` evicts as under wire version 6. `earlier_move_expires_replayed_increments` has its original case as a third check.

@@ -487,4 +487,17 @@ mod tests {
             assert_eq!(Vec::from_iter(inbox.list_blocked_streams()), [stream], "with {regions:?} paused");
         }
     }
+
+    #[test]
+    fn batch_that_cannot_be_joined_is_postponed_until_its_stream_is_scheduled() {
+        let (view, held, mut inbox) = (build_view(&[3]), HeldStreams::new(true), Inbox::default());
+        let genesis = view.membership.get_genesis_descriptor(RegionId(0));
+        let descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 1), generation: 1, ..genesis };
+        let control = Control { descriptor: Some(descriptor), ..Control::default() };
+        let entry = Entry::Batch(Batch { control: Some(control.into()), ..build_batch(descriptor, 1) });
+        inbox.insert_entry(&view, entry.clone());
+        assert_eq!(inbox.pop_applicable_entry(&view, &held, &mut |_, _| false), None);
+        inbox.schedule_postponed_streams();
+        assert_eq!(inbox.pop_applicable_entry(&view, &held, &mut |_, _| true), Some(entry));
+    }
 }

@@ -282,7 +282,10 @@ impl Cluster {
                 let Node { replica, disk, .. } = &mut self.nodes[index];
                 replica.enable_eviction(disk.clone(), if is_enabled { 0 } else { u64::MAX }, 0);
                 replica.enable_sealed_keyspace_eviction();
-                replica.enable_closed_counter_eviction();
+                // Node 0 evicts as under wire version 6.
+                if index > 0 {
+                    replica.enable_closed_counter_eviction();
+                }
                 replica.enable_routine_eviction(0);
             }
             Action::ExecuteColdJob(choice) => self.nodes[index].replica.execute_one_cold_job(choice),
