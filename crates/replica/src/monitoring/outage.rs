@@ -23,6 +23,11 @@ pub(super) fn has_working_origin(state: &ReplicatedState, region: RegionId) -> b
     state.list_reachable_members(region).into_iter().any(|member| state.get_replicator().is_working_origin(member))
 }
 
+/// Whether a member of `region` to which this replica can forward updates appends them, or forwards them to an origin.
+pub(super) fn has_accepting_member(state: &ReplicatedState, region: RegionId) -> bool {
+    state.list_reachable_members(region).into_iter().any(|member| state.get_replicator().is_accepting_updates(member))
+}
+
 /// Whether another ordinary `region` may accept updates to the sealable keys of which it is the home.
 ///
 /// The status of a member does not suffice: it is also not admitted while only `Scope::Global` waits, and a large region has

@@ -1,6 +1,6 @@
 //! Reports for operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, SpanningStatus, Status};
 use latchdb_command::explanation::Explanation;
@@ -10,7 +10,8 @@ use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
 use super::outage::{
-    has_admitted_origin, has_regionally_admitted_origin, has_working_origin, list_unreachable_regions,
+    has_accepting_member, has_admitted_origin, has_regionally_admitted_origin, has_working_origin,
+    list_unreachable_regions,
 };
 use crate::membership::region_departure::is_destroyed_home;
 use crate::recovery::disk_losses::DiskLossTracker;
@@ -101,11 +102,19 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
     let unreachable_regions = Vec::from_iter(
         regions.filter_map(|(region, name)| state.list_reachable_members(region).is_empty().then_some(name)),
     );
-    // The readiness of this replica shows the admission of its own region.
-    let regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
-    let unadmitted_regions = Vec::from_iter(regions.filter_map(|(region, name)| {
-        (region != state.get_region() && !has_regionally_admitted_origin(state, region)).then_some(name)
-    }));
+    // The readiness of this replica shows the refusals and the admission of its own region.
+    let list_failing_remote_regions =
+        |is_working: fn(&ReplicatedState, RegionId) -> bool| {
+            let regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
+            Vec::from_iter(regions.filter_map(|(region, name)| {
+                (region != state.get_region() && !is_working(state, region)).then_some(name)
+            }))
+        };
+    let refusing_regions = list_failing_remote_regions(has_accepting_member);
+    let unadmitted_regions = list_failing_remote_regions(has_regionally_admitted_origin);
+    let open_race_keyspaces = BTreeSet::from_iter(state.get_store().iter_open_race_keyspaces());
+    let needs_admission =
+        |keyspace: &Keyspace| keyspace.is_sealable || open_race_keyspaces.contains(keyspace.name.as_str());
     let destroyed_regions =
         Vec::from_iter(state.get_catalog().get_regions().iter().filter(|name| is_destroyed_home(state, name)));
     let is_spanning_region_refusing =
@@ -124,10 +133,11 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
         }
         Keyspace { seal_state: SealState::Open, .. } if keyspace.is_spanning() => (is_spanning_region_refusing
             .then_some("no_second_region"))
-        .or((is_spanning_region_unadmitted && keyspace.is_sealable).then_some("not_admitted")),
+        .or((is_spanning_region_unadmitted && needs_admission(keyspace)).then_some("not_admitted")),
         Keyspace { seal_state: SealState::Open, home_region: Some(name), .. } => {
             (unreachable_regions.contains(&name).then_some("home_region_unreachable"))
-                .or((unadmitted_regions.contains(&name) && keyspace.is_sealable).then_some("not_admitted"))
+                .or(refusing_regions.contains(&name).then_some("home_region_refusing"))
+                .or((unadmitted_regions.contains(&name) && needs_admission(keyspace)).then_some("not_admitted"))
         }
         _ => None,
     };

@@ -234,6 +234,12 @@ impl Store {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 
+    /// Yields the names of the keyspaces with a race that a key which finishes now could still win.
+    pub fn iter_open_race_keyspaces(&self) -> impl Iterator<Item = &str> {
+        let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| self.has_open_race(keyspace));
+        keyspaces.map(|keyspace| keyspace.definition.name.as_str())
+    }
+
     /// Yields the names of the keyspaces with a race that has a position which is not decided.
     pub fn iter_race_keyspaces(&self) -> impl Iterator<Item = &str> {
         let is_undecided = |trigger| self.observers.decisions.is_race_undecided(trigger);
