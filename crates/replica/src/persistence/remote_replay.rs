@@ -68,7 +68,8 @@ impl<'a> Replay<'a> {
         let mut load_count = None;
         while load_count.replace(state.get_store().get_load_count()) != load_count {
             let mut version = None;
-            while version.replace(state.get_version()) != version {
+            // A step of the log scan applies no entry, and leaves the version unchanged.
+            while version.replace(state.get_version()) != version || state.get_store().is_scanning_logged_keys() {
                 state.apply_entries(false);
                 state.run_maintenance();
             }
