@@ -16,6 +16,7 @@ use super::call_queue::CallQueue;
 use super::delivery::Deliverer;
 use super::event::EventSource;
 use super::event_states::Exclusion;
+use super::reader_tokens::ReaderTokens;
 use crate::backoff::Backoff;
 use crate::cluster::Cluster;
 use crate::monitoring::Health;
@@ -37,6 +38,7 @@ pub struct FeedReader {
     shard_index: usize,
     deliverer: Arc<Deliverer>,
     call_queue: Arc<CallQueue>,
+    reader_tokens: Arc<ReaderTokens>,
     /// Fails while no feed of this shard can be read.
     shard_health: Arc<Health>,
     sink_health: Arc<Health>,
@@ -50,6 +52,7 @@ impl FeedReader {
         source: EventSource,
         shard_index: usize,
         shard_health: Arc<Health>,
+        reader_tokens: Arc<ReaderTokens>,
         stop: CancellationToken,
     ) -> Arc<FeedReader> {
         let (group, deliverer, sink_health) = (sink.group.clone(), sink.deliverer.clone(), sink.feed_health.clone());
@@ -63,6 +66,7 @@ impl FeedReader {
             shard_index,
             deliverer,
             call_queue,
+            reader_tokens,
             shard_health,
             sink_health,
             stop,
@@ -85,6 +89,20 @@ impl FeedReader {
             Some(region) => self.cluster.create_region_session(region),
             None => self.cluster.create_session(),
         }
+    }
+
+    /// Call it before each query of a task that reads this feed continuously with `client`.
+    pub fn record_reader_token(&self, client: &Client) {
+        self.reader_tokens.record_token((self.source.trigger.clone(), self.region.clone()), client.export_session());
+    }
+
+    /// Returns a separate session that continues from the last `record_reader_token` for this feed and region.
+    pub fn copy_reader_session(&self) -> anyhow::Result<Client> {
+        let client = self.create_session();
+        if let Some(token_text) = self.reader_tokens.find_token(&(self.source.trigger.clone(), self.region.clone())) {
+            client.join_session(&token_text)?;
+        }
+        Ok(client)
     }
 
     pub fn get_region(&self) -> Option<&str> {
@@ -117,6 +135,7 @@ impl FeedReader {
             } {
                 pending_ids.remove(&result.expect("a task is never aborted, and a panic aborts the process"));
             }
+            self.record_reader_token(&client);
             let request = async {
                 let mut page = pin!(self.read_page(&client, &mut cursor));
                 if let Ok(result) = timeout(FEED_WAIT, &mut page).await {

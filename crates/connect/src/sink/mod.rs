@@ -12,6 +12,7 @@ mod feed;
 mod key_layout;
 mod postgres;
 mod postgres_connection;
+mod reader_tokens;
 mod replica_scanner;
 mod standby;
 mod tls;
@@ -37,6 +38,7 @@ use self::event::EventSource;
 use self::event_states::{Exclusion, REDELIVERY_TIMEOUT};
 use self::feed::FeedReader;
 use self::postgres::PostgresConfig;
+use self::reader_tokens::ReaderTokens;
 use self::standby::{FeedWatcher, OVERDUE_TIMEOUT, WatcherContext};
 use self::verdict::VerdictConfig;
 use self::webhook::WebhookConfig;
@@ -169,6 +171,7 @@ impl Sink {
         let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());
         let mut watchers = HashMap::<WatcherKey, FeedWatcher>::new();
         let watcher_context = WatcherContext::new(self.region_health.clone());
+        let reader_tokens = Arc::<ReaderTokens>::default();
         let (shard_health, mut was_active) = (self.feed_health.create_unlisted_copy(), None);
         let mut coverage_failure = None;
         while !shutdown.is_cancelled() {
@@ -207,12 +210,21 @@ impl Sink {
                 }
                 _ => coverage_failure = None,
             }
+            reader_tokens.retain_triggers(|name| triggers.contains_key(name));
             readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
             let mut old_watchers = std::mem::take(&mut watchers);
             for trigger in triggers.into_values() {
                 let create_reader = || {
                     let (source, health) = (EventSource::new(&schemas[shard_index], trigger), shard_health.clone());
-                    FeedReader::new(self, cluster.clone(), source, shard_index, health, shutdown.child_token())
+                    FeedReader::new(
+                        self,
+                        cluster.clone(),
+                        source,
+                        shard_index,
+                        health,
+                        reader_tokens.clone(),
+                        shutdown.child_token(),
+                    )
                 };
                 for key in list_watcher_keys(cluster, &schemas[shard_index], trigger, is_active) {
                     let watcher = old_watchers.remove(&key).unwrap_or_else(|| {

@@ -64,9 +64,9 @@ async fn find_hidden_events(
     Ok(Some((client, events)))
 }
 
-/// Returns whether the replica that answers a new session has every update of `token`.
+/// Returns whether the replica that answers the session of the feed's reader or watcher has every update of `token`.
 async fn check_preferred_coverage(reader: &FeedReader, token: &ShardedToken) -> anyhow::Result<bool> {
-    let client = reader.create_session();
+    let client = reader.copy_reader_session()?;
     reader.probe_feed(&client).await?;
     let preferred_token = ShardedToken::parse_text(client.export_session())?;
     let mut parts = token.get_parts().iter();

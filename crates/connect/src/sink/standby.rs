@@ -148,6 +148,7 @@ async fn watch_feed(
         let mut next_cursor = cursor.clone();
         let request = async {
             tokio::time::sleep(POLL_INTERVAL).await;
+            reader.record_reader_token(&client);
             reader.read_page(&client, &mut next_cursor).await
         };
         let Some(result) = reader.get_stop_token().run_until_cancelled(request).await else { return };
