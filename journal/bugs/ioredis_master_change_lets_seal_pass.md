@@ -16,3 +16,6 @@ does not close its key.
 
 **Tests.** `shards/ioredis_master_change_lets_seal_pass`. `ioredis_slot_refresh_lets_seal_pass` now has a copy of the earlier function, so that it still
 fails if replicas name different masters.
+
+The first form of the script froze the master, which sometimes refused the `TALLY` with `no_mirror` when it resumed. The script now delays the `TALLY` in the
+client's socket, and changes the master by starting the first replica.

@@ -1,10 +1,11 @@
 """With ioredis `Cluster` and the function of docs/shards.md, a `SEAL` of a `Buffer` key keeps its order when the master changes.
 
-Steps: start two shards, and freeze the master of shard 0. An ioredis client sends a `TALLY`, refreshes its slots until they name
-another master, and sends a `SEAL`. Each command has its own `Buffer` with the same key. One second later, the old master resumes.
+Steps: start two shards, and stop the first replica of shard 0. An ioredis client corks its socket to the master, which delays its `TALLY`.
+The stopped replica starts. The client refreshes its slots until they name that one as the master, and sends a `SEAL`. Each command has its
+own `Buffer` with the same key. One second later, the client uncorks the socket.
 CONTROL=1 passes the key as a string.
 Promises: H14, Q21, and docs/shards.md#clients (a `SEAL` "awaits the earlier commands of that key").
-Expected: the `SEAL` gets `OK` only if the `TALLY` does. The resumed master may refuse the `TALLY`.
+Expected: the `TALLY` and the `SEAL` get `OK`.
 It needs `node`, and `npm install` in clients/interop/node.
 
 Tags: wrong
@@ -15,7 +16,7 @@ import re
 from pathlib import Path
 
 from fault_steps import IS_CONTROL
-from harness import Cluster, Verdict, require_equal, run_checks
+from harness import Cluster, Verdict, require_equal, run_checks, wait_until
 from reports_support import start_ioredis_program
 from sharded_cluster import compute_slot, start_shards
 
@@ -28,6 +29,8 @@ async function sealKey() {
   await sendCommand("ATLEAST", 1, "AFTER", "new");
   const getMaster = () => client.slots[parameters.slot][0];
   const firstMaster = getMaster();
+  const { stream } = client.nodes("master").find(({ options }) => `${options.host}:${options.port}` === firstMaster);
+  stream.cork();
   console.log(firstMaster);
   await new Promise((resolve) => process.stdin.once("data", resolve));
   const replies = [sendCommand("TALLY", "match-1")];
@@ -37,7 +40,7 @@ async function sealKey() {
   }
   replies.push(sendCommand("SEAL"));
   await sleep(1000);
-  console.log("sent");
+  stream.uncork();
   return Promise.all(replies);
 }
 sealKey().then(printResult);
@@ -46,18 +49,19 @@ sealKey().then(printResult);
 
 def check_replies(cluster: Cluster) -> Verdict:
     shards = start_shards(cluster, 2, schema=SCHEMA)
-    key, master = shards.build_key("wins:#", 0), shards.first_names[0]
+    key, (stopped_name, master, _) = shards.build_key("wins:#", 0), shards.list_names(0)
+    cluster.run_action("stop", stopped_name)
+    cluster.require_replies([master], ("TALLY", shards.build_key("wins:probe-#", 0), "match-0"), "OK")
+    require_equal(wait_until(lambda: cluster.get_metric(master, "latchdb_ready"), 20), True, f"readiness of {master}")
     [documented_function] = re.findall(r"```js\n(.*?)```", Path("docs/shards.md").read_text(), re.DOTALL)
     parameters = {"address": cluster.get_address(master), "key": key, "slot": compute_slot(key)}
     process = start_ioredis_program(cluster, documented_function + PROGRAM, is_control=IS_CONTROL, **parameters)
     require_equal(process.stdout.readline().strip(), cluster.get_address(master), "the first master")
-    cluster.run_action("pause", master)
+    cluster.start_replicas(stopped_name)
     print("start", file=process.stdin, flush=True)
-    require_equal(process.stdout.readline(), "sent\n", "output of the client")
-    cluster.run_action("resume", master)
     tally_reply, seal_reply = json.loads(process.stdout.readline())
-    summary = f"the TALLY got {tally_reply} and the later SEAL got {seal_reply}, expected OK for both or for neither"
-    return Verdict((tally_reply == "OK") == (seal_reply == "OK"), summary)
+    summary = f"the TALLY got {tally_reply} and the later SEAL got {seal_reply}, expected OK for both"
+    return Verdict(tally_reply == seal_reply == "OK", summary)
 
 
 run_checks(check_replies)
