@@ -39,8 +39,10 @@ struct TakeoverTimer {
 
 impl TakeoverTimer {
     /// Call it after the delivery of an overdue event. Returns whether a takeover is due.
-    fn record_success(&mut self, now: Instant) -> bool {
-        let series = self.success_times.filter(|&(_, last_time)| now - last_time < SUCCESS_RETENTION);
+    fn record_success(&mut self, now: Instant, overdue_timeout: Duration) -> bool {
+        // Consecutive successes can be `overdue_timeout` and one call apart.
+        let retention = SUCCESS_RETENTION.max(2 * overdue_timeout);
+        let series = self.success_times.filter(|&(_, last_time)| now - last_time < retention);
         let first_time = series.map_or(now, |(first_time, _)| first_time);
         self.success_times = Some((first_time, now));
         now - first_time >= self.delay
@@ -175,7 +177,7 @@ async fn watch_feed(
         }
         let mut is_page_stuck = events.len() == PAGE_SIZE as usize;
         if join_all(events.into_iter().map(|event| reader.retry_event(&client, event))).await.contains(&true) {
-            if takeover_timer.record_success(Instant::now()) {
+            if takeover_timer.record_success(Instant::now(), overdue_timeout) {
                 take_over_feed(&reader, &client).await;
             }
             is_page_stuck = false;
@@ -222,8 +224,20 @@ mod tests {
         let (mut timer, start_time) =
             (TakeoverTimer { delay: Duration::from_secs(25), success_times: None }, Instant::now());
         for (seconds, expected) in [(0, false), (24, false), (25, true), (140, true), (260, false), (285, true)] {
-            assert_eq!(timer.record_success(start_time + Duration::from_secs(seconds)), expected, "{seconds}");
+            assert_eq!(
+                timer.record_success(start_time + Duration::from_secs(seconds), OVERDUE_TIMEOUT),
+                expected,
+                "{seconds}"
+            );
         }
+    }
+
+    #[test]
+    fn series_of_successes_continues_if_the_overdue_timeout_exceeds_the_retention() {
+        let mut timer = TakeoverTimer { delay: Duration::from_secs(25), success_times: None };
+        let (start_time, overdue_timeout) = (Instant::now(), SUCCESS_RETENTION + OVERDUE_TIMEOUT);
+        assert!(!timer.record_success(start_time, overdue_timeout));
+        assert!(timer.record_success(start_time + overdue_timeout + POLL_INTERVAL, overdue_timeout));
     }
 
     #[test]
