@@ -833,6 +833,7 @@ A file in this directory records one design decision: the problem, each option w
 - [invalid_addition_changes_one_shard](bugs/invalid_addition_changes_one_shard.md)
 - [invalid_message_counts_before_its_keyspace_exists](bugs/invalid_message_counts_before_its_keyspace_exists.md)
 - [invented_token_delays_shared_request](bugs/invented_token_delays_shared_request.md)
+- [ioredis_buffer_key_lets_seal_pass](bugs/ioredis_buffer_key_lets_seal_pass.md)
 - [ioredis_closes_connections_in_large_shard](bugs/ioredis_closes_connections_in_large_shard.md)
 - [ioredis_master_change_lets_seal_pass](bugs/ioredis_master_change_lets_seal_pass.md)
 - [ioredis_seal_passes_earlier_updates](bugs/ioredis_seal_passes_earlier_updates.md)
@@ -864,6 +865,8 @@ A file in this directory records one design decision: the problem, each option w
 - [library_forgets_region_of_removed_replica](bugs/library_forgets_region_of_removed_replica.md)
 - [library_keeps_six_failed_addresses](bugs/library_keeps_six_failed_addresses.md)
 - [limited_nats_consumer_is_healthy_and_idle](bugs/limited_nats_consumer_is_healthy_and_idle.md)
+- [log_scan_drops_saved_state_delta](bugs/log_scan_drops_saved_state_delta.md)
+- [long_call_timeout_prevents_takeover](bugs/long_call_timeout_prevents_takeover.md)
 - [long_s3_download_is_not_resumed](bugs/long_s3_download_is_not_resumed.md)
 - [long_type_stops_schema_readers](bugs/long_type_stops_schema_readers.md)
 - [lost_coordinator_leaves_silent_fence](bugs/lost_coordinator_leaves_silent_fence.md)
@@ -898,6 +901,7 @@ A file in this directory records one design decision: the problem, each option w
 - [outage_keeps_closed_keys_in_memory](bugs/outage_keeps_closed_keys_in_memory.md)
 - [outcomes_of_ruled_round_stall_replica](bugs/outcomes_of_ruled_round_stall_replica.md)
 - [outdated_replica_reorders_pipeline_of_new_race](bugs/outdated_replica_reorders_pipeline_of_new_race.md)
+- [partial_cut_delays_every_catalog_version](bugs/partial_cut_delays_every_catalog_version.md)
 - [partial_cut_destroys_running_replica](bugs/partial_cut_destroys_running_replica.md)
 - [partial_cut_refuses_rounds](bugs/partial_cut_refuses_rounds.md)
 - [partial_retirement_strands_prizes](bugs/partial_retirement_strands_prizes.md)
@@ -906,6 +910,7 @@ A file in this directory records one design decision: the problem, each option w
 - [pipelined_finisher_passes_unclaimed_keys](bugs/pipelined_finisher_passes_unclaimed_keys.md)
 - [pooler_sends_rows_to_other_table](bugs/pooler_sends_rows_to_other_table.md)
 - [postgres_sink_falls_back_to_cleartext](bugs/postgres_sink_falls_back_to_cleartext.md)
+- [preferred_minority_hides_its_prizes](bugs/preferred_minority_hides_its_prizes.md)
 - [python_batch_timeouts_add_up](bugs/python_batch_timeouts_add_up.md)
 - [python_failover_splits_other_sessions](bugs/python_failover_splits_other_sessions.md)
 - [python_feed_stays_in_dark_region](bugs/python_feed_stays_in_dark_region.md)
@@ -935,6 +940,7 @@ A file in this directory records one design decision: the problem, each option w
 - [rejected_rulings_stall_replica](bugs/rejected_rulings_stall_replica.md)
 - [rekeyed_tally_blocks_seal](bugs/rekeyed_tally_blocks_seal.md)
 - [reloaded_asynchronous_commit_loses_rows](bugs/reloaded_asynchronous_commit_loses_rows.md)
+- [remote_status_hides_home_without_mirror](bugs/remote_status_hides_home_without_mirror.md)
 - [remote_status_hides_unadmitted_home](bugs/remote_status_hides_unadmitted_home.md)
 - [removal_after_addition_is_refused](bugs/removal_after_addition_is_refused.md)
 - [removal_misses_loss_of_all_witnesses](bugs/removal_misses_loss_of_all_witnesses.md)
@@ -1054,7 +1060,9 @@ A file in this directory records one design decision: the problem, each option w
 - [standby_repeats_calls_after_outage](bugs/standby_repeats_calls_after_outage.md)
 - [standby_repeats_calls_during_backlog](bugs/standby_repeats_calls_during_backlog.md)
 - [standby_repeats_slow_calls](bugs/standby_repeats_slow_calls.md)
+- [standby_takes_over_during_backlog](bugs/standby_takes_over_during_backlog.md)
 - [start_drops_delta_at_memory_limit](bugs/start_drops_delta_at_memory_limit.md)
+- [status_hides_refused_finishers](bugs/status_hides_refused_finishers.md)
 - [status_hides_refused_rounds](bugs/status_hides_refused_rounds.md)
 - [stopped_nats_server_blocks_source_start](bugs/stopped_nats_server_blocks_source_start.md)
 - [successive_disk_losses_raise_logs_lost](bugs/successive_disk_losses_raise_logs_lost.md)

@@ -93,3 +93,19 @@ Since e8f10cc4, each replica writes the batches of other regions to disk before 
 | CPU time of the whole run | 1,482 (1,578) s | 1,610 (1,643) s |
 
 No update failed in any run. The log thread is much busier, and all fifteen replicas share one disk here. Rates beyond the peak were not run.
+
+60b2110a adds the checksums of all values in memory. It ran alternately with release 0.4.0, three times:
+
+| | 0.4.0 | 60b2110a |
+|---|---|---|
+| Preload | 10.3 (12.6) s | 10.5 (10.7) s |
+| Peak: acknowledgement, p50 | 7 (9) ms | 9 (9) ms |
+| Acknowledgement, p99 | 28 (29) ms | 164 (500) ms |
+| Threshold excess, p99 | 179 (186) ms | 310 (479) ms |
+| Sealed answer, p99 | 608 (630) ms | 1,026 (1,399) ms |
+| Engine thread | 50% (53%) | 55% (55%) |
+| Log thread | 43% (50%) | 70% (71%) |
+| CPU time of the whole run | 1,526 (1,753) s | 1,663 (1,671) s |
+| Failed updates | 0 (0) | 0 (545,982) |
+
+Those failures are 0.5% of that run's updates.

@@ -596,7 +596,10 @@ impl Gap {
         };
         // Updates wait for a spanning member, and the relay of its site has no direct link to an unreachable region either.
         let is_urgent = view.is_spanning() && !view.is_region_reachable(view.membership.get_stream_region(stream));
+        // In a partial cut of this region, its own entries arrive only through another one, and every seal waits for them.
+        let is_origin_cut_off = view.is_local(stream.get_origin()) && !may_answer(view, stream.get_origin());
         let may_cross_regions = is_importer
+            || is_origin_cut_off
             || is_urgent
             || !self.evictions.peers.is_empty()
             || view.now >= self.progressed_at + RELAY_TIMEOUT;

@@ -456,7 +456,8 @@ fn seal_finishes_while_an_unreachable_pair_reports_through_another_region() {
         script.cut(&[4, 5], &[0, 1, 2, 3]);
         script.run_for(5 * SECOND);
         let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
-        script.wait_until(|script| script.run_admin_request(6, seal.clone()).is_ok());
+        let duration = script.wait_until(|script| script.run_admin_request(6, seal.clone()).is_ok());
+        assert!(duration < 8 * SECOND, "the seal took {duration} us");
     });
 }
 
