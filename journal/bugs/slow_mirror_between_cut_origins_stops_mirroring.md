@@ -1,0 +1,11 @@
+# A slow mirror stops mirroring although its peers cannot reach each other
+
+**Found by** an independent tester (a model). It is open.
+
+**Symptom.** The link between two of three replicas is cut, and the third has syncs of 400 ms. Once one of the two restarts, it refuses every update
+with `no_mirror`. With fast syncs, it acknowledges all.
+
+**Cause.** `has_fast_mirrors` asks only whether the slow replica reaches fast mirrors in two failure groups, and not whether those reach each other.
+So it clears `can_mirror`, although it is [the only mirror](only_mirror_with_slow_disk_stops_mirroring.md) of both, and neither can open a stream.
+
+**Test.** `limits/slow_mirror_between_cut_origins_stops_mirroring`.
