@@ -824,6 +824,7 @@ A file in this directory records one design decision: the problem, each option w
 - [import_accepts_rounded_identifier](bugs/import_accepts_rounded_identifier.md)
 - [import_into_started_round_drops_conflict](bugs/import_into_started_round_drops_conflict.md)
 - [import_misreads_tsv_of_databases](bugs/import_misreads_tsv_of_databases.md)
+- [import_passes_memory_limit_of_demoted_origin](bugs/import_passes_memory_limit_of_demoted_origin.md)
 - [import_with_stale_schema_pays_again](bugs/import_with_stale_schema_pays_again.md)
 - [import_writes_unvalidated_rows_of_changed_file](bugs/import_writes_unvalidated_rows_of_changed_file.md)
 - [incomplete_backup_replay_pays_position_twice](bugs/incomplete_backup_replay_pays_position_twice.md)
@@ -873,6 +874,7 @@ A file in this directory records one design decision: the problem, each option w
 - [lost_disks_accept_no_replay_with_member_down](bugs/lost_disks_accept_no_replay_with_member_down.md)
 - [lost_increments_cannot_be_replayed](bugs/lost_increments_cannot_be_replayed.md)
 - [lost_region_accepts_no_replay_with_member_down](bugs/lost_region_accepts_no_replay_with_member_down.md)
+- [many_failed_feedacks_disable_replay_barrier](bugs/many_failed_feedacks_disable_replay_barrier.md)
 - [many_keyspaces_delay_eviction](bugs/many_keyspaces_delay_eviction.md)
 - [many_update_tokens_stall_replica](bugs/many_update_tokens_stall_replica.md)
 - [merge_drops_increments_of_state_deltas](bugs/merge_drops_increments_of_state_deltas.md)
@@ -897,17 +899,20 @@ A file in this directory records one design decision: the problem, each option w
 - [one_large_origin_lifts_memory_limit_of_region](bugs/one_large_origin_lifts_memory_limit_of_region.md)
 - [one_way_cut_keeps_sink_on_standby](bugs/one_way_cut_keeps_sink_on_standby.md)
 - [only_mirror_with_slow_disk_stops_mirroring](bugs/only_mirror_with_slow_disk_stops_mirroring.md)
+- [only_origin_with_slow_disk_is_not_detected](bugs/only_origin_with_slow_disk_is_not_detected.md)
 - [orphaned_transaction_blocks_ledger](bugs/orphaned_transaction_blocks_ledger.md)
 - [outage_keeps_closed_keys_in_memory](bugs/outage_keeps_closed_keys_in_memory.md)
 - [outcomes_of_ruled_round_stall_replica](bugs/outcomes_of_ruled_round_stall_replica.md)
 - [outdated_replica_reorders_pipeline_of_new_race](bugs/outdated_replica_reorders_pipeline_of_new_race.md)
 - [partial_cut_delays_every_catalog_version](bugs/partial_cut_delays_every_catalog_version.md)
 - [partial_cut_destroys_running_replica](bugs/partial_cut_destroys_running_replica.md)
+- [partial_cut_keeps_baseline_of_earlier_cut](bugs/partial_cut_keeps_baseline_of_earlier_cut.md)
 - [partial_cut_refuses_rounds](bugs/partial_cut_refuses_rounds.md)
 - [partial_retirement_strands_prizes](bugs/partial_retirement_strands_prizes.md)
 - [pause_lengthens_delta_timeout](bugs/pause_lengthens_delta_timeout.md)
 - [paused_first_postgres_host_stops_ledger](bugs/paused_first_postgres_host_stops_ledger.md)
 - [pipelined_finisher_passes_unclaimed_keys](bugs/pipelined_finisher_passes_unclaimed_keys.md)
+- [polling_minority_counts_writes_of_majority](bugs/polling_minority_counts_writes_of_majority.md)
 - [pooler_sends_rows_to_other_table](bugs/pooler_sends_rows_to_other_table.md)
 - [postgres_sink_falls_back_to_cleartext](bugs/postgres_sink_falls_back_to_cleartext.md)
 - [preferred_minority_hides_its_prizes](bugs/preferred_minority_hides_its_prizes.md)
@@ -1041,6 +1046,7 @@ A file in this directory records one design decision: the problem, each option w
 - [sink_without_verdict_shard_keeps_its_role](bugs/sink_without_verdict_shard_keeps_its_role.md)
 - [slash_in_name_escapes_ban](bugs/slash_in_name_escapes_ban.md)
 - [slow_link_stalls_state_delta](bugs/slow_link_stalls_state_delta.md)
+- [slow_mirror_between_cut_origins_stops_mirroring](bugs/slow_mirror_between_cut_origins_stops_mirroring.md)
 - [slow_mirror_refuses_updates](bugs/slow_mirror_refuses_updates.md)
 - [slow_syncs_leave_retry_unknown](bugs/slow_syncs_leave_retry_unknown.md)
 - [slow_syncs_starve_audits](bugs/slow_syncs_starve_audits.md)

@@ -19,7 +19,7 @@ limit. The full replica thus stays a working origin, and `RoleSelector::select_t
 **The same mistake.** By reading, `rate_update_receiver` keeps sending a share of other regions' updates of a home keyspace to that origin,
 and the writers that it owns cannot create keys from any replica.
 
-**Fix.** An origin at its memory limit becomes a learner while another origin reports no impairment, as a slow one does. Its writers pass on with
+**Fix.** In a region with learners, an origin at its memory limit becomes a learner while another origin reports no impairment, as a slow one does. Its writers pass on with
 the `Close` of its stream. If all origins are full, none sees an unimpaired one, and the roles stay. Other regions prefer an unimpaired receiver for a home keyspace.
 The peers' service level was already in each probe reply, but the handover waits for wire version 7, because it [lifted the memory limit](one_large_origin_lifts_memory_limit_of_region.md).
 

@@ -8,4 +8,7 @@ with `no_mirror`. With fast syncs, it acknowledges all.
 **Cause.** `has_fast_mirrors` asks only whether the slow replica reaches fast mirrors in two failure groups, and not whether those reach each other.
 So it clears `can_mirror`, although it is [the only mirror](only_mirror_with_slow_disk_stops_mirroring.md) of both, and neither can open a stream.
 
+**Not built.** The slow replica could keep mirroring while a peer is not `is_eligible`. That peer is eligible again once it has this mirror, so
+`can_mirror` would oscillate. The slow replica has to know whether the peer reaches another mirror.
+
 **Test.** `limits/slow_mirror_between_cut_origins_stops_mirroring`.

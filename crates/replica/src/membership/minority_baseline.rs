@@ -73,7 +73,9 @@ impl MinorityBaseline {
     fn inherit_baseline(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.poll.take_if(|_| state.get_replicator().has_reached_majority());
         let Some(poll) = self.poll.as_mut().filter(|_| state.get_replicator().has_probed_peers()) else { return };
-        let known_bytes = poll.get_replies().values().copied().chain([self.baseline_bytes]).max().flatten();
+        // The replicator raises `baseline_bytes` by the majority's batches. While that is `None`, its value is provisional.
+        let own_bytes = self.baseline_bytes.and(state.get_replicator().get_inherited_minority_baseline());
+        let known_bytes = poll.get_replies().values().copied().chain([self.baseline_bytes, own_bytes]).max().flatten();
         self.baseline_bytes = known_bytes.map(|bytes| bytes.max(self.initial_bytes));
         // Without any baseline, no reachable member has accepted an update in a minority.
         state.set_minority_baseline(self.baseline_bytes.unwrap_or(get_applied_bytes(state)));

@@ -46,6 +46,7 @@ impl UpdatePipeline {
         };
         sub_request.connection_schema =
             Some(ConnectionSchema { import_group_count: Some(group_count), ..ConnectionSchema::default() });
+        sub_request.memory_pressure = self.memory_pressure;
         self.admit_sub_request(state, outbox, sub_request, &[]);
     }
 

@@ -15,6 +15,11 @@ impl Replicator {
         self.inherited_majority_bytes = Some(byte_count);
     }
 
+    /// Returns the value of `set_minority_baseline`, plus the batches of unreachable origins since that call.
+    pub fn get_inherited_minority_baseline(&self) -> Option<u64> {
+        self.inherited_majority_bytes
+    }
+
     /// Whether a majority of this region has been reachable since the start of this process.
     pub fn has_reached_majority(&self) -> bool {
         self.has_reached_majority

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-/// A retry begins with one of the earliest failures, so the later ones need no record.
+/// The limit for each trigger. A retry begins with one of the earliest failures, so the later ones need no record.
 const MAX_FAILURE_COUNT: usize = 4096;
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl ReplayBarriers {
     }
 
     pub fn insert_failure(&mut self, trigger_hash: u64, update_hash: u64) {
-        if self.failures.len() < MAX_FAILURE_COUNT {
+        if self.failures.len() < MAX_FAILURE_COUNT || self.list_failures(trigger_hash).count() < MAX_FAILURE_COUNT {
             self.failures.insert((trigger_hash, update_hash));
         }
     }
@@ -34,6 +34,10 @@ impl ReplayBarriers {
         if self.failures.contains(&(trigger_hash, update_hash)) {
             self.failures.retain(|failure| failure.0 != trigger_hash);
         }
-        self.failures.range((trigger_hash, 0)..=(trigger_hash, u64::MAX)).next().is_none()
+        self.list_failures(trigger_hash).next().is_none()
+    }
+
+    fn list_failures(&self, trigger_hash: u64) -> impl Iterator<Item = &(u64, u64)> {
+        self.failures.range((trigger_hash, 0)..=(trigger_hash, u64::MAX))
     }
 }

@@ -230,7 +230,7 @@ fn small_backlog_of_one_replica_makes_no_other_refuse() {
 
 #[test]
 fn full_replica_becomes_a_learner_and_still_refuses_growth() {
-    run_scripts(&[3], &Settings::default(), |script| {
+    run_scripts(&[7], &Settings::default(), |script| {
         let update = script.submit_scores(1, 1000);
         script.wait_for_acknowledgement(update);
         script.cluster.settings.memory_limit_bytes = Some(script.get_status(1).memory_bytes / 2);

@@ -77,9 +77,9 @@ pub(crate) fn is_unimpaired(view: &ClusterView, replica: ReplicaId) -> bool {
     view.get_live_status(replica).is_some_and(|status| status.readiness.offered_level == ServiceLevel::Full)
 }
 
-/// Whether a replica at its memory limit refuses forwarded updates, although another origin would accept them.
+/// Whether a replica at its memory limit refuses the updates of learners, although another origin would accept them.
 fn has_origin_with_free_memory(view: &ClusterView) -> bool {
-    view.list_local_peers().any(|peer| is_working_origin(view, peer) && is_unimpaired(view, peer))
+    has_learners(view) && view.list_local_peers().any(|peer| is_working_origin(view, peer) && is_unimpaired(view, peer))
 }
 
 fn counts_toward_quota(view: &ClusterView, replica: ReplicaId) -> bool {
