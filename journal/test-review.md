@@ -126,3 +126,6 @@ An independent tester (a model) checked these. It built nothing, so the verdicts
 
 After that review, the three losses of coverage were repaired, which nobody independent has checked. The mutation `batch_is_joined_before_its_cold_keys_are_loaded` has the old edit,
 with a unit test. One node of `convergence.rs` evicts as under wire version 6. `earlier_move_expires_replayed_increments` has its original case as a third check.
+
+Nobody independent has checked these three either. The two scripts of a master change in ioredis delay the `TALLY` in the client, instead of freezing the master, which failed in 4 of 19 setups.
+`full_replica_becomes_a_learner_and_still_refuses_growth` has seven replicas instead of three, since the handover in smaller regions was undone.
