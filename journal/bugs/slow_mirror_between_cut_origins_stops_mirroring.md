@@ -11,4 +11,7 @@ So it clears `can_mirror`, although it is [the only mirror](only_mirror_with_slo
 **Not built.** The slow replica could keep mirroring while a peer is not `is_eligible`. That peer is eligible again once it has this mirror, so
 `can_mirror` would oscillate. The slow replica has to know whether the peer reaches another mirror.
 
+**Failed attempt.** With [this patch](../../experiments/slow_replica_of_three_keeps_mirroring.patch), a slow replica keeps mirroring unless it has three fast peers. Seven neighbouring
+scripts hold, but all 300 updates then get `not_admitted`. Probably the restarted replica needs an origin to admit it, and the only one that it reaches has given up that role. That was not traced.
+
 **Test.** `limits/slow_mirror_between_cut_origins_stops_mirroring`.
