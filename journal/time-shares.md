@@ -109,3 +109,6 @@ No update failed in any run. The log thread is much busier, and all fifteen repl
 | Failed updates | 0 (0) | 0 (545,982) |
 
 Those failures are 0.5% of that run's updates.
+
+A second series ran 839a7069 alternately with 847ae2e2, which precedes those checksums. The p99 of acknowledgements was 164 (204) against 49 (49) ms, and that of sealed
+answers 1,046 (1,157) against 686 (699) ms. CPU time was equal, and no update failed. So one of the fixes between those commits lengthens the tail. Which one was not traced.

@@ -60,3 +60,5 @@ regions of a cluster without spanning members can still wait for it.
 | 95003501 | Nine catalog versions in turn, for four operator requests. Each took 0.7 to 1.1 s, and one 3.3 s. |
 | 1095000356, 1095000624 | Catalog versions 2.3 to 2.8 s apart, after the addition of a replica. The cause of those pauses was not traced. |
 | 95001961 | After a double loss, empty batches filled a log of 22 kB faster than the checkpoints truncated it. |
+
+**At 839a7069,** seed 98002268 took 10.8 s to replace its streams after a split, and was not traced. The test `streams_are_replaced_within_10_s_after_a_split` runs it, and is expected to fail.
