@@ -20,7 +20,7 @@ pub struct WireVersions {
 
 impl WireVersions {
     /// The versions of this release. `docs/compatibility.md` says when they change.
-    pub const SUPPORTED: WireVersions = WireVersions { oldest: 5, newest: 7 };
+    pub const SUPPORTED: WireVersions = WireVersions { oldest: 5, newest: 8 };
 
     pub fn has_common_version(self, other: WireVersions) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)
