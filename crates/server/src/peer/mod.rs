@@ -1,5 +1,5 @@
 //! The transport between replicas: one lazily dialed, one-way TCP connection per peer and lane, and several
-//! for broadcast to another region.
+//! for broadcast to another region under BBR.
 //!
 //! Delivery is best effort. A message is dropped when its queue is full or its connection fails.
 
@@ -14,6 +14,7 @@ mod sender;
 mod tests;
 
 use std::collections::HashSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -36,7 +37,7 @@ use crate::shards::ShardDirectory;
 
 /// The index of a lane is its number on the wire.
 pub(crate) const LANES: [Lane; 3] = [Lane::Control, Lane::Broadcast, Lane::Repair];
-/// The number of connections that broadcast to another region uses in turn.
+/// The number of connections that broadcast to another region uses in turn under BBR.
 const ROTATION_LENGTH: usize = 3;
 
 /// Bounds the bytes queued for each peer, and the bytes from all peers that wait for the engine.
@@ -73,6 +74,8 @@ pub(crate) struct Transport {
     links: Mutex<Vec<Option<sender::PeerLinks>>>,
     resolver: Resolver,
     started_at: Instant,
+    /// Whether the kernel has granted BBR to the last outbound connection.
+    uses_bbr: AtomicBool,
     engine: Arc<EngineHandle>,
     pub security: Arc<Security>,
     metrics: Arc<Metrics>,
@@ -109,6 +112,7 @@ impl Transport {
             links: Mutex::default(),
             resolver: create_system_resolver(),
             started_at: Instant::now(),
+            uses_bbr: AtomicBool::new(false),
             engine,
             security,
             metrics,

@@ -1,7 +1,8 @@
 //! The producers' end of the outbound queues. The engine has one, and so has each connection that passes frames on.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
@@ -15,7 +16,7 @@ use super::frame::Frame;
 use super::outbound::{Link, run_writer};
 use super::{LANES, ROTATION_LENGTH, Transport};
 
-/// Broadcast to another region moves to its next connection after this long.
+/// Under BBR, broadcast to another region moves to its next connection after this long.
 ///
 /// A BBR connection that has been busy for 10 s sends only four packets for 200 ms and a round trip, to measure the latter.
 /// One that has rested for 10 s measures it on resuming. See `journal/frame-path.md`.
@@ -104,7 +105,8 @@ impl PeerSender {
                 self.push_frames(link, frames);
                 continue;
             }
-            let link = get_link(lane, get_rotation_index(transport.started_at));
+            let uses_bbr = transport.uses_bbr.load(Ordering::Relaxed);
+            let link = get_link(lane, get_rotation_index(transport.started_at.elapsed(), uses_bbr));
             if !link.is_connected() {
                 // Probes keep the control lane open, while dialing takes round trips. One duplicate starts the dialing.
                 let control_link = get_link(Lane::Control, 0);
@@ -138,6 +140,22 @@ impl PeerSender {
     }
 }
 
-fn get_rotation_index(started_at: Instant) -> usize {
-    (started_at.elapsed().as_millis() / ROTATION_PERIOD.as_millis()) as usize % ROTATION_LENGTH
+/// Other algorithms restart slow start on a connection that has been idle, so they keep the first connection.
+fn get_rotation_index(uptime: Duration, uses_bbr: bool) -> usize {
+    if !uses_bbr {
+        return 0;
+    }
+    (uptime.as_millis() / ROTATION_PERIOD.as_millis()) as usize % ROTATION_LENGTH
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_rotate_only_under_bbr() {
+        let list_indexes = |uses_bbr| [0, 1, 2, 3].map(|period| get_rotation_index(ROTATION_PERIOD * period, uses_bbr));
+        assert_eq!(list_indexes(true), [0, 1, 2, 0]);
+        assert_eq!(list_indexes(false), [0; 4]);
+    }
 }
