@@ -3,13 +3,14 @@
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use latchdb_cluster::{
-    Cluster, ClusterError, ClusterOptions, Direction, FlapSchedule, LinkConditions, RegionLink, WAIT_TIMEOUT,
-    run_supervisor,
+    Cluster, ClusterError, ClusterOptions, Direction, FlapSchedule, LinkConditions, NarrowLink, RegionLink,
+    WAIT_TIMEOUT, run_supervisor,
 };
 use latchdb_server::Backup;
 
@@ -67,7 +68,7 @@ enum Action {
     Flap(FlapArguments),
     /// End the partition.
     Heal,
-    /// Replace the delay and loss between regions.
+    /// Replace the delay, loss and bandwidth between regions.
     Network(NetworkArguments),
     /// List the replicas and their state.
     List,
@@ -160,6 +161,18 @@ struct NetworkArguments {
     /// The packet loss between regions, in each direction.
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
+    /// The share of datagrams between regions that arrive up to 10 ms late.
+    #[arg(long, default_value_t = 0.0)]
+    reorder_percent: f64,
+    /// Drop every datagram between regions, as a firewall that admits only TCP does.
+    #[arg(long)]
+    block_udp: bool,
+    /// Two regions that cannot reach each other, such as eu:us. Repeatable.
+    #[arg(long = "cut-link", value_name = "REGION:REGION", value_parser = parse_regions)]
+    cut_links: Vec<[String; 2]>,
+    /// The bandwidth in each direction between two regions, such as eu:us=8000. Repeatable.
+    #[arg(long = "narrow-link", value_name = "REGION:REGION=KBIT_PER_S", value_parser = parse_narrow_link)]
+    narrow_links: Vec<NarrowLink>,
 }
 
 fn parse_direction(text: &str) -> Result<Direction, &'static str> {
@@ -171,18 +184,39 @@ fn parse_direction(text: &str) -> Result<Direction, &'static str> {
     }
 }
 
+fn parse_regions(text: &str) -> Result<[String; 2], &'static str> {
+    let (first, second) = text.split_once(':').ok_or("expected REGION:REGION, such as eu:us")?;
+    Ok([first.into(), second.into()])
+}
+
+/// Parses `REGION:REGION=VALUE`.
+fn parse_link_value<T: FromStr>(text: &str) -> Option<([String; 2], T)> {
+    let (regions, value) = text.split_once('=')?;
+    Some((parse_regions(regions).ok()?, value.parse().ok()?))
+}
+
 fn parse_link(text: &str) -> Result<RegionLink, &'static str> {
-    let parse_parts = || {
-        let (regions, round_trip_ms) = text.split_once('=')?;
-        let (first, second) = regions.split_once(':')?;
-        Some(RegionLink { regions: [first.into(), second.into()], round_trip_ms: round_trip_ms.parse().ok()? })
-    };
-    parse_parts().ok_or("expected REGION:REGION=MS, such as eu:us=85")
+    let (regions, round_trip_ms) = parse_link_value(text).ok_or("expected REGION:REGION=MS, such as eu:us=85")?;
+    Ok(RegionLink { regions, round_trip_ms })
+}
+
+fn parse_narrow_link(text: &str) -> Result<NarrowLink, &'static str> {
+    let (regions, kbit_per_s) =
+        parse_link_value(text).ok_or("expected REGION:REGION=KBIT_PER_S with a rate above 0, such as eu:us=8000")?;
+    Ok(NarrowLink { regions, kbit_per_s })
 }
 
 impl From<NetworkArguments> for LinkConditions {
-    fn from(NetworkArguments { round_trip_ms, links, loss_percent }: NetworkArguments) -> LinkConditions {
-        LinkConditions { round_trip_ms, links, loss_percent }
+    fn from(arguments: NetworkArguments) -> LinkConditions {
+        LinkConditions {
+            round_trip_ms: arguments.round_trip_ms,
+            links: arguments.links,
+            loss_percent: arguments.loss_percent,
+            reorder_percent: arguments.reorder_percent,
+            blocks_udp: arguments.block_udp,
+            cut_links: arguments.cut_links,
+            narrow_links: arguments.narrow_links,
+        }
     }
 }
 

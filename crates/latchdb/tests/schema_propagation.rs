@@ -28,7 +28,7 @@ async fn every_confirmed_replica_has_the_keyspace_when_apply_returns() {
     let cluster = start_cluster(&["ap", "eu", "us"]).await;
     // The slow link makes the change final in `eu` before the other two regions.
     let links = vec![RegionLink { regions: ["ap".into(), "us".into()], round_trip_ms: 1_000 }];
-    cluster.set_conditions(LinkConditions { round_trip_ms: 20, links, loss_percent: 0.0 }).await.unwrap();
+    cluster.set_conditions(LinkConditions { round_trip_ms: 20, links, ..LinkConditions::default() }).await.unwrap();
     let connections = RespConnection::open_all(&cluster).await;
 
     let unconfirmed_names = add_keyspace(&cluster, "laps").await;

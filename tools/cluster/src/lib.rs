@@ -20,7 +20,7 @@ mod testing;
 pub use cluster::Cluster;
 pub use error::ClusterError;
 pub use manifest::{FormatVersion, LocalReplica, Manifest};
-pub use network::{LinkConditions, Partition, RegionLink};
+pub use network::{LinkConditions, NarrowLink, Partition, RegionLink};
 pub use observation::WAIT_TIMEOUT;
 pub use outage::{Direction, FlapSchedule};
 pub use setup::{ClusterOptions, Placement};

@@ -1,10 +1,13 @@
-//! Forwards the peer connections of one replica, applying partitions, delay and loss.
+//! Forwards the peer connections of one replica, applying partitions, delay, loss and bandwidth.
 //!
 //! A connection carries messages from its dialer to its acceptor, and only acknowledgements back. So the route from the
 //! dialer to the acceptor governs both directions, which is what makes a one-way partition possible.
 //!
 //! A partition is silent, as on a real network: nothing crosses it, not even the end of a connection, and bytes that
 //! were in flight arrive after the heal. That takes a retransmission, so they are lost if their sender has ended by then.
+
+mod bottleneck;
+mod datagrams;
 
 use std::io;
 use std::net::SocketAddr;
@@ -19,6 +22,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub(crate) use self::bottleneck::Bottlenecks;
+pub(crate) use self::datagrams::{bind_datagram_socket, run_datagram_proxy};
 use crate::Manifest;
 use crate::network::Route;
 
@@ -34,6 +39,16 @@ const WINDOW_BYTES: usize = 8 << 20;
 const READ_BYTES: usize = 64 << 10;
 
 pub(crate) type ManifestReceiver = watch::Receiver<Arc<Manifest>>;
+
+/// The replica behind a proxy.
+#[derive(Clone)]
+pub(crate) struct Destination {
+    pub index: usize,
+    /// Where the replica listens.
+    pub address: SocketAddr,
+    pub manifest: ManifestReceiver,
+    pub bottlenecks: Bottlenecks,
+}
 
 /// The current route of one connection.
 #[derive(Clone)]
@@ -67,17 +82,11 @@ impl RouteWatcher {
     }
 }
 
-/// Forwards each connection on `listener` to the replica `destination_index`, which listens on `destination_address`.
-pub(crate) async fn run_proxy(
-    listener: TcpListener,
-    destination_index: usize,
-    destination_address: SocketAddr,
-    manifest: ManifestReceiver,
-) {
+pub(crate) async fn run_proxy(listener: TcpListener, destination: Destination) {
     loop {
         let dialer = accept_connection(&listener).await;
         // An I/O error closes both sockets, which is how the replicas learn of it.
-        tokio::spawn(forward_connection(dialer, destination_index, destination_address, manifest.clone()));
+        tokio::spawn(forward_connection(dialer, destination.clone()));
     }
 }
 
@@ -92,12 +101,8 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
     }
 }
 
-async fn forward_connection(
-    mut dialer: TcpStream,
-    destination_index: usize,
-    destination_address: SocketAddr,
-    manifest: ManifestReceiver,
-) -> io::Result<()> {
+async fn forward_connection(mut dialer: TcpStream, destination: Destination) -> io::Result<()> {
+    let Destination { index: destination_index, address: destination_address, manifest, bottlenecks } = destination;
     let mut first_bytes = vec![0; PREAMBLE_PREFIX_BYTES];
     timeout(PREAMBLE_TIMEOUT, dialer.read_exact(&mut first_bytes)).await??;
     let source_id = u16::from_le_bytes([first_bytes[6], first_bytes[7]]);
@@ -123,8 +128,8 @@ async fn forward_connection(
     let (acceptor_reader, acceptor_writer) = acceptor.into_split();
     // Each direction ends by itself, so that an error in one does not discard the bytes in flight in the other.
     let (forward_result, reverse_result) = tokio::join!(
-        forward_bytes(first_bytes, dialer_reader, acceptor_writer, watcher.clone()),
-        forward_bytes(Vec::new(), acceptor_reader, dialer_writer, watcher),
+        forward_bytes(first_bytes, dialer_reader, acceptor_writer, watcher.clone(), Some(bottlenecks)),
+        forward_bytes(Vec::new(), acceptor_reader, dialer_writer, watcher, None),
     );
     forward_result.and(reverse_result)
 }
@@ -162,6 +167,7 @@ async fn forward_bytes(
     reader: OwnedReadHalf,
     mut writer: OwnedWriteHalf,
     mut watcher: RouteWatcher,
+    bottlenecks: Option<Bottlenecks>,
 ) -> io::Result<()> {
     let window = Semaphore::new(WINDOW_BYTES);
     let has_ended = AtomicBool::new(false);
@@ -172,9 +178,14 @@ async fn forward_bytes(
         loop {
             let is_end = chunk.is_empty();
             has_ended.store(is_end, Ordering::Relaxed);
-            let delay = reader_watcher.get_route().sample_delay(chunk.len(), &mut rand::rng());
+            let route = reader_watcher.get_route();
+            let delay = route.sample_delay(chunk.len(), &mut rand::rng());
             let permit = window.acquire_many(chunk.len() as u32).await;
-            if sender.send((Instant::now() + delay, chunk, permit)).is_err() || is_end {
+            let departure_time = match &bottlenecks {
+                Some(bottlenecks) => bottlenecks.queue_chunk(route.bandwidth, chunk.len()).await,
+                None => Instant::now(),
+            };
+            if sender.send((departure_time + delay, chunk, permit)).is_err() || is_end {
                 return std::future::pending().await;
             }
             chunk = read_chunk(&reader).await;

@@ -16,7 +16,7 @@ use crate::Manifest;
 use crate::error::{Context, Result};
 use crate::ports::PortReservations;
 use crate::process::{Process, kill_processes};
-use crate::proxy::{accept_connection, run_proxy};
+use crate::proxy::{Bottlenecks, Destination, accept_connection, bind_datagram_socket, run_datagram_proxy, run_proxy};
 
 /// The process name. No replica can have it, because of the dot.
 pub(crate) const PROCESS_NAME: &str = "cluster.supervisor";
@@ -51,6 +51,7 @@ async fn serve_reloads(directory: &Path) -> Result<()> {
     let mut supervisor = Supervisor {
         manifest: watch::Sender::new(Arc::new(manifest)),
         reservations: PortReservations::default(),
+        bottlenecks: Bottlenecks::default(),
         attached_replica_count: 0,
     };
     supervisor.reload_manifest(directory).await?;
@@ -71,6 +72,7 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 struct Supervisor {
     manifest: watch::Sender<Arc<Manifest>>,
     reservations: PortReservations,
+    bottlenecks: Bottlenecks,
     /// The replicas below this index have their proxy listeners and port reservations.
     attached_replica_count: usize,
 }
@@ -86,7 +88,16 @@ impl Supervisor {
             }
             if replica.is_proxied() {
                 let listener = bind_listener(replica.peer_address).await?;
-                tokio::spawn(run_proxy(listener, index, replica.peer_listen_address, self.manifest.subscribe()));
+                let socket = bind_datagram_socket(replica.peer_address).await;
+                let socket = socket.with_operation(format_args!("bind {} for UDP", replica.peer_address))?;
+                let destination = Destination {
+                    index,
+                    address: replica.peer_listen_address,
+                    manifest: self.manifest.subscribe(),
+                    bottlenecks: self.bottlenecks.clone(),
+                };
+                tokio::spawn(run_proxy(listener, destination.clone()));
+                tokio::spawn(run_datagram_proxy(socket, destination));
             }
             self.attached_replica_count = index + 1;
         }
