@@ -686,6 +686,9 @@ A file in this directory records one design decision: the problem, each option w
 - [Cheaper joins](cheaper-joins.md)
 - [The engine's cost, on a new store and on an old one](engine-cost.md)
 - [Where the time of the main job goes](time-shares.md)
+- [Release 0.5.0 at full size: where the time goes](full-size-0.5.0.md)
+- [Release 0.5.0 with real packets](real-packets.md)
+- [The stage trace](stage-trace.md)
 - [The path of a frame](frame-path.md)
 - [The step to 100 times the load](hundredfold-load.md)
 - [One join thread or several](join-threads.md)

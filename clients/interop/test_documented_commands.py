@@ -33,6 +33,7 @@ WAIT_SECONDS = 60
 # The blocks that this file does not run: the document, a substring or "" for every block, and what covers it.
 OTHER_BLOCKS = [
     ("README.md", "scripts/test", "the demo test in crates/latchdb/tests/command_line.rs; this test run"),
+    ("benchmarks/many_machines/README.md", "", "not run: it needs the results of many machines"),
     ("clients/python/README.md", "", "clients/python/tests/test_documentation.py"),
     ("docs/architecture.md", "", "diagrams"),
     ("docs/batch-format.md", "", "crates/protocol/tests/batch.rs"),
