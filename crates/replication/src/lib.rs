@@ -31,6 +31,7 @@ mod outbox;
 mod recovery;
 mod replicator;
 mod settings;
+mod trace;
 mod truncation;
 mod view;
 mod voting;
