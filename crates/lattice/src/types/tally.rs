@@ -203,6 +203,18 @@ impl Tally {
         matches!(self.0, State::Capped(_)) || self.get_amount(event_hash).unwrap_or(0) >= amount
     }
 
+    /// Yields `(hash, amount)` in the order of the hashes. Returns `None` if the events have been dropped.
+    pub fn iter_events(&self) -> Option<impl Iterator<Item = (u64, u64)>> {
+        let (list, events) = match &self.0 {
+            State::Small(list) => (Some(list), None),
+            State::Large(events) => (None, Some(events)),
+            State::Capped(_) | State::Frozen(_) => return None,
+        };
+        let mut small = list.map(|list| list.iter_events_from(0));
+        let mut large = events.map(|events| events.iter_from_hash(0, 0));
+        Some(std::iter::from_fn(move || small.as_mut().map_or_else(|| large.as_mut()?.next(), Iterator::next)))
+    }
+
     /// Returns whether the tally has lost its events without reaching its cap.
     pub fn is_frozen(&self) -> bool {
         matches!(self.0, State::Frozen(_))

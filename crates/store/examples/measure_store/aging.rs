@@ -13,8 +13,8 @@ use rand::RngExt;
 use crate::workload::{KEYSPACE_SHARES, REGIONS, Workload};
 use crate::{START_TIMESTAMP, create_store, prepare_payload};
 
-const PEAK_KEY_COUNT: u64 = 30_000_000;
-const PEAK_UPDATES_PER_MINUTE: u64 = 120_000_000;
+pub const PEAK_KEY_COUNT: u64 = 30_000_000;
+pub const PEAK_UPDATES_PER_MINUTE: u64 = 120_000_000;
 const BATCH_LENGTH: u64 = 100;
 
 struct AgingStore<'a> {
@@ -24,7 +24,7 @@ struct AgingStore<'a> {
     builder: PayloadBuilder,
 }
 
-fn read_chunks(store: &mut Store, scan: ScanId) -> Vec<Vec<u8>> {
+pub fn read_chunks(store: &mut Store, scan: ScanId) -> Vec<Vec<u8>> {
     let mut chunks = Vec::new();
     loop {
         match store.poll_snapshot(scan) {
@@ -43,7 +43,7 @@ fn measure_file_bytes(chunks: &[Vec<u8>]) -> u64 {
     disk.open_file("checkpoint").unwrap().unwrap().get_size().unwrap()
 }
 
-fn measure_seconds<T>(call: impl FnOnce() -> T) -> (T, f64) {
+pub fn measure_seconds<T>(call: impl FnOnce() -> T) -> (T, f64) {
     let started_at = Instant::now();
     (call(), started_at.elapsed().as_secs_f64())
 }

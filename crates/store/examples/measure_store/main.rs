@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p latchdb-store --example measure_store -- --keys 30000000 --distribution zipf`
 
+mod aged_partition;
 mod aging;
 mod partition;
 mod timer;
@@ -86,6 +87,18 @@ struct Arguments {
     /// Measures the repair after one region was partitioned for this many seconds at 2 million updates/s.
     #[arg(long)]
     partition_s: Option<u64>,
+    /// Gives the average player this many wins before that partition, and evicts. Only tallies are measured then.
+    #[arg(long, requires = "partition_s")]
+    earlier_wins: Option<u64>,
+    /// The eviction threshold during that partition, for 30 million keys.
+    #[arg(long, default_value_t = 2150, requires = "earlier_wins")]
+    threshold_mib: u64,
+    /// Writes the cold records of release 0.5.0.
+    #[arg(long, requires = "earlier_wins")]
+    no_event_stamps: bool,
+    /// Sends each changed tally in memory whole.
+    #[arg(long, requires = "earlier_wins")]
+    no_recent_events: bool,
     /// Measures only the costs of checkpoints, while the store ages for this many hours at peak.
     #[arg(long)]
     age_hours: Option<u64>,
@@ -305,6 +318,9 @@ fn main() {
     update_all_keys(&mut store, &mut workload, "insert");
     if let Some(hour_count) = workload.arguments.age_hours {
         return aging::measure_aging(&mut store, &mut workload, hour_count);
+    }
+    if let Arguments { partition_s: Some(partition_s), earlier_wins: Some(earlier_wins), .. } = workload.arguments {
+        return aged_partition::measure_aged_repair(store, &mut workload, earlier_wins, partition_s);
     }
     if let Some(partition_s) = workload.arguments.partition_s {
         partition::measure_repair(&mut store, &mut workload, partition_s);

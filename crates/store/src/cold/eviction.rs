@@ -326,6 +326,7 @@ impl Store {
             name,
             stamp,
             cell: cell.clone(),
+            recent_mask: keyspace.find_recent_mask(entry),
             is_complete: residency.is_complete(),
             group_indexes,
             can_leave,
@@ -425,6 +426,7 @@ impl Store {
             deferred_groups: self.cold.eviction.deferred_groups.clone(),
             hasher: KeyHasher::new(&self.schema, keyspace),
             stamps: self.cold.can_stamp_pieces.then(|| self.cold.stamps.clone()),
+            can_stamp_events: self.cold.can_stamp_events,
         };
         // The threads of the background lane have a low priority, which would delay this on a saturated machine.
         let lane = if self.cold.is_urgent() { ColdLane::Repair } else { ColdLane::Background };

@@ -6,7 +6,9 @@ use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Trigger;
 
+use super::event_stamps::put_event_stamps;
 use super::manifest::StampMap;
+use super::recent_events::RecentMask;
 use super::stamped_payload::{needs_stamped_pieces, put_stamped_pieces};
 use super::{ColdDisk, Record, Series};
 use crate::Epoch;
@@ -23,6 +25,7 @@ pub struct Victim {
     pub name: Vec<u8>,
     pub stamp: u64,
     pub cell: Cell,
+    pub recent_mask: Option<RecentMask>,
     /// Whether `cell` contains the previous record.
     pub is_complete: bool,
     pub group_indexes: Vec<u32>,
@@ -68,6 +71,7 @@ pub struct Flush {
     pub hasher: KeyHasher,
     /// Without it, no record has stamped pieces.
     pub stamps: Option<StampMap>,
+    pub can_stamp_events: bool,
 }
 
 impl Flush {
@@ -82,6 +86,7 @@ impl Flush {
             name,
             stamp,
             mut cell,
+            recent_mask,
             is_complete,
             group_indexes,
             can_leave,
@@ -114,6 +119,8 @@ impl Flush {
                 }
                 (Some(stamps), _) => put_stamped_pieces(&cell, record.stamp, stamps, &mut record.payload),
                 (None, _) => {
+                    let previous = previous.as_ref().map(|(old_record, old_cell, _)| (old_record, old_cell));
+                    self.begin_payload(&mut record, &cell, previous, recent_mask);
                     Cell::put_header(cell.get_close_timestamp(), &mut record.payload);
                     cell.value.encode(&mut record.payload);
                 }
@@ -141,6 +148,22 @@ impl Flush {
         result.keys.sort_unstable_by_key(|key| key.entry_id);
         result.file = writer.map(ColdWriter::finish_file).transpose()?;
         Ok(result)
+    }
+
+    /// Writes the stamps of the events, if `cell` is an open tally.
+    fn begin_payload(
+        &self,
+        record: &mut Record,
+        cell: &Cell,
+        previous: Option<(&Record, &Cell)>,
+        recent_mask: Option<RecentMask>,
+    ) {
+        let Some(stamps) = self.stamps.as_ref().filter(|_| self.can_stamp_events) else { return };
+        let get_new_stamp = |event_hash| match recent_mask {
+            Some(mask) if !mask.may_be_recent(event_hash) => record.stamp.min(stamps.convert_epoch(mask.earlier_epoch)),
+            _ => record.stamp,
+        };
+        put_event_stamps(cell, previous, get_new_stamp, &mut record.payload);
     }
 
     fn summarize_key(

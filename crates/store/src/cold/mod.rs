@@ -14,6 +14,8 @@
 //! | `load` | Brings requested keys back |
 //! | `late_increments` | Whether a batch that increments closed keys waits for loads |
 //! | `deferred_increments` | The increments that a record has yet to get |
+//! | `recent_events` | Which events the tallies in memory have gained during a partition |
+//! | `event_stamps` | When each event of a cold tally was added |
 //! | `read_cache` | Bounds the keys that requests have loaded |
 //! | `files` | Merges, verifies and deletes files |
 //! | `manifest` | What a checkpoint records |
@@ -27,6 +29,7 @@
 //! See `journal/cold-data.md` for the alternatives.
 
 mod deferred_increments;
+mod event_stamps;
 mod eviction;
 mod files;
 mod flush;
@@ -37,6 +40,7 @@ mod load;
 mod manifest;
 mod pacing;
 mod read_cache;
+mod recent_events;
 mod record;
 mod routine;
 mod scan;
@@ -61,6 +65,7 @@ pub use manifest::{ColdManifest, SeriesTotals};
 use pacing::Pacing;
 pub use read_cache::CachedKeys;
 use read_cache::Pins;
+pub use recent_events::{Growth, RecentEvents};
 pub use record::{Record, Series, decode_stub, encode_stub};
 use routine::Routine;
 pub use scan::ColdScan;
@@ -112,6 +117,10 @@ pub struct ColdTier {
     can_evict_presumed_losers: bool,
     /// See `enable_stamped_records`.
     can_stamp_pieces: bool,
+    /// See `enable_event_stamps`.
+    can_stamp_events: bool,
+    /// See `track_recent_events`.
+    is_tracking_events: bool,
     late_increments: LateIncrements,
     pub jobs: Jobs,
     pub installation: Installation,
@@ -187,6 +196,11 @@ impl Store {
     /// Makes the record of a large value show when each piece has changed. Release 0.4.0 would reject such a record.
     pub fn enable_stamped_records(&mut self) {
         self.cold.can_stamp_pieces = true;
+    }
+
+    /// Makes the record of a tally show when each event was added. Release 0.5.0 would reject such a record.
+    pub fn enable_event_stamps(&mut self) {
+        self.cold.can_stamp_events = true;
     }
 
     /// Returns the memory of everything but caches. Eviction follows the last result, so call it regularly.

@@ -1,5 +1,6 @@
 //! The contents of a cold record, and the form of a stub in a checkpoint.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord};
@@ -8,6 +9,7 @@ use latchdb_lattice::{Counter, Lattice, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 
 use super::DeferredIncrements;
+use super::event_stamps::EventStamps;
 use super::manifest::StampMap;
 use super::stamped_payload::{StampedPiece, find_piece_list, read_pieces};
 use crate::keyspace::cell::Cell;
@@ -19,7 +21,7 @@ pub struct Record {
     pub stamp: u64,
     /// The groups that have acknowledged a key that may lose its entry, in ascending order. Those of others stay in memory.
     pub group_indexes: Vec<u32>,
-    /// The cell, encoded as in a snapshot, or as in `stamped_payload`.
+    /// The cell, encoded as in a snapshot, in `stamped_payload` or in `event_stamps`.
     pub payload: Vec<u8>,
 }
 
@@ -102,17 +104,35 @@ impl Series {
         find_piece_list(&record.payload).map(|list| read_pieces(list).ok_or_else(|| self.reject_record())).transpose()
     }
 
-    pub fn decode_cell(&self, record: &Record) -> Result<Cell, ColdError> {
+    /// Returns the payload of `record`, which has no stamped pieces, for a snapshot of the changes from the stamp `since` on.
+    pub fn select_payload<'a>(&self, record: &'a Record, since: u64) -> Result<Cow<'a, [u8]>, ColdError> {
+        let (stamps, payload) = EventStamps::split_payload(&record.payload).ok_or_else(|| self.reject_record())?;
+        let Some(stamps) = stamps.filter(|stamps| stamps.has_stamp_before(since)) else { return Ok(payload.into()) };
+        let cell = stamps.select_events(&self.decode_payload(payload)?, since).ok_or_else(|| self.reject_record())?;
+        let mut selected = Vec::new();
+        Cell::put_header(None, &mut selected);
+        cell.value.encode(&mut selected);
+        Ok(selected.into())
+    }
+
+    fn join_payload(&self, cell: &mut Cell, payload: &[u8]) -> Result<bool, ColdError> {
+        cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS).ok_or_else(|| self.reject_record())
+    }
+
+    /// `payload` is encoded as in a snapshot.
+    pub fn decode_payload(&self, payload: &[u8]) -> Result<Cell, ColdError> {
         let mut cell = Cell::default();
-        let join_payload = |cell: &mut Cell, payload| {
-            cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS).ok_or_else(|| self.reject_record())
-        };
+        self.join_payload(&mut cell, payload).map(|_| cell)
+    }
+
+    pub fn decode_cell(&self, record: &Record) -> Result<Cell, ColdError> {
         let Some(pieces) = self.list_stamped_pieces(record)? else {
-            return join_payload(&mut cell, &record.payload).map(|_| cell);
+            return self.decode_payload(&self.select_payload(record, 0)?);
         };
+        let mut cell = Cell::default();
         for StampedPiece { stamp, payload } in pieces {
             self.stamps.iter().for_each(|stamps| cell.value.set_stamp(stamps.convert_stamp(stamp)));
-            join_payload(&mut cell, payload)?;
+            self.join_payload(&mut cell, payload)?;
         }
         Ok(cell)
     }

@@ -10,6 +10,7 @@ use latchdb_schema::Keyspace as Definition;
 
 use super::{Keyspace, Layout, Residency, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
+use crate::cold::Growth;
 use crate::feed::Feeds;
 use crate::finality::decision::Decisions;
 use crate::keyspace::cell::Cell;
@@ -132,7 +133,9 @@ impl Keyspace {
             return None;
         }
         let mut is_valid = true;
-        self.modify_cell(target, observers, |cell, definition| {
+        let growth =
+            if let Update::Tally { event_hash, .. } = *update { Growth::Event { event_hash } } else { Growth::Unknown };
+        self.modify_cell(target, observers, growth, |cell, definition| {
             let result = cell.value.apply_update(&definition.lattice_type, path.iter(), update);
             is_valid = result.is_ok();
             result == Ok(true)
@@ -145,7 +148,8 @@ impl Keyspace {
 
     /// Returns `None` if the keyspace does not accept `SEAL`.
     pub fn join_seal(&mut self, target: &Target<'_>, timestamp: Timestamp, observers: &mut Observers) -> Option<()> {
-        self.accepts_seal().then(|| self.modify_cell(target, observers, |cell, _| cell.close_at(timestamp)))
+        self.accepts_seal()
+            .then(|| self.modify_cell(target, observers, Growth::Unknown, |cell, _| cell.close_at(timestamp)))
     }
 
     /// Joins a cell or a piece of one, which is encoded as for `Layout::Cell`. Returns `None` if it is corrupt.
@@ -176,7 +180,7 @@ impl Keyspace {
             return;
         }
         if self.layout == Layout::Cell {
-            self.modify_cell(target, observers, |cell, _| {
+            self.modify_cell(target, observers, Growth::Unknown, |cell, _| {
                 cell.clone_from(&source.read_entry(entry));
                 true
             });
@@ -236,7 +240,7 @@ impl Keyspace {
                     if epoch < FIRST_EPOCH && target.candidate.get_id().is_some() {
                         observers.epoch = self.find_entry(target).map_or(epoch, |(_, entry)| entry.epoch.max(epoch));
                     }
-                    self.modify_cell(target, observers, |cell, definition| {
+                    self.modify_cell(target, observers, Growth::Unknown, |cell, definition| {
                         let outcome = cell.join_payload(payload, definition, adopted.0);
                         is_valid &= outcome.is_some();
                         outcome != Some(false)
@@ -326,11 +330,14 @@ impl Keyspace {
         &mut self,
         target: &Target<'_>,
         observers: &mut Observers,
+        growth: Growth,
         mut raise_cell: impl FnMut(&mut Cell, &Definition) -> bool,
     ) {
+        let mut previous_epoch = 0;
         let (found_id, cell_index) = match self.find_entry(target) {
             Some((id, entry)) => {
                 let cell_index = get_cell_index(entry);
+                previous_epoch = entry.epoch;
                 // Whether the cell changes is not known yet. If it does not, a state delta carries it needlessly.
                 if self.preserve_entry(id, entry, observers) {
                     self.table.stamp_entry(id, observers.epoch);
@@ -371,7 +378,7 @@ impl Keyspace {
         if close_timestamp != old_close_timestamp {
             self.update_closed_keys(id, old_close_timestamp, close_timestamp);
         }
-        self.track_cold_change(target.key, cell_index, raise_cell);
+        self.track_cold_change(target.key, cell_index, (previous_epoch, growth), raise_cell);
         self.count_change(observers);
         self.notify_with_cell(&target.key, &self.cells[cell_index], self.cold.get_residency(cell_index), observers);
     }

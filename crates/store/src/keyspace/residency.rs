@@ -11,7 +11,7 @@ use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
 
 use super::{Keyspace, Layout, Observers, Target, get_cell_index};
-use crate::cold::{CachedKeys, DeferredIncrements, LoadPriority, LoadRequests, SeriesTotals};
+use crate::cold::{CachedKeys, DeferredIncrements, LoadPriority, LoadRequests, RecentEvents, SeriesTotals};
 use crate::finality::decision::Decisions;
 use crate::finality::outcome::RoundOutcome;
 use crate::keyspace::cell::Cell;
@@ -75,6 +75,7 @@ pub struct ColdKeys {
     pub requests: RefCell<LoadRequests>,
     pub cached_keys: CachedKeys,
     pub deferred_increments: DeferredIncrements,
+    pub recent_events: RecentEvents,
     /// The selection of the running eviction, by cell index, each with the events that its tally has gained since.
     pub selected: BTreeMap<u32, Cell>,
     /// Increases when the entry IDs of the keyspace or of its feeds change.
@@ -119,6 +120,7 @@ impl ColdKeys {
             + self.residencies.get_memory_bytes()
             + self.requests.borrow().get_memory_bytes()
             + self.absent_names.1
+            + self.recent_events.get_memory_bytes()
             + self.deferred_increments.get_memory_bytes() as usize
     }
 }

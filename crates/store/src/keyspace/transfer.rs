@@ -4,7 +4,8 @@ use latchdb_lattice::{LatticeType, Value};
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Layout, Observers, Residency, Summary, Target, get_cell_index};
-use crate::cold::{LoadPriority, decode_stub};
+use crate::Epoch;
+use crate::cold::{Growth, LoadPriority, decode_stub};
 use crate::keyspace::cell::Cell;
 use crate::query::watch::WatchId;
 use crate::snapshot::scan::FIRST_EPOCH;
@@ -71,14 +72,16 @@ impl Keyspace {
         }
     }
 
-    /// Call it after each change to a cell. `repeat_change` repeats that change.
+    /// Call it after each change to a cell, whose entry had `previous_epoch`. `repeat_change` repeats that change.
     #[inline(always)]
     pub(super) fn track_cold_change(
         &mut self,
         key: HashedName<'_>,
         cell_index: u32,
+        (previous_epoch, growth): (Epoch, Growth),
         repeat_change: impl FnOnce(&mut Cell, &Definition) -> bool,
     ) {
+        self.cold.recent_events.record_growth(cell_index, previous_epoch, growth);
         if !matches!(self.get_type(), LatticeType::Tally { .. })
             || self.cells[cell_index].get_close_timestamp().is_some()
         {
@@ -128,6 +131,7 @@ impl Keyspace {
             Some((_, entry)) if self.get_residency(entry).is_complete() => return,
             Some((id, entry)) => {
                 self.preserve_entry(id, entry, observers);
+                self.cold.recent_events.record_growth(get_cell_index(entry), entry.epoch, Growth::ColdRecord);
                 self.table.stamp_entry(id, observers.epoch);
                 id
             }
@@ -230,6 +234,7 @@ impl Keyspace {
             self.cells[index] = std::mem::take(&mut self.cells[old_index]);
             let checksum = self.checksums.replace_element(old_index, 0);
             self.checksums.replace_element(index, checksum);
+            self.cold.recent_events.move_mark(old_index, index);
             if let residency @ (Residency::Stored | Residency::Stub(_) | Residency::Unknown) =
                 self.cold.get_residency(old_index)
             {

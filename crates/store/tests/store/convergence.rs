@@ -71,6 +71,7 @@ enum Action {
     Check,
     /// Lets the node evict everything, or only idle keys.
     SetEviction(bool),
+    TrackRecentEvents(bool),
     ExecuteColdJob(Index),
     FinishEviction,
     /// Compares the digest without finishing any deferred work.
@@ -92,6 +93,7 @@ fn generate_action() -> impl Strategy<Value = (usize, Action)> {
             1 => (0..10u64).prop_map(|lag| Action::Finalize { lag }),
             1 => Just(Action::Check),
     2 => prop::bool::weighted(0.8).prop_map(Action::SetEviction),
+    2 => prop::bool::weighted(0.8).prop_map(Action::TrackRecentEvents),
     6 => any::<Index>().prop_map(Action::ExecuteColdJob),
     4 => Just(Action::FinishEviction),
     2 => Just(Action::CheckDigest),
@@ -285,9 +287,12 @@ impl Cluster {
                 // Node 0 evicts as under wire version 6.
                 if index > 0 {
                     replica.enable_closed_counter_eviction();
+                    replica.enable_stamped_records();
+                    replica.enable_event_stamps();
                 }
                 replica.enable_routine_eviction(0);
             }
+            Action::TrackRecentEvents(is_tracking) => self.nodes[index].replica.track_recent_events(is_tracking),
             Action::ExecuteColdJob(choice) => self.nodes[index].replica.execute_one_cold_job(choice),
             Action::FinishEviction => self.nodes[index].replica.finish_eviction(),
             Action::CheckDigest => {

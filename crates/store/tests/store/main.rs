@@ -26,5 +26,6 @@ mod sealed_numbers;
 mod sealing;
 mod sections;
 mod standings;
+mod tally_deltas;
 mod updates;
 mod writers;

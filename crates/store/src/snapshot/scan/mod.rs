@@ -98,8 +98,12 @@ impl Walk {
 }
 
 #[inline(always)]
-fn put_cell_entry(sink: &mut impl Sink, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
+fn put_cell_entry(sink: &mut impl Sink, keyspace: &Keyspace, entry: Entry<'_>, since: Epoch) -> usize {
     let cell = keyspace.get_verified_cell(get_cell_index(entry));
+    if let Some(changes) = keyspace.cold.recent_events.select_changes(get_cell_index(entry), cell, since) {
+        let filter_cost = 1 + cell.value.get_heap_size() / 16;
+        return filter_cost + if changes.is_bottom() { 0 } else { sink.put_cell(keyspace, entry.name, &changes) };
+    }
     match keyspace.get_residency(entry) {
         Residency::Unstored => sink.put_cell(keyspace, entry.name, cell),
         residency => sink.put_cold_cell(keyspace, entry.name, cell, residency),
@@ -134,7 +138,7 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
                 return false;
             }
             sink.set_epoch(entry.epoch);
-            *budget = budget.saturating_sub(put_cell_entry(sink, keyspace, entry));
+            *budget = budget.saturating_sub(put_cell_entry(sink, keyspace, entry, walk.since));
         }
         *budget = budget.saturating_sub(GROUP_LENGTH - group_budget);
         if is_last_group {
@@ -213,7 +217,7 @@ impl<S: Sink> Scan<S> {
         {
             self.sink.set_epoch(entry.epoch);
             match keyspace.layout {
-                Layout::Cell => put_cell_entry(&mut self.sink, keyspace, entry),
+                Layout::Cell => put_cell_entry(&mut self.sink, keyspace, entry, self.walk.since),
                 _ => self.sink.put_inline_entry(keyspace, entry),
             };
         }

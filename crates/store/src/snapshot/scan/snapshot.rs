@@ -82,7 +82,7 @@ fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId,
 }
 
 /// Returns the chunks of `records`. The acknowledgements of a key are in the same chunk as each piece of its value.
-/// Stamped pieces from before `since` are omitted.
+/// Stamped pieces and events from before `since` are omitted.
 fn encode_records(
     series: &Series,
     records: &[Record],
@@ -110,11 +110,12 @@ fn encode_records(
             pieces[start..].iter().for_each(|piece| put_piece(piece.payload));
             continue;
         }
-        if record.payload.len() <= PIECE_BYTES {
-            put_piece(&record.payload);
+        let payload = series.select_payload(record, since)?;
+        if payload.len() <= PIECE_BYTES {
+            put_piece(&payload);
             continue;
         }
-        let cell = series.decode_cell(record)?;
+        let cell = series.decode_payload(&payload)?;
         let (close_timestamp, mut pieces) = (cell.get_close_timestamp(), Splitter::new(cell.value));
         while !pieces.is_finished() {
             let mut payload = Vec::new();
