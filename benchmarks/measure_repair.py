@@ -6,7 +6,12 @@
   restart  kills one failure group, and restarts it with its data while the load continues
   pause    pauses one failure group while the load continues
 
-Options that this script does not know are passed to `latchdb bench run`.
+Options that this script does not know are passed to `latchdb bench run`, whose reports go to bench.txt in --directory.
+This is a 1/16 model of an aged store and a cut of 10 minutes at peak, with a quarter of the statistics:
+
+  measure_repair.py heal --directory heal --regions 2 --keys 1875000 --rate 600000 --fault-s 30 --earlier-wins 30 \\
+      --region-weights us-east=4 --mix tally=21,slots=4,counter=56,max=17,leaderboard=2 \\
+      --set settings.memory_limit_bytes=201326592 --set settings.replication.state_delta_threshold_bytes=4194304
 """
 
 import argparse
@@ -24,6 +29,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from heal_phases import print_phases
 from pinned_cluster import DEFAULT_BINARY, run_command
 
 POLL_INTERVAL_S = 0.05
@@ -116,9 +122,19 @@ def start_cluster(options: argparse.Namespace, bench_arguments: list[str]) -> It
 def age_cluster(cluster: Cluster, peak_s: float) -> None:
     """Adds the tallies and rounds of `peak_s` seconds at peak load."""
     duration_s = peak_s * PEAK_TALLY_AND_SLOT_RATE / AGEING_RATE
-    load = [f"--rate={AGEING_RATE}", f"--duration-s={duration_s:.0f}", "--warmup-s=0", "--query-rate=10000"]
-    options = ["--mix=counter=0,max=0,leaderboard=0", "--seed=2", f"--convergence-timeout-s={TIMEOUT_S}"]
-    run_command(*cluster.build_bench_command("run"), *load, *options)
+    run_ageing_load(cluster, AGEING_RATE, duration_s, "--mix=counter=0,max=0,leaderboard=0", "--seed=2")
+
+
+def add_earlier_wins(cluster: Cluster, win_count: int) -> None:
+    """Gives the average player `win_count` wins."""
+    duration_s = cluster.options.keys // 3 * win_count / cluster.options.rate
+    mix = "--mix=counter=0,max=0,leaderboard=0,slots=0"
+    run_ageing_load(cluster, cluster.options.rate, duration_s, mix, "--distribution=uniform", "--seed=3", "--retry")
+
+
+def run_ageing_load(cluster: Cluster, rate: int, duration_s: float, *arguments: str) -> None:
+    load = [f"--rate={rate}", f"--duration-s={duration_s:.0f}", "--warmup-s=0", "--query-rate=1000"]
+    run_command(*cluster.build_bench_command("run"), *load, f"--convergence-timeout-s={TIMEOUT_S}", *arguments)
 
 
 @contextlib.contextmanager
@@ -172,10 +188,12 @@ def measure_heal(cluster: Cluster, fault_s: float) -> None:
         time.sleep(1)
         cluster.run_cluster_command("partition", *sides)
         time.sleep(fault_s)
+        load_count, heal_time = sum_counter(cluster.replicas, "cold_loads"), time.time()
         cluster.run_cluster_command("heal")
-        heal_time = time.strftime("%T", time.gmtime()) + f"{time.time() % 1:.3f}"[1:]
         convergence_s = measure_recovery(cluster, cluster.replicas)
-    print_result(cluster, f"cut for {fault_s} s until {heal_time}: converged after {convergence_s:.2f} s")
+        load_count = sum_counter(cluster.replicas, "cold_loads") - load_count
+    print_phases(cluster.options.directory / "logs", heal_time)
+    print_result(cluster, f"cut for {fault_s} s: converged after {convergence_s:.2f} s, with {load_count} cold loads")
 
 
 def are_current(cluster: Cluster, replicas: list[JsonObject]) -> bool:
@@ -285,6 +303,7 @@ def main() -> None:
     )
     parser.add_argument("--lead-s", type=float, default=0, help="how long the load precedes a kill")
     parser.add_argument("--age-s", type=float, help="first adds the tallies and rounds of this long at peak load")
+    parser.add_argument("--earlier-wins", type=int, help="first gives the average player this many wins")
     parser.add_argument("--cut-all", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     options, bench_arguments = parser.parse_known_args()
@@ -293,6 +312,8 @@ def main() -> None:
     with start_cluster(options, bench_arguments) as cluster:
         if options.age_s:
             age_cluster(cluster, options.age_s)
+        if options.earlier_wins:
+            add_earlier_wins(cluster, options.earlier_wins)
         for fault_s in options.fault_s:
             scenarios[options.scenario](cluster, fault_s)
 
