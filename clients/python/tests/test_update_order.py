@@ -13,8 +13,10 @@ import latchdb
 from latchdb._core.batch import QueryRequest, Reply, Request, UpdateRequest, pack_updates
 from latchdb._core.commands import Commands
 from latchdb._core.connection import ReplicaIdentity
+from latchdb._core.encoding import pack_target
 from latchdb._core.session import SessionToken
 from latchdb._core.transport import Address, Transport
+from latchdb._core.update_flow import _SESSION_CHECK
 from latchdb._io.blocking import run_coroutine
 
 TOKEN = SessionToken(cluster_id=1, issuer=1, catalog_version=1, frontier={1: 1})
@@ -192,14 +194,13 @@ def test_fill_after_an_unknown_one_is_retried_only_at_a_replica_that_covers_the_
     assert transport.requests[2:] == [build_request(*fills[: 1 if is_lagging else 2])]
 
 
-@pytest.mark.parametrize("has_read_right", [True, False])
-def test_coverage_of_the_session_is_checked_for_each_keyspace(has_read_right: bool) -> None:
+def test_coverage_of_the_session_is_checked_for_each_keyspace_without_the_read_right() -> None:
     class KeyspaceTransport(ScriptedTransport):
         async def exchange_request(self, request: Request, deadline: float) -> Reply:
             if isinstance(request, QueryRequest) and request.item_count > 0:
-                if not has_read_right:
+                if not request.items.startswith(pack_target(_SESSION_CHECK, b"")[:1]):
                     return Reply([latchdb.NoPermissionError("scripted")])
-                if request.items != latchdb.Filled("duels:a").pack_item():
+                if request.items != pack_target(_SESSION_CHECK, b"duels:a"):
                     return Reply([latchdb.LaggingError("scripted")])
             return await super().exchange_request(request, deadline)
 
@@ -207,8 +208,5 @@ def test_coverage_of_the_session_is_checked_for_each_keyspace(has_read_right: bo
     client = transport.create_client()
     run_coroutine(client.raise_max("best:a", 1))
     fills: list[latchdb.Update] = [latchdb.Fill(key, index, "x") for key in ("duels:a", "rounds:a") for index in (0, 1)]
-    if has_read_right:
-        assert list_failures(client, fills) == {3: latchdb.UnknownOutcomeError}
-    else:
-        run_coroutine(client.submit_updates(fills))
-    assert transport.requests[2:] == [build_request(*fills[: 3 if has_read_right else 4])]
+    assert list_failures(client, fills) == {3: latchdb.UnknownOutcomeError}
+    assert transport.requests[2:] == [build_request(*fills[:3])]

@@ -137,15 +137,9 @@ pub const IMPORT_SCHEMA_CHANGED: CommandError = CommandError::new_static(
     "a trigger or a group has been added to the keyspace since the import began",
 );
 
-/// The first wire version whose replicas know `CheckKeyspace`, `CheckAdditions`, `CheckAddresses`, `CheckDrain`,
-/// `PlanMoveCancellation`, `CancelNamedMove`, `AcceptNamedLosses`, `InShard`, `GetConfirmedSchema` and `ImportWithSchema`.
-pub const SHARD_REQUESTS_WIRE_VERSION: u16 = 7;
-/// The first wire version with `CheckPeerSyncs`.
-pub const SYNC_CHECK_WIRE_VERSION: u16 = 7;
-
 impl AdminRequest {
-    /// Whether a shard accepts this request only within `InShard`, once `SHARD_REQUESTS_WIRE_VERSION` is active. It is
-    /// irreversible, and a sender that does not know of the other shards would take its success for that of the cluster.
+    /// Whether a shard accepts this request only within `InShard`. It is irreversible, and a sender that does not
+    /// know of the other shards would take its success for that of the cluster.
     pub fn needs_shard_index(&self) -> bool {
         use AdminRequest::{CancelMove, MoveKeyspace, RetireKeyspace, SealKeyspace};
         matches!(self, SealKeyspace { .. } | RetireKeyspace { .. } | MoveKeyspace { .. } | CancelMove { .. })

@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use clap::Args;
 use latchdb_client::{AdminRequest, AdminResponse, BatchOutcome, Client, ClientOptions, CommandError, UpdateBatch};
 use latchdb_command::ErrorCode;
-use latchdb_command::admin::{SHARD_REQUESTS_WIRE_VERSION, Status};
+use latchdb_command::admin::Status;
 use latchdb_schema::Schema;
 use tokio::runtime::{Builder, Runtime};
 
@@ -98,16 +98,11 @@ impl Connection {
                     ErrorCode::Unknown => CommandError { code: ErrorCode::Refused, ..error },
                     _ => error,
                 })?
-            && let Some(shard) = status.shard.filter(|_| status.newest_wire_version >= SHARD_REQUESTS_WIRE_VERSION)
+            && let Some(shard) = status.shard
         {
             return send(AdminRequest::InShard { shard: shard.index, inner: Box::new(request) });
         }
         send(request)
-    }
-
-    /// Whether the replica's release knows the requests of `SHARD_REQUESTS_WIRE_VERSION`.
-    pub fn supports_shard_requests(&self) -> anyhow::Result<bool> {
-        Ok(self.get_status()?.newest_wire_version >= SHARD_REQUESTS_WIRE_VERSION)
     }
 
     /// Makes one attempt.
@@ -133,12 +128,7 @@ impl Connection {
 
     pub fn get_status(&self) -> anyhow::Result<Status> {
         match self.retry_request(&AdminRequest::GetStatus { include_digest: false })? {
-            AdminResponse::Status(mut status) => {
-                // Release 0.4.0 reports a restore only by its alarm.
-                status.is_restore_unaccepted |= status.newest_wire_version < SHARD_REQUESTS_WIRE_VERSION
-                    && status.alarms.iter().any(|alarm| alarm.starts_with("this cluster was restored"));
-                Ok(*status)
-            }
+            AdminResponse::Status(status) => Ok(*status),
             response => Err(build_response_error(&response)),
         }
     }

@@ -1,7 +1,7 @@
 //! Selects the shards whose losses `replica accept-loss` gives up. Each shard has its own updates to replay.
 
 use anyhow::ensure;
-use latchdb_command::admin::{AdminRequest, SHARD_REQUESTS_WIRE_VERSION};
+use latchdb_command::admin::AdminRequest;
 
 use crate::connection::Connection;
 use crate::shards::{ShardResults, Shards, format_shards};
@@ -29,14 +29,11 @@ pub fn select_accepting_shards(shards: &Shards<'_>, is_all_shards: bool) -> anyh
     Ok(shards.collect_results(accepting.map(|(index, _)| (*index, Ok(()))).chain(errors)))
 }
 
-/// Prints the losses that the replica knows, and returns the request that accepts only those. An older release accepts all.
+/// Prints the losses that the replica knows, and returns the request that accepts only those.
 pub fn prepare_loss_acceptance(connection: &Connection) -> anyhow::Result<AdminRequest> {
     let status = connection.get_status()?;
     if !status.lost_stream_origins.is_empty() {
         eprintln!("Updates in the streams of {} may be lost.", status.lost_stream_origins.join(", "));
-    }
-    if status.newest_wire_version < SHARD_REQUESTS_WIRE_VERSION {
-        return Ok(AdminRequest::AcceptLoss);
     }
     Ok(AdminRequest::AcceptNamedLosses { loss_ids: status.loss_ids })
 }

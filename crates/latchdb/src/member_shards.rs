@@ -84,9 +84,7 @@ pub fn check_member_change(connection: &Connection, request: AdminRequest) -> an
         AdminRequest::DrainRegion { region } => AdminRequest::CheckDrain { region },
         _ => return Ok(()),
     };
-    if connection.supports_shard_requests()? {
-        connection.retry_request(&check)?;
-    }
+    connection.retry_request(&check)?;
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_client::{CommandError, ErrorCode};
 use latchdb_command::SPANNING_REGION_NAME;
-use latchdb_command::admin::{AdminRequest, AdminResponse, MemberStatus, SYNC_CHECK_WIRE_VERSION, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberStatus, Status};
 use latchdb_server::{ClusterDirectory, JoinOptions, ListenConfig, Topology, TopologyReplica};
 
 use crate::bootstrap::print_start_steps;
@@ -197,25 +197,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             remove_members(&shards, &names, build_removal_request, Some(&addition.cluster_directory))?;
         }
         Action::DeclareDestroyed { names, removal, yes } => {
-            let is_loss_held = connection.get_status()?.wire_version >= 5;
-            if !is_loss_held {
-                eprintln!(
-                    "In wire version 4, this command accepts the loss itself: closed keys become final at once, so replay \
-                     the lost updates before it."
-                );
-            }
             if !yes {
                 require_confirmation(&describe_destruction(&names), &names.join(" "))?;
             }
             let build_request = |names: &[String]| AdminRequest::DeclareDestroyed { names: names.to_vec() };
             remove_members(&shards, &names, build_request, removal.cluster_directory.as_deref())?;
             removal.warn_without_directory();
-            if is_loss_held {
-                println!(
-                    "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \
+            println!(
+                "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \
                  updates, and then run `latchdb replica accept-loss`."
-                );
-            }
+            );
         }
         Action::AcceptLoss { all_shards, yes } => {
             let mut results = select_accepting_shards(&shards, all_shards)?;
@@ -554,16 +545,12 @@ fn wait_until_ready(
 /// Returns the replica's name if it is safe to stop, according to reports of its region from after `started_at`.
 fn check_restart(connection: &Connection, started_at: Instant) -> Result<String, CommandError> {
     let max_age = started_at.elapsed();
-    let Status { name, region, members, restart_blocker, peer_status_age_ms, wire_version, .. } =
-        check_readiness(connection.get_status())?;
-    // The `restart_blocker` of release 0.2.0 omits unreachable members.
-    let unreachable = members.iter().find(|member| member.region == region && member.is_reachable == Some(false));
-    match restart_blocker.or(unreachable.map(|member| format!("{} is unreachable", member.name))) {
+    let Status { name, restart_blocker, peer_status_age_ms, .. } = check_readiness(connection.get_status())?;
+    match restart_blocker {
         Some(reason) => Err(build_transient_error(reason)),
         None if Duration::from_millis(peer_status_age_ms) >= max_age => {
             Err(build_transient_error("a member of the region has not answered since this command started".to_owned()))
         }
-        None if wire_version < SYNC_CHECK_WIRE_VERSION => Ok(name),
         None => connection.send_request(AdminRequest::CheckPeerSyncs).map(|_| name),
     }
 }

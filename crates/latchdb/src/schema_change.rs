@@ -235,9 +235,6 @@ fn describe_cancellation(source: &str) -> String {
 /// earlier reply does not show that, since another command may have begun and finished a move after it.
 fn cancel_move(shards: &Shards<'_>, index: usize, source: &str) -> anyhow::Result<ChangeReport> {
     let (connection, source) = (shards.get_connection(index)?, source.to_owned());
-    if !(connection.supports_shard_requests()? && shards.get_connection(ARBITER_INDEX)?.supports_shard_requests()?) {
-        return send_change(connection, &AdminRequest::CancelMove { source });
-    }
     let destination = match connection.retry_request(&AdminRequest::PlanMoveCancellation { source: source.clone() })? {
         AdminResponse::Done(names) => names.into_iter().next(),
         response => return Err(build_response_error(&response)),
@@ -267,9 +264,7 @@ pub fn is_rejection(error: &anyhow::Error) -> bool {
 
 /// Fails if the shard of `connection` is known to reject `request`. It changes nothing.
 fn check_change(connection: &Connection, request: &AdminRequest, is_selected: bool) -> anyhow::Result<()> {
-    if let AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } = request
-        && connection.supports_shard_requests()?
-    {
+    if let AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } = request {
         connection.retry_request(&AdminRequest::CheckKeyspace { keyspace: keyspace.clone() })?;
     }
     match request.clone() {

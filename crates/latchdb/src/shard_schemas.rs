@@ -46,12 +46,8 @@ impl ShardSchema {
         })
     }
 
-    /// Like `fetch`, but the result has every change that the shard had made before the call. A replica of release 0.4.0
-    /// cannot confirm that.
+    /// Like `fetch`, but the result has every change that the shard had made before the call.
     pub fn fetch_confirmed(connection: &Connection) -> anyhow::Result<ShardSchema> {
-        if !connection.supports_shard_requests()? {
-            return ShardSchema::fetch(connection);
-        }
         match connection.retry_request(&AdminRequest::GetConfirmedSchema)? {
             AdminResponse::ConfirmedSchema { text, group_count } => ShardSchema::parse_text(text, Some(group_count)),
             response => Err(build_response_error(&response)),

@@ -10,8 +10,6 @@ pub struct ReplicaIdentity {
     pub name: String,
     pub region: String,
     pub failure_group: String,
-    /// Whether `BATCH` has the kind for updates with tokens. Release 0.3.0 closes a connection that sends it.
-    pub accepts_update_tokens: bool,
     /// The index of its shard and the number of shards, or `None` in a deployment with one shard.
     pub shard: Option<(usize, usize)>,
 }
@@ -31,7 +29,6 @@ impl ReplicaIdentity {
             name: get_field("replica")?.to_owned(),
             region: get_field("region")?.to_owned(),
             failure_group: get_field("failure_group")?.to_owned(),
-            accepts_update_tokens: get_field("update_tokens") == Some("yes"),
             shard: match get_field("shard_count") {
                 Some(shard_count) => Some((get_field("shard")?.parse().ok()?, shard_count.parse().ok()?)),
                 None => None,

@@ -190,7 +190,7 @@ impl<'a> ReplyWriter<'a> {
             ("replica", &identity.name),
             ("region", &identity.region),
             ("failure_group", &identity.failure_group),
-            ("update_tokens", if identity.accepts_update_tokens { "yes" } else { "no" }),
+            ("update_tokens", "yes"),
         ];
         if let Some((index, count)) = &shard {
             text_fields.extend([("shard", index.as_str()), ("shard_count", count)]);

@@ -147,14 +147,8 @@ fn line_break_in_an_error_cannot_forge_a_reply() {
 #[test]
 fn hello_carries_the_identity_in_both_versions() {
     let [name, region, failure_group] = ["eu-1", "eu", "a"].map(String::from);
-    let identity = ReplicaIdentity {
-        cluster_id: latchdb_command::ClusterId(u64::MAX),
-        name,
-        region,
-        failure_group,
-        shard: None,
-        accepts_update_tokens: true,
-    };
+    let identity =
+        ReplicaIdentity { cluster_id: latchdb_command::ClusterId(u64::MAX), name, region, failure_group, shard: None };
     for version in [RespVersion::Resp2, RespVersion::Resp3] {
         let mut output = Vec::new();
         ReplyWriter::new(&mut output, version).write_hello(1, &identity);

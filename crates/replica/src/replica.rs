@@ -55,7 +55,7 @@ use crate::recovery::state_transfer_host::RepairHost;
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::Requester;
-use crate::updates::{ForwardOptions, TOKEN_TIMEOUT, UpdatePipeline, WriterRequester};
+use crate::updates::{ForwardOptions, UpdatePipeline, WriterRequester};
 use crate::wire::frame_router::FrameRouter;
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
 
@@ -597,11 +597,7 @@ impl Replica {
             }
             PeerMessage::RequestCatalog => send_catalog(state, outbox, source, header.catalog_version),
             PeerMessage::Replication(message) => state.handle_message(source, message),
-            PeerMessage::Delta(message) => self.deltas.handle_message(
-                &mut RepairHost { state, outbox, remote_log: &mut self.remote_log },
-                source,
-                message,
-            ),
+            PeerMessage::Delta(_) | PeerMessage::Forward(_) | PeerMessage::ForwardWithTokens { .. } => {}
             PeerMessage::DeltaWithTimestamp { message, max_timestamp } => {
                 state.observe_delta_timestamp(max_timestamp);
                 self.deltas.handle_message(
@@ -609,22 +605,6 @@ impl Replica {
                     source,
                     message,
                 )
-            }
-            PeerMessage::Forward(request) => {
-                let tokens = (UpdateTokens::default(), TOKEN_TIMEOUT / 2);
-                self.updates.submit_forwarded_request(state, outbox, source, request, tokens, ForwardOptions::default())
-            }
-            PeerMessage::ForwardWithTokens { request, tokens, token_timeout } => {
-                if let Some(tokens) = UpdateTokens::decode(&tokens) {
-                    self.updates.submit_forwarded_request(
-                        state,
-                        outbox,
-                        source,
-                        request,
-                        (tokens, token_timeout),
-                        ForwardOptions::default(),
-                    )
-                }
             }
             PeerMessage::ForwardWithTimeouts {
                 request,
@@ -646,13 +626,7 @@ impl Replica {
                         source,
                         request,
                         tokens,
-                        ForwardOptions {
-                            timeouts: Some(timeouts),
-                            ranks,
-                            connection_schema,
-                            denied_creators,
-                            memory_pressure,
-                        },
+                        ForwardOptions { timeouts, ranks, connection_schema, denied_creators, memory_pressure },
                     )
                 }
             }

@@ -17,8 +17,6 @@ use crate::timing::{EVENT_SPREAD, REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
-/// From this wire version on, a source can be its own secondary source.
-const OWN_SHARD_WIRE_VERSION: u16 = 6;
 
 struct Snapshot {
     offer: DeltaOffer,
@@ -172,7 +170,7 @@ impl DeltaSource {
             ref candidates => select_secondary_sources(host, host.get_id(), candidates, receiver_count),
         };
         // Counters are a small part of a delta, so a single secondary source would scan nearly all of it.
-        if secondary_sources.len() == 1 && receiver_count <= 1 && host.get_wire_version() >= OWN_SHARD_WIRE_VERSION {
+        if secondary_sources.len() == 1 && receiver_count <= 1 {
             secondary_sources.push(host.get_id());
         }
         let (snapshot_shard, complete_regions) = match secondary_sources.is_empty() {

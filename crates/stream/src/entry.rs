@@ -141,8 +141,6 @@ pub struct Close {
 }
 
 impl Close {
-    /// The wire version that introduces `is_unverified`.
-    pub const UNVERIFIED_WIRE_VERSION: u16 = 6;
     /// The approximate size in memory, without `admitted`. Replicas of all releases add it to a stream's byte count.
     const OVERHEAD_BYTES: usize = 152;
 

@@ -67,8 +67,8 @@ pub use proposal::{Proposal, ProposalStep, Quorum};
 pub use record::{Ballot, CloseValue, Record};
 pub use stream_map::StreamMap;
 pub use table::{
-    BatchOutcome, BlockingStream, RETIREMENT_FINGERPRINT_WIRE_VERSION, RegionReport, RegionState, RegionSurvey,
-    StreamIdSet, StreamState, StreamTable, are_valid_streams, get_close_alias, get_urgent_alias,
+    BatchOutcome, BlockingStream, RegionReport, RegionState, RegionSurvey, StreamIdSet, StreamState, StreamTable,
+    are_valid_streams, get_close_alias, get_urgent_alias,
 };
 pub use truncated_batches::TruncatedBatches;
 pub use truncation::{

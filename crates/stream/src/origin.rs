@@ -22,8 +22,6 @@ pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 4;
 pub struct BatchContent {
     pub payload: Bytes,
     pub has_sealable_update: bool,
-    /// Whether `Batch::CHECKSUM_WIRE_VERSION` is active.
-    pub has_checksum: bool,
     pub min_timestamp: Timestamp,
     /// By scope. Announcing a watermark above the origin's own keeps seals from waiting for it, and ends its admission
     /// until it has reached that watermark.
@@ -156,7 +154,7 @@ impl OwnStream {
             payload: content.payload,
             checksum: None,
         };
-        batch.checksum = content.has_checksum.then(|| batch.compute_checksum());
+        batch.checksum = Some(batch.compute_checksum());
         self.uncommitted.push_back_mut(batch)
     }
 
@@ -198,7 +196,7 @@ impl OwnStream {
     }
 
     /// Retires the closed streams of this region in the next batch, so that frontiers and session tokens omit them.
-    pub fn retire_closed_streams(&mut self, table: &StreamTable, wire_version: u16) {
-        self.control.retired = table.list_due_retirements(self.region, wire_version);
+    pub fn retire_closed_streams(&mut self, table: &StreamTable) {
+        self.control.retired = table.list_due_retirements(self.region);
     }
 }

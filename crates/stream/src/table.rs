@@ -21,7 +21,6 @@ pub use self::forgotten::StreamIdSet;
 pub(crate) use self::frontiers::FORGOTTEN_SEQUENCE;
 pub use self::frontiers::{get_close_alias, get_urgent_alias};
 pub use self::merging::{RegionReport, RegionState, RegionSurvey};
-pub use self::retirement::RETIREMENT_FINGERPRINT_WIRE_VERSION;
 pub use self::state::{StreamState, are_valid_streams};
 use crate::counted::CountedStreams;
 use crate::entry::{Batch, Close, Descriptor, Entry};

@@ -1,7 +1,7 @@
 """Upgrades a cluster of release 0.2.0 (`LATCHDB_0_2_0`) that has replaced a replica, and checks the majority of eu.
 
-The first member makes two catalog changes: it activates wire version 5, and then takes the votes of the removed
-replicas. They are at least `ROUND_TRIP_MS` apart, so a script can inject a fault between them.
+The first member activates wire version 5, and then takes the votes of the removed replicas. These catalog changes
+are at least `ROUND_TRIP_MS` apart, so a script can inject a fault between them.
 """
 
 import os
@@ -44,9 +44,8 @@ def run_previous_release(cluster: Cluster) -> int:
 
 
 def wait_for_activation(cluster: Cluster, name: str) -> None:
-    """Returns as soon as the catalog of replica `name` has the activation. A dry run proposes nothing."""
-    arguments = ("replica", "activate-version", 5, "--dry-run")
-    is_active = wait_until(lambda: "is active" in cluster.try_latchdb(*arguments, at=name)[1], 60)
+    """Returns as soon as the catalog of replica `name` has the activation."""
+    is_active = wait_until(lambda: cluster.get_status(name).get("wire_version", 0) >= 5, 60)
     require_equal(is_active, True, f"activation at {name} within 60 s")
 
 

@@ -2,7 +2,7 @@
 
 Steps, without any fault: each request has 120 random increments of 25 keys, with the writers of three replicas. A key finishes
 two races, and gets increments before and after each finisher. The requests use RESP, HTTP and both libraries. They go to a learner,
-to a keyspace that survives a region, to two shards, and to a cluster that is still at the wire version of `LATCHDB_0_4_0`.
+to a keyspace that survives a region, to two shards, and to a cluster that is still at the wire version of `LATCHDB_0_5_0`.
 With CONTROL=1, one replica issues all writers.
 Promises: Q18, Q47. Expected: every update is acknowledged, and the positions are those of running the commands one at a time.
 
@@ -107,13 +107,13 @@ def check_shards(cluster: Cluster) -> Verdict:
     return check_interfaces(cluster, names[0], names, ("SHARD", shard, shards.shard_count))
 
 
-def check_wire_version_6(cluster: Cluster) -> Verdict:
-    with use_executable(os.environ["LATCHDB_0_4_0"]):
+def check_previous_wire_version(cluster: Cluster) -> Verdict:
+    with use_executable(os.environ["LATCHDB_0_5_0"]):
         cluster.start_regions("eu", "--no-proxy", schema=REGIONAL_SCHEMA)
     for name in EU_NAMES:
         replace_executable(cluster, name, BINARY)
-    require_equal(cluster.get_status("eu-1")["wire_version"], 6, "the wire version")
+    require_equal(cluster.get_status("eu-1")["wire_version"], 7, "the wire version")
     return check_interfaces(cluster, "eu-1", EU_NAMES)
 
 
-run_checks(check_learner, check_spanning_keyspace, check_shards, check_wire_version_6)
+run_checks(check_learner, check_spanning_keyspace, check_shards, check_previous_wire_version)

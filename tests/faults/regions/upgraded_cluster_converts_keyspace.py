@@ -34,7 +34,7 @@ def check_conversion(cluster: Cluster) -> Verdict:
     cluster.kill_replicas(*cluster.replicas)
     cluster.start_replicas(*cluster.replicas)
     cluster.require_readiness(*cluster.replicas)
-    cluster.run_latchdb("replica", "activate-version", 6, at="eu-1")
+    cluster.run_latchdb("replica", "activate-version", 8, at="eu-1")
 
     add_spanning_members(cluster, "eu-1", {f"{region}-spanning": region for region in ("eu", "us", "ap")})
     cluster.run_latchdb("bootstrap", "--cluster-directory", "cluster/deployment")

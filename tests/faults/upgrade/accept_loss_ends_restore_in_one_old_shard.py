@@ -1,6 +1,6 @@
-"""`replica accept-loss` of this release ends a restore in every shard of release 0.4.0.
+"""`replica accept-loss` of this release ends a restore in every shard of release 0.5.0.
 
-Steps: back up and restore two shards with release 0.4.0, and run `accept-loss` of this release at shard 0.
+Steps: back up and restore two shards with release 0.5.0, and run `accept-loss` of this release at shard 0.
 Promises: docs/shards.md#operate-several-shards.
 Expected: a round of shard 1 becomes final.
 
@@ -15,7 +15,7 @@ from upgrade_support import use_executable
 
 
 def check_acceptance(cluster: Cluster) -> Verdict:
-    with use_executable(os.environ["LATCHDB_0_4_0"]):
+    with use_executable(os.environ["LATCHDB_0_5_0"]):
         name = start_shards(cluster, 2, schema='[keyspaces.rounds]\ntype = "slots(1)"\n').first_names[0]
         cluster.run_latchdb("backup", "daily.backup", at=name)
         shards = restore_shards(cluster, "daily.backup", 2, "--regions", "eu")

@@ -1,6 +1,7 @@
 """A tally from release 0.2.0 (`LATCHDB_0_2_0`) accepts the replay of a region that is lost while wire version 7 is activated.
 
-Steps: us acknowledges wins during the activation, and is destroyed as soon as eu-1 has the version. Seal the key, declare us
+Steps: the late start of eu-3 causes the activation. us acknowledges wins meanwhile,
+and is destroyed as soon as eu-1 has the version. Seal the key, declare us
 destroyed, replay the wins, and run `accept-loss`. CONTROL=1 destroys us without the activation.
 Promises: G28, G5, and docs/operations.md ("refused until it returns or is removed").
 Expected: the replay is acknowledged, and the final total has every acknowledged win once.
@@ -33,20 +34,21 @@ def check_replay(cluster: Cluster) -> Verdict:
     with use_executable(os.environ["LATCHDB_0_2_0"]):
         cluster.start_regions("eu,us", "--round-trip-ms", 800, schema=SCHEMA)
     cluster.kill_replicas(*NAMES)
-    start_executable(cluster, BINARY, *NAMES)
-    cluster.run_latchdb("replica", "activate-version", 6, at="eu-1")
+    start_executable(cluster, BINARY, "eu-1", "eu-2", *US_NAMES)
     retry_update(cluster, "us-2", "TALLY", "wins:ada", 0)
-    with ThreadPoolExecutor(2) as pool:
+    with ThreadPoolExecutor(1) as pool:
         load = pool.submit(send_wins, cluster)
         time.sleep(1)
         if not IS_CONTROL:
-            pool.submit(cluster.try_latchdb, "replica", "activate-version", 7, "--timeout-seconds", 5, at="eu-1")
-            deadline = time.monotonic() + 20
+            cluster.start_replicas("eu-3")
+            deadline = time.monotonic() + 40
             while cluster.get_status("eu-1").get("wire_version") != 7 and time.monotonic() < deadline:
                 time.sleep(0.005)
         cluster.run_action("partition", "eu", "us")
         cluster.kill_replicas(*US_NAMES)
-    require_equal(cluster.get_status("eu-1")["wire_version"], 6 if IS_CONTROL else 7, "wire version")
+    require_equal(cluster.get_status("eu-1")["wire_version"], 4 if IS_CONTROL else 7, "wire version")
+    if IS_CONTROL:
+        cluster.start_replicas("eu-3")
     declare_destroyed(cluster, US_NAMES, "eu-2")
     retry_update(cluster, "eu-2", "SEAL", "wins:ada")
     replies = []

@@ -1,7 +1,7 @@
-"""In wire version 5, release 0.3.0 can start a replica of a region that the new `replica add` has added.
+"""In wire version 7, release 0.5.0 can start a replica of a region that the new `replica add` has added.
 
-Steps: start a cluster with release 0.3.0, whose path is in LATCHDB_0_3_0. Add region us with the new command line, and
-start its replicas with 0.3.0. CONTROL=1 runs `replica add` with 0.3.0.
+Steps: start a cluster with release 0.5.0, whose path is in LATCHDB_0_5_0. Add region us with the new command line, and
+start its replicas with 0.5.0. CONTROL=1 runs `replica add` with 0.5.0.
 Promise: O21. Any release that supports the active wire version can run in the cluster, in any mix.
 Expected: the replicas of us become ready.
 
@@ -15,7 +15,7 @@ import harness
 from harness import US_NAMES, Cluster, Verdict, run_checks, wait_until
 from membership_changes import IS_CONTROL, add_replicas
 
-NEW_BINARY, OLD_BINARY = harness.BINARY, Path(os.environ["LATCHDB_0_3_0"])
+NEW_BINARY, OLD_BINARY = harness.BINARY, Path(os.environ["LATCHDB_0_5_0"])
 
 
 def check_start(cluster: Cluster) -> Verdict:

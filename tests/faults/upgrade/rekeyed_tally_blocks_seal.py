@@ -1,7 +1,7 @@
 """A `SEAL` succeeds once its connection's failed `TALLY` is in the state, also in a keyspace of release 0.2.0 (`LATCHDB_0_2_0`).
 
-Steps: upgrade a cluster of 0.2.0, and activate wire version 7. A `TALLY` fails at eu-1, which is cut off from the home region.
-Heal, and repeat it on another connection. Repeat the `SEAL` on the first one for 8 s. CONTROL=1 activates version 6 instead.
+Steps: upgrade a cluster of 0.2.0, and activate wire version 8. A `TALLY` fails at eu-1, which is cut off from the home region.
+Heal, and repeat it on another connection. Repeat the `SEAL` on the first one for 8 s. CONTROL=1 starts with this release.
 Promises: Q2, Q35, and docs/commands.md#pipelines.
 Expected: a `SEAL` gets `OK`.
 
@@ -21,11 +21,11 @@ WIN = ("TALLY", "wins:ada", "match-1")
 
 
 def check_seal(cluster: Cluster) -> Verdict:
-    with use_executable(os.environ["LATCHDB_0_2_0"]):
+    with use_executable(BINARY if IS_CONTROL else os.environ["LATCHDB_0_2_0"]):
         cluster.start_regions("eu,us", schema=SCHEMA)
     cluster.kill_replicas(*NAMES)
     start_executable(cluster, BINARY, *NAMES)
-    cluster.run_latchdb("replica", "activate-version", 6 if IS_CONTROL else 7, at="eu-1")
+    cluster.run_latchdb("replica", "activate-version", 8, at="eu-1")
     connection = cluster.open_session("eu-1")
     cluster.run_action("partition", "eu", "us")
     reply = connection.execute_command(*WIN)

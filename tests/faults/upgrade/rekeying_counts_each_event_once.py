@@ -1,7 +1,8 @@
 """While a tally from release 0.2.0 (`LATCHDB_0_2_0`) switches to the keyed hash, each event counts once.
 
 Steps: count wins in two regions, 300 ms apart, and upgrade. Let the first tallies become cold. Send each further event to both
-regions, 120 ms apart, before, during and after the activation of the newest wire version. Then send every event again, also after a restore.
+regions, 120 ms apart, before, during and after the activation of wire version 7, which the late start of eu-3 causes.
+Then send every event again, also after a restore.
 Promises: G6.
 Expected: each total is the number of distinct events.
 
@@ -56,7 +57,7 @@ def check_rekeying(cluster: Cluster) -> Verdict:
         cluster.start_regions("eu,us", *options, schema=SCHEMA)
         cluster.write_updates("eu-1", *COLD_UPDATES)
     cluster.kill_replicas(*NAMES)
-    start_executable(cluster, BINARY, *NAMES)
+    start_executable(cluster, BINARY, *(name for name in NAMES if name != "eu-3"))
     are_cold = wait_until(lambda: cluster.get_status("us-3")["cold_file_count"] > 0, 60)
     require_equal(are_cold, True, "a cold file at us-3")
     stop = threading.Event()
@@ -64,6 +65,10 @@ def check_rekeying(cluster: Cluster) -> Verdict:
         load = pool.submit(send_events, cluster, stop)
         try:
             time.sleep(1)
+            require_equal(cluster.get_status("eu-1")["wire_version"], 4, "the wire version without eu-3")
+            start_executable(cluster, BINARY, "eu-3")
+            is_active = wait_until(lambda: cluster.get_status("eu-1")["wire_version"] == 7, 60)
+            require_equal(is_active, True, "the automatic activation of wire version 7")
             version = cluster.get_status("eu-1")["newest_wire_version"]
             cluster.run_latchdb("replica", "activate-version", version, at="eu-1")
             time.sleep(1)

@@ -1,4 +1,4 @@
-"""The documented rolling upgrade from release 0.3.0 (`LATCHDB_0_3_0`) loses no update and changes no answer.
+"""The documented rolling upgrade from release 0.5.0 (`LATCHDB_0_5_0`) loses no update and changes no answer.
 
 Steps: while one client counts wins, increments a counter and seals rounds in two regions, replace the executable one
 replica at a time. Take one replica back and forth again, and activate the newest wire version.
@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, run_checks, wait_until
 from upgrade_support import list_race_positions, replace_executable, use_executable
 
-OLD_BINARY = os.environ["LATCHDB_0_3_0"]
+OLD_BINARY = os.environ["LATCHDB_0_5_0"]
 NAMES = (*EU_NAMES, *US_NAMES)
 SCHEMA = """
 [keyspaces]

@@ -112,9 +112,6 @@ impl Connection {
             {
                 &BatchRequest::Queries { queries: queries.clone(), wait_ms: *wait_ms, session: Some(SessionStart::New) }
             }
-            BatchRequest::Updates(updates, Some(_)) if !self.identity.accepts_update_tokens => {
-                &BatchRequest::Updates(updates.clone(), None)
-            }
             _ => request,
         };
         state.encoder.write_request(&mut state.output, request_id, request);

@@ -465,8 +465,7 @@ impl Submission {
 
 /// Returns whether the replica of `route` has the positions of `token` that the keyspace of `key` depends on.
 ///
-/// A query of a keyspace with `survives = "region"` waits for no ordinary region. `SessionCheck` needs no right `read`, but
-/// release 0.4.0 rejects it as malformed. A request without queries waits for the whole token, and needs no right.
+/// A query of a keyspace with `survives = "region"` waits for no ordinary region. `SessionCheck` needs no right `read`.
 async fn check_token_coverage(
     shared: &Shared,
     route: &Route,
@@ -474,25 +473,17 @@ async fn check_token_coverage(
     key: &[u8],
     deadline: Instant,
 ) -> bool {
-    for query in [Some(Query::Filled { key }), Some(Query::SessionCheck { key }), None] {
-        let mut packer = QueryPacker::default();
-        query.iter().for_each(|query| packer.push(query).expect("the key is that of a validated update"));
-        let queries = packer.finish();
-        let request = BatchRequest::Queries { queries, wait_ms: 0, session: Some(SessionStart::After(token.clone())) };
-        let mut error_code = Some(ErrorCode::Unknown);
-        let handle_result = |result| {
-            error_code = match result {
-                Ok(BatchReply::Response(Response { body: ResponseBody::Queries(_), .. })) => None,
-                result => Some(extract_error(result).code),
-            };
-            ControlFlow::Break(())
-        };
-        shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
-        if !matches!(error_code, Some(ErrorCode::NoPerm | ErrorCode::Malformed)) {
-            return error_code.is_none();
-        }
-    }
-    false
+    let mut packer = QueryPacker::default();
+    packer.push(&Query::SessionCheck { key }).expect("the key is that of a validated update");
+    let queries = packer.finish();
+    let request = BatchRequest::Queries { queries, wait_ms: 0, session: Some(SessionStart::After(token.clone())) };
+    let mut is_covered = false;
+    let handle_result = |result| {
+        is_covered = matches!(result, Ok(BatchReply::Response(Response { body: ResponseBody::Queries(_), .. })));
+        ControlFlow::Break(())
+    };
+    shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
+    is_covered
 }
 
 fn list_independent_offsets(updates: &PackedUpdates) -> Vec<usize> {

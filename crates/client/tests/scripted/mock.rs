@@ -71,7 +71,6 @@ impl MockReplica {
         let parts: Vec<&str> = name.split('-').collect();
         let identity = ReplicaIdentity {
             shard: None,
-            accepts_update_tokens: true,
             cluster_id: ClusterId(1),
             name: name.into(),
             region: parts[0].into(),

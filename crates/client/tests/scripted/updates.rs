@@ -361,26 +361,23 @@ async fn fill_after_an_unknown_one_is_retried_only_if_it_is_no_contradiction_and
 async fn write_only_token_checks_its_session_for_the_keyspace() {
     let build_fill =
         |index| Update { key: b"rounds:a", path: Path::ROOT, operation: Operation::Fill { index, value: b"x" } };
-    // Release 0.4.0 rejects a session check, and then has to cover the whole token.
-    for is_old_release in [false, true] {
-        let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
-        let client = connect_client(&replicas, |options| options.max_retry_count = 1).await;
-        client.fill_slot("rounds:a", 0, "w").await.into_result().unwrap();
-        replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
-        replicas[1].set_script(move |request| match request {
-            BatchRequest::Queries { queries, .. } => match (queries.iter().next(), is_old_release) {
-                (Some(Query::SessionCheck { .. }), false) | (None, true) => Reaction::Succeed,
-                (Some(Query::SessionCheck { .. }), true) => fail_with(ErrorCode::Malformed),
-                (Some(_), _) => fail_with(ErrorCode::NoPerm),
-                (None, false) => fail_with(ErrorCode::Lagging),
-            },
-            _ => Reaction::Succeed,
-        });
-        let mut batch = UpdateBatch::default();
-        [1, 2].into_iter().for_each(|index| batch.push(&build_fill(index)).unwrap());
-        let outcome = client.submit_updates(batch).await;
-        assert!(outcome.get_failures().is_empty(), "{outcome:?}");
-    }
+
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    let client = connect_client(&replicas, |options| options.max_retry_count = 1).await;
+    client.fill_slot("rounds:a", 0, "w").await.into_result().unwrap();
+    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+    replicas[1].set_script(move |request| match request {
+        BatchRequest::Queries { queries, .. } => match queries.iter().next() {
+            Some(Query::SessionCheck { .. }) => Reaction::Succeed,
+            Some(_) => fail_with(ErrorCode::NoPerm),
+            None => fail_with(ErrorCode::Lagging),
+        },
+        _ => Reaction::Succeed,
+    });
+    let mut batch = UpdateBatch::default();
+    [1, 2].into_iter().for_each(|index| batch.push(&build_fill(index)).unwrap());
+    let outcome = client.submit_updates(batch).await;
+    assert!(outcome.get_failures().is_empty(), "{outcome:?}");
 }
 
 #[tokio::test]

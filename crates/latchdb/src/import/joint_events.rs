@@ -11,9 +11,6 @@ use latchdb_lattice::{self as lattice, LatticeType, Value};
 use latchdb_schema::{Keyspace, Schema, Trigger, TriggerCondition};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The first wire version in which a baseline can acknowledge an event that has not fired.
-pub const JOINT_EVENT_WIRE_VERSION: u16 = 5;
-
 pub struct JointEvents<'a> {
     schema: &'a Schema,
     /// The join of the rows of each key whose keyspace has a trigger that `needs_several_rows`.
@@ -49,10 +46,6 @@ fn is_fired(keyspace: &Keyspace, trigger: &Trigger, value: &Value) -> bool {
 impl<'a> JointEvents<'a> {
     pub fn new(schema: &'a Schema) -> JointEvents<'a> {
         JointEvents { schema, values: HashMap::new() }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.values.is_empty()
     }
 
     fn get_keyspace(&self, key: &[u8]) -> &'a Keyspace {

@@ -26,7 +26,7 @@ use latchdb_command::admin::ImportMode;
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
 use self::input::Input;
-use self::joint_events::{JOINT_EVENT_WIRE_VERSION, JointEvents};
+use self::joint_events::JointEvents;
 use self::mapping::Mapping;
 use self::routing::ShardedUpload;
 use self::rulings::Rulings;
@@ -87,7 +87,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut shard_errors = BTreeMap::from_iter(schemas.errors.extract_if(.., |_| is_failure_deferred));
     let schemas = schemas.require_success()?;
     require_compatible_schemas(&Vec::from_iter(schemas.iter().map(|(index, shard)| (*index, shard.text.clone()))))?;
-    let (connection, schema) = (shards.get_connection(schemas[0].0)?, &schemas[0].1.schema);
+    let schema = &schemas[0].1.schema;
 
     let (mut converter, mut disputes) = (Converter::new(schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
@@ -111,11 +111,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .and_then(|count| rulings.validate_updates(schema).map(|()| count))
         .with_context(|| format!("nothing was imported from {input_file:?}"))?;
     ensure!(read_count > 0, "{input_file:?} has no rows");
-    ensure!(
-        joint_events.is_empty() || connection.get_status()?.wire_version >= JOINT_EVENT_WIRE_VERSION,
-        "nothing was imported: --acknowledge-events for a trigger that several rows fire together needs `latchdb replica \
-         activate-version {JOINT_EVENT_WIRE_VERSION}`"
-    );
     if lacks_line_end && !interpretation.allow_missing_line_end {
         eprintln!(
             "warning: the last row has no line end: if the file is truncated, import the complete one afterwards"

@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::catalog::genesis::{Genesis, StartError};
 use crate::catalog::proposals::{iter_ordinary_race_keyspaces, list_proposals};
 use crate::membership::region_departure::Departure;
-use crate::wire::RACE_ORDER_WIRE_VERSION;
 use crate::wire::encoding::encode_value;
 use crate::wire::version::WireVersions;
 
@@ -38,8 +37,8 @@ const KEYED_EVENT_HASH_WIRE_VERSION: u16 = 5;
 const REKEYING_WIRE_VERSION: u16 = 7;
 /// From this wire version on, the catalog names the voters of each region.
 pub(crate) const VOTERS_WIRE_VERSION: u16 = 5;
-/// From this wire version on, the voters of a region can have a tie loser.
-pub(crate) const TIE_LOSER_WIRE_VERSION: u16 = 6;
+/// From this wire version on, a new race waits for `CatalogChange::ConfirmRaces`.
+const RACE_ORDER_WIRE_VERSION: u16 = 6;
 /// From this wire version on, a drained region closes its streams itself.
 const DRAINED_CLOSE_WIRE_VERSION: u16 = 5;
 
@@ -81,14 +80,14 @@ pub(crate) enum CatalogChange {
     DropInitialVoters(Vec<ReplicaId>),
     /// The next change finishes no seal and no move, so their keyspaces can accept the replay of a loss.
     HoldSeals,
-    /// Needs `TIE_LOSER_WIRE_VERSION`. `FinishVoterChange` follows it.
+    /// `FinishVoterChange` follows it.
     BeginTieLoserChange {
         region: RegionId,
         tie_loser: ReplicaId,
     },
     /// The spanning region decides the later versions. Its members exist only from wire version 6 on.
     SetCatalogHome,
-    /// Every member has synced the races of the earlier changes. Needs `RACE_ORDER_WIRE_VERSION`.
+    /// Every member has synced the races of the earlier changes.
     ConfirmRaces,
 }
 
@@ -192,8 +191,7 @@ pub(crate) struct Catalog {
 
 /// Checks the members and the schema of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
-    spanning_members::check_spanning_members([].iter(), &genesis.members, WireVersions::SUPPORTED.newest)
-        .map_err(StartError::Failed)?;
+    spanning_members::check_spanning_members([].iter(), &genesis.members).map_err(StartError::Failed)?;
     let (catalog, _, _) = Catalog::load_genesis(&Genesis { schema: String::new(), ..genesis.clone() })?;
     let schema = Schema::default();
     let changes =

@@ -1,7 +1,7 @@
 //! Keeps a sender that does not know of shards from making an irreversible change in only one of them.
 
 use latchdb_command::CommandError;
-use latchdb_command::admin::{AdminRequest, SHARD_REQUESTS_WIRE_VERSION};
+use latchdb_command::admin::AdminRequest;
 
 use crate::state::ReplicatedState;
 
@@ -19,9 +19,7 @@ pub(crate) fn unwrap_shard_request(
         (AdminRequest::InShard { shard, .. }, _) => {
             format!("shard is {shard}, and this replica belongs to shard {}", own_index.unwrap_or(0))
         }
-        (request, Some(index))
-            if request.needs_shard_index() && state.get_wire_version() >= SHARD_REQUESTS_WIRE_VERSION =>
-        {
+        (request, Some(index)) if request.needs_shard_index() => {
             format!(
                 "this request would change only shard {index} of several: use the command line of release 0.5.0 or later, or \
                  send it to each shard within the request in_shard"

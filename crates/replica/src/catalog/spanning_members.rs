@@ -5,25 +5,17 @@ use std::collections::BTreeSet;
 use latchdb_command::SPANNING_REGION_NAME;
 use latchdb_command::admin::MemberDefinition;
 
-/// An older release would skip the catalog change that adds a spanning member.
-const SPANNING_MEMBERS_WIRE_VERSION: u16 = 6;
-
 /// Checks the spanning members among `added`, which join the `current` members of a cluster in `wire_version`.
 pub(crate) fn check_spanning_members<'a>(
     current: impl Iterator<Item = &'a MemberDefinition>,
     added: &'a [MemberDefinition],
-    wire_version: u16,
 ) -> Result<(), String> {
     let is_spanning = |member: &&MemberDefinition| member.region == SPANNING_REGION_NAME;
     let (spanning, ordinary): (Vec<_>, Vec<_>) = current.chain(added).partition(is_spanning);
     let sites = BTreeSet::from_iter(spanning.iter().map(|member| &member.failure_group));
     let is_first_addition = spanning.len() == added.iter().filter(is_spanning).count();
     for MemberDefinition { name, failure_group: site, .. } in added.iter().filter(is_spanning) {
-        let reason = if wire_version < SPANNING_MEMBERS_WIRE_VERSION {
-            format!(
-                "wire version {wire_version} is active: run `replica activate-version {SPANNING_MEMBERS_WIRE_VERSION}`"
-            )
-        } else if ordinary.iter().all(|member| member.region != *site) {
+        let reason = if ordinary.iter().all(|member| member.region != *site) {
             format!("its region {site:?} has no replica without that setting")
         } else if is_first_addition && sites.len() < 3 {
             format!("only the regions {sites:?} have such a replica: expected at least 3")

@@ -29,8 +29,6 @@ use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 pub(crate) const FENCES_FILE: &str = "fences";
-/// The wire version that introduces `PeerMessage::RequestFence`.
-pub(super) const FENCE_WIRE_VERSION: u16 = 7;
 /// The replies that lift a fence must all arrive within one round of this length.
 const LIFT_ROUND_INTERVAL: Micros = SECOND;
 /// A fence that no request has renewed for this long raises an alarm.

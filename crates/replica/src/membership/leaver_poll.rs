@@ -10,9 +10,6 @@ use crate::recovery::disk_losses::{DiskLossTracker, UnverifiedLoss};
 use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
-/// The wire version that introduces `PeerMessage::QueryLeavers`.
-pub(super) const LEAVER_QUERY_WIRE_VERSION: u16 = 7;
-
 /// What the process `incarnation` knows of the leavers of a query.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct LeaverReport {
@@ -58,10 +55,8 @@ impl LeaverPoll {
         }
         self.0.insert_reply(state.get_id(), LeaverReport::new(state, tracker, leavers));
         members.retain(|&member| member != state.get_id());
-        if state.get_wire_version() >= LEAVER_QUERY_WIRE_VERSION {
-            let query = PeerMessage::QueryLeavers { id: self.0.get_round_id(), leavers: leavers.to_vec() };
-            outbox.multicast_message(state, members, &query);
-        }
+        let query = PeerMessage::QueryLeavers { id: self.0.get_round_id(), leavers: leavers.to_vec() };
+        outbox.multicast_message(state, members, &query);
     }
 
     pub fn get_id(&self) -> u64 {

@@ -18,8 +18,6 @@ use crate::wire::PeerMessage;
 
 /// The dot keeps it out of the manifest, since its loss is no damage.
 const BASELINE_FILE: &str = "minority.baseline";
-/// The wire version that introduces `PeerMessage::QueryMinorityBaseline`.
-const BASELINE_WIRE_VERSION: u16 = 7;
 
 pub(crate) struct MinorityBaseline {
     file: StoredValue<Option<u64>>,
@@ -56,11 +54,6 @@ impl MinorityBaseline {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        if state.get_wire_version() < BASELINE_WIRE_VERSION {
-            // The replicator estimates the baseline instead.
-            self.poll.take_if(|_| state.get_replicator().is_serving());
-            return;
-        }
         if self.poll.is_some() {
             self.inherit_baseline(state, outbox);
         }

@@ -9,8 +9,8 @@
 //! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves,
 //! unless the running process of the lost replica has copied the survivor's log, or another member knows that it is intact.
 //!
-//! The witnesses set a `Fence` for the first check, which therefore confirms that nothing is lost. Without fences, as before
-//! wire version 7, only the process of the first check can confirm that, so its second check outlives the request.
+//! The witnesses set a `Fence` for the first check, which therefore confirms that nothing is lost. Without every fence,
+//! only the process of the first check can confirm that, so its second check outlives the request.
 
 use std::collections::BTreeSet;
 
@@ -21,8 +21,8 @@ use latchdb_stream::{Descriptor, LogId};
 use rand_chacha::ChaCha8Rng;
 
 use crate::interface::RequestId;
-use crate::membership::fences::{FENCE_WIRE_VERSION, Fence, Fences, is_witness};
-use crate::membership::leaver_poll::{LEAVER_QUERY_WIRE_VERSION, LeaverPoll, LeaverReport};
+use crate::membership::fences::{Fence, Fences, is_witness};
+use crate::membership::leaver_poll::{LeaverPoll, LeaverReport};
 use crate::membership::peer_reports::ReportCollector;
 use crate::membership::region_departure::{
     checkpoint_drained_updates, find_other_region, find_unclosed_drained_stream,
@@ -452,13 +452,13 @@ impl PendingRemoval {
         fences: &mut Fences,
         random: &mut ChaCha8Rng,
     ) -> Result<(), String> {
-        let (leaver, can_fence) = (self.replicas[0], state.get_wire_version() >= FENCE_WIRE_VERSION);
-        if can_fence && !state.get_membership().is_member(leaver) {
+        let leaver = self.replicas[0];
+        if !state.get_membership().is_member(leaver) {
             self.begin_check(state, random, Phase::SecondCheck);
             return Ok(());
         }
         let is_reachable = |peer: &ReplicaId| state.get_replicator().find_incarnation(*peer).is_some();
-        if can_fence && self.phase == Phase::FirstCheck && self.list_missing_witnesses(state).iter().all(is_reachable) {
+        if self.phase == Phase::FirstCheck && self.list_missing_witnesses(state).iter().all(is_reachable) {
             check_stopped(state, leaver)?;
             self.begin_check(state, random, Phase::FencedCheck);
         }
@@ -608,7 +608,7 @@ fn needs_leaver_reports(state: &ReplicatedState, replicas: &[ReplicaId]) -> bool
     let is_isolated = matches!(*replicas, [replica] if state.is_local(replica)
         && state.list_reachable_members(region).len() + 1 == state.get_membership().get_region_members(region).len()
         && replicator.find_peer_that_may_reach(replica).is_none());
-    !is_isolated && state.get_wire_version() >= LEAVER_QUERY_WIRE_VERSION
+    !is_isolated
 }
 
 /// This replica's own links to `replicas` may be broken, so `find_peer` returns another member that reaches one.

@@ -25,8 +25,6 @@ use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 pub(crate) const TIE_PLEDGE_FILE: &str = "tie_pledge";
-/// The wire version that introduces `PeerMessage::RequestTiePledge`.
-const TIE_PLEDGE_WIRE_VERSION: u16 = 7;
 /// A graceful stop waits this long for the witnesses of a pledge.
 const HANDOVER_TIMEOUT: Micros = SECOND;
 
@@ -206,8 +204,7 @@ impl TiePledges {
     /// Returns the witnesses of the pledge that a restart of this voter would need now.
     fn plan_witnesses(&self, state: &ReplicatedState) -> Option<Vec<ReplicaId>> {
         let replicator = state.get_replicator();
-        let is_needed = state.get_wire_version() >= TIE_PLEDGE_WIRE_VERSION
-            && !replicator.is_awaiting_truncation_vote()
+        let is_needed = !replicator.is_awaiting_truncation_vote()
             && state.get_time() >= self.tied_since? + replicator.find_tie_pledge_delay()?;
         is_needed.then(|| replicator.list_tie_witnesses()).filter(|witnesses| !witnesses.is_empty())
     }
@@ -215,9 +212,6 @@ impl TiePledges {
     /// Also makes a pledge, if one is needed.
     fn choose_activity(&mut self, state: &ReplicatedState) -> Activity {
         let replicator = state.get_replicator();
-        if state.get_wire_version() < TIE_PLEDGE_WIRE_VERSION {
-            return Activity::Idle;
-        }
         if replicator.is_awaiting_truncation_vote() {
             return if self.tied_since.is_some() { Activity::Reading } else { Activity::Idle };
         }

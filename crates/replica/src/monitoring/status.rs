@@ -13,6 +13,7 @@ use super::outage::{
     has_accepting_member, has_admitted_origin, has_regionally_admitted_origin, has_working_origin,
     list_unreachable_regions,
 };
+use crate::WireVersions;
 use crate::membership::region_departure::is_destroyed_home;
 use crate::recovery::disk_losses::DiskLossTracker;
 use crate::recovery::loss_alarm::{list_lost_streams, list_origin_names};
@@ -224,7 +225,7 @@ pub(crate) fn build_status(
         cold_index_bytes: cold.index_bytes,
         catalog_version: state.get_catalog().get_version(),
         release: env!("CARGO_PKG_VERSION").to_owned(),
-        wire_version: state.get_wire_version(),
+        wire_version: state.get_catalog().get_activated_wire_version().max(WireVersions::UNACTIVATED),
         newest_wire_version: state.get_supported_wire_versions().newest,
         closed_key_count: statistics.closed_key_count,
         shard: state.get_catalog().get_shard().cloned(),

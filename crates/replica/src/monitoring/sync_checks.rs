@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::admin::{AdminResponse, SYNC_CHECK_WIRE_VERSION};
+use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, ReplicaId};
 use latchdb_replication::{Micros, SyncTicket};
 
@@ -35,10 +35,6 @@ pub(crate) struct SyncChecks {
 
 impl SyncChecks {
     pub fn begin_check(&mut self, state: &ReplicatedState, outbox: &mut Outbox, request_id: RequestId) {
-        if state.get_wire_version() < SYNC_CHECK_WIRE_VERSION {
-            let message = format!("request check_peer_syncs needs wire version {SYNC_CHECK_WIRE_VERSION}");
-            return outbox.send_admin_response(request_id, Err(CommandError::new_malformed(message)));
-        }
         // The issuer is random, so no confirmation for an earlier process has this ID.
         let id = state.get_issuer().wrapping_add(request_id);
         let peers = state.get_replicator().list_stream_partners();

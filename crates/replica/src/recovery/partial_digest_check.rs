@@ -22,7 +22,6 @@ use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 use crate::wire::encoding::encode_value;
 
-const PARTIAL_DIGEST_WIRE_VERSION: u16 = 7;
 const ROUND_INTERVAL: Micros = SECOND;
 /// With more changes in one `IDLE_PERIOD`, no scan runs, because it would delay updates and eviction.
 const MAX_CHANGE_COUNT: u64 = 1000;
@@ -213,7 +212,6 @@ impl PartialDigestChecker {
         let has_only_value_changes = counts.iter().map(count_changes).fold(0, u64::wrapping_add) == change_count;
         if may_scan
             && has_only_value_changes
-            && state.get_wire_version() >= PARTIAL_DIGEST_WIRE_VERSION
             && state.get_replicator().is_caught_up()
             && state.is_at_frontier()
             && state.get_store().get_cold_damage().is_none()

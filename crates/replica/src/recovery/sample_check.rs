@@ -20,7 +20,6 @@ use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 use crate::wire::encoding::encode_value;
 
-const SAMPLE_WIRE_VERSION: u16 = 6;
 const SAMPLE_INTERVAL: Micros = SECOND;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -105,10 +104,7 @@ impl SampleChecker {
         divergence: &mut DivergenceMonitor,
     ) {
         self.answer_queries(state, outbox, alarms);
-        if state.get_wire_version() < SAMPLE_WIRE_VERSION
-            || !can_compare_keys(state)
-            || !self.poll.poll_request(state.get_time(), SAMPLE_INTERVAL)
-        {
+        if !can_compare_keys(state) || !self.poll.poll_request(state.get_time(), SAMPLE_INTERVAL) {
             return;
         }
         let vote = self.finish_round(state, alarms, divergence).or_else(|| self.queued_vote.take());

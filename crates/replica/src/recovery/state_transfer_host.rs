@@ -10,7 +10,7 @@ use crate::outbox::Outbox;
 use crate::persistence::delta_log::ChunkRecord;
 use crate::persistence::remote_log::RemoteLog;
 use crate::state::ReplicatedState;
-use crate::wire::{PeerMessage, RACE_ORDER_WIRE_VERSION};
+use crate::wire::PeerMessage;
 
 pub(crate) struct RepairHost<'a> {
     pub state: &'a mut ReplicatedState,
@@ -148,10 +148,7 @@ impl Host for RepairHost<'_> {
     fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: DeltaMessage) {
         if !destinations.is_empty() {
             let max_timestamp = self.state.get_replicator().get_max_observed_timestamp();
-            let message = match self.state.get_wire_version() >= RACE_ORDER_WIRE_VERSION {
-                true => PeerMessage::DeltaWithTimestamp { message, max_timestamp },
-                false => PeerMessage::Delta(message),
-            };
+            let message = PeerMessage::DeltaWithTimestamp { message, max_timestamp };
             self.outbox.multicast_message(self.state, destinations, &message);
         }
     }

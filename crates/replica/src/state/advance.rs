@@ -67,7 +67,7 @@ impl ReplicatedState {
             // Neither writer table has all dots of a merged region, so a retry could count twice.
             self.store.expire_writers(region, self.get_table().get_max_timestamp());
         }
-        self.detect_orphaned_keys(true);
+        self.detect_orphaned_keys();
         self.propagate_frontier();
     }
 
@@ -123,7 +123,7 @@ impl ReplicatedState {
         self.store.advance_finality(global, &regional);
         self.bulk.close_stale_streams(self.replicator.get_table());
         self.bulk.claim_sections(&self.unapplied_positions);
-        self.detect_orphaned_keys(false);
+        self.detect_orphaned_keys();
         self.prune_unapplied_positions();
         let table = self.replicator.get_table();
         // A stream whose logs were lost may have closed before a position that an activation waits for. A sealed

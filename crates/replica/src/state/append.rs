@@ -33,7 +33,7 @@ pub(crate) struct OpenBatch<'a> {
     context: OriginContext<'a>,
     timestamp: Timestamp,
     /// The earliest group of ranks that the batch may assign.
-    rank_group: Option<RankGroup>,
+    rank_group: RankGroup,
     rank_groups: &'a mut RankGroups,
     /// Whether the outcome of some update depends on this batch.
     is_needed: bool,
@@ -193,7 +193,7 @@ impl OpenBatch<'_> {
             [None, Some(context.region)].map(|home_region| is_behind_sender && lacks_sender_claims(home_region));
         context.is_counted_globally &= !is_behind_sender_globally;
         context.is_counted_regionally &= !is_behind_sender_regionally;
-        let unused_group = self.rank_group.map(|group| self.rank_groups.get_unused_group(group));
+        let unused_group = Some(self.rank_groups.get_unused_group(self.rank_group));
         let race_context = RaceContext {
             ranking: ranks.map(Ranking::Assigned).or(unused_group.map(Ranking::Available)).unwrap_or_default(),
             batch_timestamp: self.timestamp,
@@ -275,7 +275,7 @@ impl ReplicatedState {
         let timestamp = self.replicator.find_next_timestamp().expect("a replica with an append time has a stream");
         let mut batch = OpenBatch {
             timestamp,
-            rank_group: self.find_rank_group(timestamp),
+            rank_group: self.get_rank_group(timestamp),
             rank_groups: &mut self.rank_groups,
             catalog_version: self.catalog.get_version(),
             region_names: self.catalog.get_regions(),

@@ -13,8 +13,6 @@ use super::ReplicatedState;
 const RANK_DELAY: Timestamp = 2 * SECOND;
 /// A batch of this size confirms no further group.
 const MAX_CLAIM_BYTES: usize = 1 << 20;
-/// The first wire version in which a forwarded request has ranks.
-const RANK_WIRE_VERSION: u16 = 7;
 
 /// The groups of ranks that this origin has assigned.
 #[derive(Default)]
@@ -53,9 +51,8 @@ impl ReplicatedState {
     }
 
     /// Returns the earliest group of ranks that the updates of a batch with `batch_timestamp` may get.
-    pub(super) fn find_rank_group(&self, batch_timestamp: Timestamp) -> Option<RankGroup> {
-        let group = RankGroup { timestamp: batch_timestamp + RANK_DELAY, origin: self.get_id() };
-        (self.get_wire_version() >= RANK_WIRE_VERSION).then_some(group)
+    pub(super) fn get_rank_group(&self, batch_timestamp: Timestamp) -> RankGroup {
+        RankGroup { timestamp: batch_timestamp + RANK_DELAY, origin: self.get_id() }
     }
 
     /// Makes the next batches confirm the provisional claims of `group`.

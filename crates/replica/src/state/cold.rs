@@ -151,10 +151,10 @@ impl ReplicatedState {
         if self.catalog.get_activated_wire_version() >= SEALED_EVICTION_WIRE_VERSION {
             self.store.enable_sealed_keyspace_eviction();
         }
-        if self.get_wire_version() >= NUMBER_EVICTION_WIRE_VERSION {
+        if self.catalog.get_activated_wire_version() >= NUMBER_EVICTION_WIRE_VERSION {
             self.store.enable_sealed_number_eviction();
         }
-        if self.get_wire_version() >= TALLY_EVICTION_WIRE_VERSION {
+        if self.catalog.get_activated_wire_version() >= TALLY_EVICTION_WIRE_VERSION {
             self.store.enable_acknowledged_tally_eviction();
             self.store.enable_stamped_records();
             self.store.enable_closed_counter_eviction();

@@ -3,7 +3,7 @@
 //! No key can be taken back, so this replica adds a recovery dependency to its table, and every peer joins those keys.
 
 use latchdb_command::{Frontier, RegionSet, StreamId};
-use latchdb_stream::{Batch, Close, RETIREMENT_FINGERPRINT_WIRE_VERSION};
+use latchdb_stream::Batch;
 
 use super::ReplicatedState;
 
@@ -13,8 +13,6 @@ pub(super) struct OrphanState {
     unmarked_regions: RegionSet,
     /// Those in which batches were lost meanwhile.
     orphaned_regions: RegionSet,
-    /// The number of lossy closes in the table after the last change.
-    lossy_close_count: usize,
     /// The streams that batches without fingerprints have retired since the last change.
     unchecked_retirements: Vec<StreamId>,
 }
@@ -39,27 +37,17 @@ impl ReplicatedState {
     }
 
     /// Call before the applied positions leave `unapplied_positions`, which omits the retired streams that it implies.
-    pub(super) fn detect_orphaned_keys(&mut self, is_adopted: bool) {
+    pub(super) fn detect_orphaned_keys(&mut self) {
         let table = self.replicator.get_table();
-        let previous_count = std::mem::replace(&mut self.orphans.lossy_close_count, table.list_lossy_closes().count());
         let positions = self.unapplied_positions.get_positions().iter().copied();
         let lost = positions.filter(|&(stream, sequence)| {
             table.is_lost_position(stream, sequence) || table.is_stale_position(stream, sequence)
         });
-        // Without fingerprints, no position shows the loss of a stream that it implies. A replica that replays a `Close` on which
-        // it has not voted has only keys from after that loss.
-        let may_imply_loss = !is_adopted && self.get_wire_version() < RETIREMENT_FINGERPRINT_WIRE_VERSION;
-        let is_new = |close: &&Close| {
-            close.descriptor.is_placeholder() || self.replicator.get_held_streams().is_fenced(close.descriptor.stream)
-        };
-        let closed = table.list_lossy_closes().skip(previous_count).filter(|close| may_imply_loss && is_new(close));
         // A batch from before the activation of fingerprints can be replayed after it, and may precede the loss.
-        let unchecked = std::mem::take(&mut self.orphans.unchecked_retirements).into_iter().filter(|&stream| {
-            self.get_wire_version() >= RETIREMENT_FINGERPRINT_WIRE_VERSION
-                && table.list_lossy_closes().any(|close| close.descriptor.stream == stream)
-        });
-        let streams =
-            lost.map(|(stream, _)| stream).chain(closed.map(|close| close.descriptor.stream)).chain(unchecked);
+        let unchecked = std::mem::take(&mut self.orphans.unchecked_retirements)
+            .into_iter()
+            .filter(|&stream| table.list_lossy_closes().any(|close| close.descriptor.stream == stream));
+        let streams = lost.map(|(stream, _)| stream).chain(unchecked);
         let regions: RegionSet = streams.map(|stream| self.get_membership().get_stream_region(stream)).collect();
         self.orphans.orphaned_regions =
             self.orphans.orphaned_regions.union(regions.intersection(self.orphans.unmarked_regions));
@@ -98,7 +86,7 @@ mod tests {
     use latchdb_command::admin::MemberDefinition;
     use latchdb_command::{ClusterId, ReplicaId};
     use latchdb_replication::ReplicatorOptions;
-    use latchdb_stream::{BatchContent, Descriptor, Entry, LogId, OwnStream, StreamState, StreamTable};
+    use latchdb_stream::{BatchContent, Close, Descriptor, Entry, LogId, OwnStream, StreamState, StreamTable};
 
     use super::*;
     use crate::catalog::{Catalog, CatalogChange};
@@ -114,7 +102,7 @@ mod tests {
         let members = Vec::from_iter((0..3).map(define_member));
         let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema: String::new(), shard: None };
         let (mut catalog, membership, mut store) = Catalog::load_genesis(&genesis).unwrap();
-        catalog.apply_change(CatalogChange::ActivateWireVersion(RETIREMENT_FINGERPRINT_WIRE_VERSION), &mut store);
+        catalog.apply_change(CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.oldest), &mut store);
         let options = ReplicatorOptions {
             replica: ReplicaId(2),
             membership,
@@ -130,7 +118,7 @@ mod tests {
 
     /// Installs the keys of a source that has retired a stream with `source_close`. Then replays the loss of that stream, and
     /// the batch that has retired it. Returns whether that adds a recovery dependency.
-    fn replay_loss_after_state_delta(source_close: Close, batch_wire_version: u16) -> bool {
+    fn replay_loss_after_state_delta(source_close: Close, has_fingerprints: bool) -> bool {
         let (mut state, lost) = (build_state(), source_close.descriptor.stream);
         let membership = state.get_membership().clone();
         let mut source = StreamTable::new(&membership, 1);
@@ -140,8 +128,13 @@ mod tests {
             Descriptor { stream: StreamId::new(ReplicaId(0), 8), generation: 2, ..genesis },
             &membership,
         );
-        own.retire_closed_streams(&source, batch_wire_version);
-        let retirement = Entry::Batch(own.append_batch(&source, BatchContent::default()).clone());
+        own.retire_closed_streams(&source);
+        let mut batch = own.append_batch(&source, BatchContent::default()).clone();
+        if !has_fingerprints {
+            std::sync::Arc::make_mut(batch.control.as_mut().unwrap()).retired = vec![lost];
+            batch.checksum = None;
+        }
+        let retirement = Entry::Batch(batch);
         source.apply_entry(&retirement, &membership);
 
         state.cover_positions(&source.get_session_frontier());
@@ -158,13 +151,13 @@ mod tests {
     #[test]
     fn replayed_loss_adds_a_recovery_dependency_only_if_the_state_delta_precedes_it() {
         let close = Close::new_lost_stream(StreamId::new(ReplicaId(0), 7));
-        assert!(!replay_loss_after_state_delta(close.clone(), RETIREMENT_FINGERPRINT_WIRE_VERSION));
-        assert!(replay_loss_after_state_delta(Close { loss: None, ..close }, RETIREMENT_FINGERPRINT_WIRE_VERSION));
+        assert!(!replay_loss_after_state_delta(close.clone(), true));
+        assert!(replay_loss_after_state_delta(Close { loss: None, ..close }, true));
     }
 
     #[test]
     fn replayed_loss_adds_a_recovery_dependency_if_its_retirement_precedes_the_activation_of_fingerprints() {
         let close = Close { loss: None, ..Close::new_lost_stream(StreamId::new(ReplicaId(0), 7)) };
-        assert!(replay_loss_after_state_delta(close, RETIREMENT_FINGERPRINT_WIRE_VERSION - 1));
+        assert!(replay_loss_after_state_delta(close, false));
     }
 }

@@ -19,12 +19,6 @@ pub(crate) struct Timeouts {
 }
 
 impl Timeouts {
-    /// Returns the timeouts of a request that has been forwarded `hop_count` times without any.
-    pub fn from_hop_count(hop_count: u8) -> Timeouts {
-        let timeouts = Timeouts { update: REQUEST_TIMEOUT, ruling: RULING_TIMEOUT };
-        (0..hop_count).fold(timeouts, |timeouts, _| timeouts.subtract_hop(ASSUMED_ROUND_TRIP))
-    }
-
     /// The receiver keeps at least half of each timeout, since most requests need only a commit.
     fn subtract_hop(self, round_trip: Micros) -> Timeouts {
         let subtract_margin = |timeout: Micros| timeout - (round_trip + REPLY_MARGIN).min(timeout / 2);
@@ -78,11 +72,5 @@ mod tests {
             assert!(receiver.ruling + round_trip / 2 + REPLY_MARGIN <= sender.ruling);
             sender = receiver;
         }
-    }
-
-    #[test]
-    fn timeouts_from_hop_count_decrease_with_each_hop() {
-        let timeouts = Vec::from_iter((0..=MAX_HOP_COUNT).map(|hop_count| Timeouts::from_hop_count(hop_count).update));
-        assert!(timeouts.windows(2).all(|pair| pair[1] > 0 && pair[1] + REPLY_MARGIN < pair[0]), "{timeouts:?}");
     }
 }

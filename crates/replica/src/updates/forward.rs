@@ -17,7 +17,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::late_forwards::take_late_updates;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
-use crate::wire::{ForwardedRequest, PeerMessage, RACE_ORDER_WIRE_VERSION};
+use crate::wire::{ForwardedRequest, PeerMessage};
 
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
 const REMEMBERED_PROCESS_COUNT: usize = 32;
@@ -34,14 +34,10 @@ pub(crate) const NOT_CONFIRMED: CommandError = CommandError::new_static(
 
 /// In a `ForwardReply`, it stands for the previous error. The text of a refusal is several times as large as its update.
 const REPEATED_ERROR: CommandError = CommandError::new_static(ErrorCode::Unknown, "");
-const REPEATED_ERROR_WIRE_VERSION: u16 = 6;
-const FORWARD_TIMEOUT_WIRE_VERSION: u16 = 7;
 
-pub(crate) fn abbreviate_repeated_errors(failures: &mut [(u32, CommandError)], wire_version: u16) {
-    if wire_version >= REPEATED_ERROR_WIRE_VERSION {
-        for run in failures.chunk_by_mut(|left, right| left.1 == right.1) {
-            run[1..].iter_mut().for_each(|failure| failure.1 = REPEATED_ERROR);
-        }
+pub(crate) fn abbreviate_repeated_errors(failures: &mut [(u32, CommandError)]) {
+    for run in failures.chunk_by_mut(|left, right| left.1 == right.1) {
+        run[1..].iter_mut().for_each(|failure| failure.1 = REPEATED_ERROR);
     }
 }
 
@@ -303,10 +299,7 @@ impl Forwarder {
 fn find_needed_tokens<'a>(state: &ReplicatedState, sub_request: &'a SubRequest) -> Option<&'a UpdateTokens> {
     let has_newer_catalog =
         || sub_request.tokens.iter_tokens().any(|token| token.catalog_version > state.get_catalog().get_version());
-    if sub_request.tokens.is_empty()
-        || state.get_wire_version() < RACE_ORDER_WIRE_VERSION
-        || !(state.get_store().has_undecided_races() || has_newer_catalog())
-    {
+    if sub_request.tokens.is_empty() || !(state.get_store().has_undecided_races() || has_newer_catalog()) {
         return None;
     }
     Some(&sub_request.tokens)
@@ -321,26 +314,20 @@ fn build_forward_message(
 ) -> PeerMessage {
     let tokens = find_needed_tokens(state, sub_request).map(|tokens| tokens.encode().into());
     let token_timeout = sub_request.token_deadline.saturating_sub(state.get_time());
-    if state.get_wire_version() >= FORWARD_TIMEOUT_WIRE_VERSION {
-        let round_trip = state.get_replicator().find_round_trip(target);
-        let timeouts = sub_request.deadlines.compute_receiver_timeouts(state.get_time(), round_trip);
-        let ranks = sub_request.ranks.as_deref().cloned();
-        let connection_schema = sub_request.connection_schema;
-        let denied_creators = sub_request.denied_creators.as_deref().map(Vec::from);
-        return PeerMessage::ForwardWithTimeouts {
-            request,
-            tokens,
-            token_timeout,
-            timeouts,
-            ranks,
-            connection_schema,
-            denied_creators,
-            memory_pressure: sub_request.memory_pressure,
-        };
-    }
-    match tokens {
-        Some(tokens) => PeerMessage::ForwardWithTokens { request, tokens, token_timeout },
-        None => PeerMessage::Forward(request),
+    let round_trip = state.get_replicator().find_round_trip(target);
+    let timeouts = sub_request.deadlines.compute_receiver_timeouts(state.get_time(), round_trip);
+    let ranks = sub_request.ranks.as_deref().cloned();
+    let connection_schema = sub_request.connection_schema;
+    let denied_creators = sub_request.denied_creators.as_deref().map(Vec::from);
+    PeerMessage::ForwardWithTimeouts {
+        request,
+        tokens,
+        token_timeout,
+        timeouts,
+        ranks,
+        connection_schema,
+        denied_creators,
+        memory_pressure: sub_request.memory_pressure,
     }
 }
 
@@ -356,18 +343,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn repeated_errors_are_abbreviated_only_after_the_activation() {
+    fn repeated_errors_are_abbreviated() {
         use latchdb_command::{BACKLOGGED, NOT_FINAL};
         let failures = Vec::from_iter((0..100).map(|index| (index, if index == 50 { NOT_FINAL } else { BACKLOGGED })));
-        for (wire_version, is_abbreviated) in [(5, false), (6, true)] {
-            let mut sent = failures.clone();
-            abbreviate_repeated_errors(&mut sent, wire_version);
-            let encoded = postcard::to_extend(&sent, Vec::new()).unwrap();
-            assert_eq!(encoded.len() < 600, is_abbreviated);
-            let mut received: Vec<(u32, CommandError)> = postcard::from_bytes(&encoded).unwrap();
-            restore_repeated_errors(&mut received);
-            assert_eq!(received, failures);
-        }
+
+        let mut sent = failures.clone();
+        abbreviate_repeated_errors(&mut sent);
+        let encoded = postcard::to_extend(&sent, Vec::new()).unwrap();
+        assert!(encoded.len() < 600);
+        let mut received: Vec<(u32, CommandError)> = postcard::from_bytes(&encoded).unwrap();
+        restore_repeated_errors(&mut received);
+        assert_eq!(received, failures);
     }
 
     #[test]

@@ -15,9 +15,6 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::{OpenRequests, RequestKind, SubRequest};
 
-/// The first wire version with `RequestKind::WithoutFinalityWait`.
-const FINALITY_WAIT_WIRE_VERSION: u16 = 7;
-
 fn is_of_client(sub_request: &SubRequest) -> bool {
     matches!(sub_request.kind, RequestKind::Ordinary | RequestKind::Overdue)
 }
@@ -112,7 +109,7 @@ impl UpdatePipeline {
 
     /// Changes the kind of `sub_request` if later finishers wait for its reply.
     fn forbid_finality_wait(&mut self, state: &ReplicatedState, mut sub_request: SubRequest) -> SubRequest {
-        if is_of_client(&sub_request) && state.get_wire_version() >= FINALITY_WAIT_WIRE_VERSION {
+        if is_of_client(&sub_request) {
             self.race_reports.watch_sub_request(state, &mut sub_request);
             if sub_request.race_keyspaces.is_some() || sub_request.ranks.is_some() {
                 sub_request.kind = RequestKind::WithoutFinalityWait;

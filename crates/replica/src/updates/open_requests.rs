@@ -653,7 +653,7 @@ impl OpenRequests {
                         state.is_local(stream.get_origin()) || is_in_home_region(stream.get_origin())
                     });
                 }
-                abbreviate_repeated_errors(&mut failures, state.get_wire_version());
+                abbreviate_repeated_errors(&mut failures);
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
             Requester::Baseline(id) | Requester::Import(id) => {

@@ -25,7 +25,6 @@ const MAX_BATCH_WRITER_COUNT: usize = 256;
 /// A batch registers one spare writer for this many that its burst has issued. Spare writers that expire stay in every
 /// writer table, and take the entries of issued ones.
 const ISSUED_WRITERS_PER_SPARE: usize = 8;
-const BOUND_WRITER_WIRE_VERSION: u16 = 7;
 
 /// A registered writer, with the access token to which it may be issued.
 type UnissuedWriter = (Option<CreatorId>, WriterId);
@@ -96,7 +95,7 @@ impl WriterIssuer {
         is_spanning: bool,
         creator: CreatorId,
     ) {
-        let creator = (state.get_wire_version() >= BOUND_WRITER_WIRE_VERSION).then_some(creator);
+        let creator = Some(creator);
         match is_spanning {
             true => self.submit_spanning_request(state, outbox, client_id, creator),
             false => self.submit_request(WriterRequester::Client(client_id), creator, state.get_time()),

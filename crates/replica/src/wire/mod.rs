@@ -27,9 +27,6 @@ use crate::wire::encoding::encode_with_prefix;
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// The first wire version with `ForwardWithTokens` and `DeltaWithTimestamp`.
-pub(crate) const RACE_ORDER_WIRE_VERSION: u16 = 6;
-
 /// The first byte of the body of these `PeerMessage` variants.
 const REPLICATION_TAG: u8 = 0;
 const REQUEST_CATALOG_TAG: u8 = 1;
@@ -106,6 +103,7 @@ pub(crate) enum PeerMessage {
         previous_version: u32,
         changes: Vec<EncodedChange>,
     },
+    /// No supported wire version sends it. It keeps the positions of the later variants.
     Forward(ForwardedRequest),
     /// `frontier` covers the acknowledged updates.
     ForwardReply {
@@ -122,6 +120,7 @@ pub(crate) enum PeerMessage {
         id: u64,
         result: Result<WriterId, CommandError>,
     },
+    /// No supported wire version sends it. It keeps the positions of the later variants.
     Delta(DeltaMessage),
     BackupLog(LogMessage),
     /// The digest of a replica that is idle at the frontier and catalog version that `position_hash` stands for.
@@ -145,7 +144,7 @@ pub(crate) enum PeerMessage {
         id: u64,
         old_event_check: Option<OldEventCheck>,
     },
-    /// Only wire version 4 sends it, so it is ignored. It keeps the positions of the later variants.
+    /// No supported wire version sends it. It keeps the positions of the later variants.
     ReportStreams {
         id: u64,
         report: StreamReport,
@@ -184,22 +183,19 @@ pub(crate) enum PeerMessage {
         removed: ReplicaId,
         is_confirmed: bool,
     },
-    /// A `Forward` with the session tokens of its updates. Since wire version 6.
+    /// No supported wire version sends it. It keeps the positions of the later variants.
     ForwardWithTokens {
         request: ForwardedRequest,
-        /// Encoded `UpdateTokens`.
         tokens: Bytes,
-        /// How much longer the updates may wait for them.
         token_timeout: Micros,
     },
-    /// Replaces `Delta` from wire version 6 on.
     DeltaWithTimestamp {
         message: DeltaMessage,
         /// No update in the sender's store has a greater timestamp. The receiver may log claims for the keys of a chunk before
         /// it adopts their streams, so it advances its clock first.
         max_timestamp: Timestamp,
     },
-    /// Asks whether the receiver has copied `log` from one of `processes`. Since wire version 6.
+    /// Asks whether the receiver has copied `log` from one of `processes`.
     QueryCopy {
         log: PeerLog,
         processes: Vec<Holder>,
@@ -208,17 +204,17 @@ pub(crate) enum PeerMessage {
         log: PeerLog,
         is_copied: bool,
     },
-    /// Since wire version 6.
     VerifySamples(SampleQuery),
     /// Has `Store::verify_sample` of each sample of the query.
     ReportSampleVerdicts {
         round_id: u64,
         verdicts: Vec<Option<bool>>,
     },
-    /// Replaces `Forward` and `ForwardWithTokens` from wire version 7 on.
     ForwardWithTimeouts {
         request: ForwardedRequest,
+        /// Encoded `UpdateTokens`.
         tokens: Option<Bytes>,
+        /// How much longer the updates may wait for `tokens`.
         token_timeout: Micros,
         timeouts: Timeouts,
         ranks: Option<latchdb_store::FinisherRanks>,
@@ -226,25 +222,23 @@ pub(crate) enum PeerMessage {
         denied_creators: Option<Vec<CreatorId>>,
         memory_pressure: latchdb_store::MemoryPressure,
     },
-    /// A `RequestWriter` for a client with an access token. Since wire version 7.
+    /// A `RequestWriter` for a client with an access token.
     RequestBoundWriter {
         id: u64,
         creator: CreatorId,
     },
-    /// Asks for a `ConfirmSync`, after the receiver has synced a new record. Since wire version 7.
+    /// Asks for a `ConfirmSync`, after the receiver has synced a new record.
     RequestSync {
         id: u64,
     },
     ConfirmSync {
         id: u64,
     },
-    /// Asks the receiver to confirm that it has stored the ID of the sender's log. Since wire version 7.
+    /// Asks the receiver to confirm that it has stored the ID of the sender's log.
     RegisterLog(LogId),
     ConfirmLogRegistration(LogId),
-    /// Since wire version 7.
     QueryPartialDigest(PartialDigestQuery),
     ReportPartialDigest(PartialDigestReport),
-    /// Since wire version 7.
     QueryLeavers {
         id: u64,
         leavers: Vec<ReplicaId>,
@@ -253,10 +247,9 @@ pub(crate) enum PeerMessage {
         id: u64,
         report: LeaverReport,
     },
-    /// The `list_last_updates` of a replica that has learned of its removal. Only the handshake reads it, and an acceptor from
-    /// before wire version 7 has closed the connection instead.
+    /// The `list_last_updates` of a replica that has learned of its removal. Only the handshake reads it.
     ReportLastUpdates(Vec<(StreamId, Timestamp)>),
-    /// A `RequestReport` that is answered once `fence` is on disk. Since wire version 7.
+    /// A `RequestReport` that is answered once `fence` is on disk.
     RequestFence {
         id: u64,
         removed: Vec<ReplicaId>,
@@ -270,7 +263,6 @@ pub(crate) enum PeerMessage {
         id: u64,
         incarnation: u64,
     },
-    /// Since wire version 7.
     RequestTiePledge {
         id: u64,
         request: TiePledgeRequest,
@@ -279,7 +271,6 @@ pub(crate) enum PeerMessage {
         id: u64,
         held: HeldTiePledge,
     },
-    /// Since wire version 7.
     QueryMinorityBaseline,
     ReportMinorityBaseline(Option<u64>),
 }
@@ -382,9 +373,7 @@ impl PeerMessage {
     pub fn get_lane(&self) -> Lane {
         match self {
             PeerMessage::Replication(message) => message.get_lane(),
-            PeerMessage::Delta(message) | PeerMessage::DeltaWithTimestamp { message, .. } if message.is_bulk() => {
-                Lane::Repair
-            }
+            PeerMessage::DeltaWithTimestamp { message, .. } if message.is_bulk() => Lane::Repair,
             PeerMessage::BackupLog(LogMessage::Batches(_)) => Lane::Repair,
             _ => Lane::Control,
         }

@@ -20,7 +20,9 @@ pub struct WireVersions {
 
 impl WireVersions {
     /// The versions of this release. `docs/compatibility.md` says when they change.
-    pub const SUPPORTED: WireVersions = WireVersions { oldest: 5, newest: 8 };
+    pub const SUPPORTED: WireVersions = WireVersions { oldest: 7, newest: 8 };
+    /// The version of a catalog without an activation, which releases 0.1.0 and 0.2.0 create.
+    pub(crate) const UNACTIVATED: u16 = 4;
 
     pub fn has_common_version(self, other: WireVersions) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

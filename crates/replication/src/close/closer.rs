@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{
-    Ballot, Close, CloseValue, Descriptor, HeldStreams, Holder, Proposal, ProposalStep, Quorum, Reply, Scope,
-    StreamBounds,
+    Ballot, CloseValue, Descriptor, HeldStreams, Holder, Proposal, ProposalStep, Quorum, Reply, Scope, StreamBounds,
 };
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -294,9 +293,7 @@ impl Closer {
                 }
                 let successor =
                     needs_successor.then(|| select_successor(view, random, origin, candidate.descriptor.generation));
-                if origin.wire_version >= Close::UNVERIFIED_WIRE_VERSION {
-                    proposal.mark_unverified_length();
-                }
+                proposal.mark_unverified_length();
                 proposal.propose_successor(&view.membership, successor);
                 send_request(view, outbox, proposal);
             }

@@ -11,8 +11,6 @@ use crate::clock::Micros;
 use crate::failure_detection::detector::MemberReport;
 use crate::view::ClusterView;
 
-pub(crate) const MEMBER_CHANGES_WIRE_VERSION: u16 = 6;
-
 /// Identifies a report by the process that has built it, and the time on that process's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportVersion {

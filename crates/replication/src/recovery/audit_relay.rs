@@ -16,8 +16,6 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 
-pub(crate) const AUDIT_RELAY_WIRE_VERSION: u16 = 6;
-
 #[derive(Default)]
 pub(crate) struct AuditRelay {
     poll: MemberPoll<DiskReport>,

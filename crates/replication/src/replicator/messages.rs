@@ -417,7 +417,6 @@ mod tests {
     #[test]
     fn batch_after_a_forced_promise_waits_until_some_member_has_it_on_disk() {
         let (mut replicator, descriptor) = build_holder();
-        replicator.set_wire_version(5);
         let (stream, mut prepare) = (descriptor.stream, build_prepare(descriptor, vec![ReplicaId(0)], false));
         if let Message::Request(Request::Prepare { forced: Some(forced), .. }) = &mut prepare {
             let close = latchdb_stream::Close {
@@ -442,7 +441,6 @@ mod tests {
     #[test]
     fn refuses_a_snapshot_with_batches_that_its_forced_promise_has_not_covered() {
         let (mut replicator, descriptor) = build_holder();
-        replicator.set_wire_version(5);
         let snapshot = [StreamState::new_restored(replicator.get_membership(), RegionId(0), 5)];
         let is_adoptable =
             |replicator: &Replicator| replicator.find_dominating_regions(&snapshot).contains(RegionId(0));

@@ -6,7 +6,7 @@ use latchdb_stream::Holder;
 use super::Replicator;
 use crate::clock::{Micros, SECOND};
 use crate::failure_detection::health::PeerStatus;
-use crate::failure_detection::member_changes::{MEMBER_CHANGES_WIRE_VERSION, MemberChanges, ReportVersion};
+use crate::failure_detection::member_changes::{MemberChanges, ReportVersion};
 use crate::failure_detection::member_monitor::list_unreachable_members;
 use crate::fetch::gossip::build_gossip;
 use crate::message::Message;
@@ -57,13 +57,10 @@ impl Replicator {
         let (now, incarnation) = (self.view.now, self.view.status.incarnation);
         let reporter = self.prober.find_reporter(&self.view);
         let reporters = Vec::from_iter(destinations.extract_if(.., |peer| Some(*peer) == reporter));
-        let build_probe = |requests_report| Message::Probe { incarnation, sent_at: now, requests_report };
-        let report_probe = if self.origin.wire_version >= MEMBER_CHANGES_WIRE_VERSION {
-            Message::IncrementalProbe { incarnation, sent_at: now, base: self.prober.report_cache.get_version() }
-        } else {
-            build_probe(true)
-        };
-        self.outbox.multicast_message(destinations, build_probe(false));
+        let base = self.prober.report_cache.get_version();
+        let report_probe = Message::IncrementalProbe { incarnation, sent_at: now, base };
+        self.outbox
+            .multicast_message(destinations, Message::Probe { incarnation, sent_at: now, requests_report: false });
         self.outbox.multicast_message(reporters, report_probe);
     }
 

@@ -4,9 +4,6 @@ use latchdb_stream::Request;
 
 use super::Replicator;
 
-/// From this wire version on, a member logs updates only once it is registered.
-const REGISTRATION_WIRE_VERSION: u16 = 7;
-
 impl Replicator {
     /// Reports whether enough peers have stored the ID of a log of this member.
     pub fn set_log_registered(&mut self, is_registered: bool) {
@@ -17,19 +14,9 @@ impl Replicator {
         self.held.is_acceptor(&self.view.membership.get_genesis_descriptor(self.view.region), false)
     }
 
-    /// A process from before the activation, and the first one of an initial member, need only to have reached a majority.
-    /// Neither an activation nor the start of a region then delays updates.
+    /// The first process of an initial member needs only to have reached a majority, so the start of a region delays no update.
     pub(super) fn is_awaiting_registration(&self) -> bool {
-        !self.is_log_registered
-            && self.origin.wire_version >= REGISTRATION_WIRE_VERSION
-            && !(self.has_reached_majority && self.has_permit())
-    }
-
-    /// Call it after each timer run that has updated `has_reached_majority`.
-    pub(super) fn register_before_activation(&mut self) {
-        self.is_log_registered |= self.origin.wire_version < REGISTRATION_WIRE_VERSION
-            && self.has_reached_majority
-            && self.catch_up.is_caught_up();
+        !(self.is_log_registered || self.has_reached_majority && self.has_permit())
     }
 
     /// Whether this replica must ask its peers to confirm that they have stored its log ID.

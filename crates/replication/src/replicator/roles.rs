@@ -10,10 +10,6 @@ use crate::commit::role::{is_unimpaired, is_working_origin};
 use crate::failure_detection::health::{RESPONSE_TIMEOUT, find_region_bytes};
 use crate::message::Message;
 
-/// The first wire version in which a forwarded request has the memory pressure of its sender. Before it, a full replica that
-/// became a learner would stop refusing its own clients' growth.
-const FORWARDED_PRESSURE_WIRE_VERSION: u16 = 7;
-
 impl Replicator {
     /// Whether this replica has the role of an origin. A learner may have a stream for a moment, as the successor in a
     /// `Close` that it has proposed.
@@ -205,7 +201,7 @@ impl Replicator {
         // A change of role delays more updates than a busy origin does. With this delay, a commit takes the response timeout.
         let is_overwhelmed = self.is_serving()
             && (self.is_lagging() || self.is_inbox_backlogged() || self.health.own_delay > RESPONSE_TIMEOUT / 2);
-        let is_full = self.has_reached_memory_limit() && self.origin.wire_version >= FORWARDED_PRESSURE_WIRE_VERSION;
+        let is_full = self.has_reached_memory_limit();
         let is_demoted = self.roles.update_demotion(&self.view, is_overwhelmed, is_full, has_failed);
         let has_mirror = self.is_mirror_available();
         self.view.status.role.is_eligible = has_mirror

@@ -18,8 +18,6 @@ use crate::failure_detection::health::RESPONSE_TIMEOUT;
 use crate::message::{Message, WitnessReply};
 use crate::truncation::catch_up::PEER_TIMEOUT;
 
-/// The wire version that introduces `Message::QueryWitness` and `Message::ReportWitness`.
-pub(super) const WITNESS_WIRE_VERSION: u16 = 6;
 /// How long the members get to fetch the batches of a `Close`, and then to report them.
 const CLOSE_CHECK_INTERVAL: Micros = SECOND;
 
@@ -68,8 +66,6 @@ impl SurveyedStream {
 
 #[derive(Default)]
 pub(super) struct WitnessSurvey {
-    /// Whether the active wire version has its messages.
-    pub is_enabled: bool,
     /// The last batch of each stream that the disk had at the start of this process, without those that a checkpoint has
     /// gained since the end of the process that the stream names.
     initial_lengths: BTreeMap<StreamId, u64>,
@@ -161,7 +157,7 @@ impl Replicator {
 
     /// The first process of a log has no rollback to detect.
     fn needs_witnesses(&self) -> bool {
-        self.survey.is_enabled && (self.disk.history.process_tags.len() > 1 || !self.survey.streams.is_empty())
+        self.disk.history.process_tags.len() > 1 || !self.survey.streams.is_empty()
     }
 
     fn list_live_peers(&self) -> impl Iterator<Item = Holder> {
@@ -195,10 +191,7 @@ impl Replicator {
     /// Returns `HolderState::witnessed` for `request`. If that is `None`, the request is handled again later.
     pub(super) fn poll_witnessed_prefix(&mut self, source: ReplicaId, request: &Request) -> Option<WitnessedPrefix> {
         let descriptor = request.get_descriptor();
-        if matches!(request, Request::Append { .. })
-            || !self.survey.is_enabled
-            || self.find_earlier_process(&descriptor).is_none()
-        {
+        if matches!(request, Request::Append { .. }) || self.find_earlier_process(&descriptor).is_none() {
             return Some(WitnessedPrefix::default());
         }
         let now = self.view.now;
@@ -309,9 +302,7 @@ impl Replicator {
 
     pub(super) fn run_witness_survey(&mut self) {
         self.survey.own_incarnations.insert(self.view.status.incarnation);
-        if !self.survey.is_enabled {
-            return;
-        }
+
         let inherited =
             self.closer.list_open_streams().copied().filter(|open| self.find_earlier_process(open).is_some());
         let unapplied = self

@@ -12,9 +12,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::{Batch, Control, Descriptor};
 
 impl Batch {
-    /// The wire version from which origins set `checksum`.
-    pub const CHECKSUM_WIRE_VERSION: u16 = 6;
-
     /// Returns the CRC-32 of every other field, as `docs/storage-format.md` defines it.
     pub fn compute_checksum(&self) -> [u8; 4] {
         let Batch { stream, sequence, timestamp, watermark_lags, has_sealable_update, control, payload, checksum: _ } =

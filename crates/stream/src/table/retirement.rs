@@ -17,8 +17,6 @@ use latchdb_command::{RegionId, StreamId};
 use super::{StreamState, StreamTable, get_close_alias};
 use crate::entry::Control;
 
-/// The wire version since which `Control::retired` has fingerprints.
-pub const RETIREMENT_FINGERPRINT_WIRE_VERSION: u16 = 6;
 /// The low bits of a fingerprint are the length of its stream, and the others are `compute_loss_hash`.
 const FINGERPRINT_LENGTH_BITS: u32 = 40;
 
@@ -36,12 +34,11 @@ impl StreamState {
 
 impl StreamTable {
     /// Returns `Control::retired` for the next batch of a stream of `region`.
-    pub(crate) fn list_due_retirements(&self, region: RegionId, wire_version: u16) -> Vec<StreamId> {
+    pub(crate) fn list_due_retirements(&self, region: RegionId) -> Vec<StreamId> {
         let closed = self.list_active_streams().filter(|state| state.region == region && state.close.is_some());
-        let item_count = if wire_version >= RETIREMENT_FINGERPRINT_WIRE_VERSION { 3 } else { 1 };
         let encode_retirement = |state: &StreamState| {
             let fingerprint = self.compute_loss_hash(state) << FINGERPRINT_LENGTH_BITS | state.get_batch_count();
-            [state.descriptor.stream, state.descriptor.stream, StreamId(fingerprint)].into_iter().take(item_count)
+            [state.descriptor.stream, state.descriptor.stream, StreamId(fingerprint)]
         };
         // Two replicas with different recovery dependencies must be able to apply each other's batches.
         closed.filter(|state| !state.is_recovery_dependency()).flat_map(encode_retirement).collect()
@@ -133,8 +130,14 @@ mod tests {
     /// Returns the first batch of `descriptor`, which retires the closed streams of `table`.
     fn build_batch(table: &StreamTable, descriptor: Descriptor, wire_version: u16) -> Entry {
         let mut own = OwnStream::new(descriptor, &build_membership());
-        own.retire_closed_streams(table, wire_version);
-        Entry::Batch(own.append_batch(table, BatchContent::default()).clone())
+        own.retire_closed_streams(table);
+        let mut batch = own.append_batch(table, BatchContent::default()).clone();
+        if let Some(control) = batch.control.as_mut().filter(|_| wire_version < 6).map(std::sync::Arc::make_mut) {
+            // A stored batch of these versions names each stream once, without a fingerprint.
+            control.retired = control.list_retirements().map(|(stream, _)| stream).collect();
+            batch.checksum = None;
+        }
+        Entry::Batch(batch)
     }
 
     fn build_membership() -> Membership {

@@ -203,7 +203,6 @@ impl SealingModel {
                     has_sealable_update: !payload.is_empty(),
                     min_timestamp,
                     min_watermarks,
-                    has_checksum: false,
                 };
                 let batch = own.append_batch(&replica.table, content).clone();
                 if batch.timestamp <= self.bounds.max_timestamp {

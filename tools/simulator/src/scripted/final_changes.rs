@@ -67,7 +67,10 @@ fn move_keeps_its_source_while_only_two_disks_have_the_copy() {
 fn rekeying_accepts_the_replay_of_an_event_that_only_two_disks_had() {
     for seed in 0..4 {
         let schema = "keyspaces.wins.type = 'tally'".to_owned();
-        let script = &mut Script::new(seed, define_members(&[3]), schema, &Settings::default());
+        // The replicas activate their oldest version by themselves, so this one leaves version 7 to the script.
+        let wire_versions = latchdb_replica::WireVersions { oldest: 5, ..latchdb_replica::WireVersions::SUPPORTED };
+        let settings = Settings { wire_versions, ..Settings::default() };
+        let script = &mut Script::new(seed, define_members(&[3]), schema, &settings);
         // A cluster of an earlier release starts without an activation, and has some catalog changes.
         (0..3).for_each(|node| script.cluster.get_node_mut(node).join_catalog = Default::default());
         script.start_processes();

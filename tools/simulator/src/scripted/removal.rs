@@ -3,7 +3,7 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, ResponseBody};
 use latchdb_disk::FileSystem;
-use latchdb_replica::{Settings, WireVersions};
+use latchdb_replica::Settings;
 
 use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
@@ -202,28 +202,6 @@ fn removal_is_refused_if_a_wiped_witness_has_not_caught_up_with_the_replica_that
     });
 }
 
-/// Wire version 6 has no fences, so a witness can commit with the leaver between the two checks of a removal.
-fn build_unfenced_settings() -> Settings {
-    Settings { wire_versions: WireVersions { oldest: 6, newest: 6 }, ..Settings::default() }
-}
-
-/// Node 2 removes node 0, which then commits with node 4. The second check of that removal times out.
-fn write_between_the_checks_of_a_removal(script: &mut Script) {
-    script.cut(&[0], &[1, 2, 3, 4, 5]);
-    script.run_for(5 * SECOND);
-    // The first check waits for node 5, so node 4 is cut off after its first report.
-    script.cut(&[2], &[5]);
-    script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() });
-    script.run_for(SECOND / 5);
-    script.cut(&[4], &MAJORITY);
-    script.heal(&[2], &[5]);
-    script.run_for(5 * SECOND);
-    assert_eq!([2, 4].map(|node| script.get_status(node).members.len()), [5, 6]);
-    script.heal(&[0], &[4]);
-    script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
-    write_scores(script, 0, 10);
-}
-
 /// The sequence of seed 60000038 at `d7b751b4`.
 /// Lets the second check of a removal at node 2 time out, calls `inject_fault`, and then loses a disk that has passed that check.
 fn check_timed_out_removal(script: &mut Script, inject_fault: fn(&mut Script)) {
@@ -252,45 +230,45 @@ fn check_timed_out_removal(script: &mut Script, inject_fault: fn(&mut Script)) {
 
 #[test]
 fn removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked() {
-    for settings in [Settings::default(), build_unfenced_settings()] {
-        run_scripts(&[6], &settings, |script| check_timed_out_removal(script, |_| {}));
-    }
+    run_scripts(&[6], &Settings::default(), |script| check_timed_out_removal(script, |_| {}));
 }
 
+/// Without node 3, the fences confirm nothing: node 1 registers a new log there, and commits with the leaver.
 #[test]
 fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
-    run_scripts(&[6], &build_unfenced_settings(), |script| {
-        write_between_the_checks_of_a_removal(script);
-        script.cluster.suspend_region_checks(0, true);
-        script.destroy_node(0);
-        stop_nodes(script, &[4]);
-        wipe_disk(script, 4);
-        script.heal(&[4], &MAJORITY);
-        start_nodes(script, &[4]);
+    run_scripts(&[4], &Settings::default(), |script| {
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        script.cut(&[0], &[1, 2, 3]);
+        script.run_for(5 * SECOND);
+        script.cut(&[3], &[1, 2]);
+        script.run_for(5 * SECOND);
+        script.cluster.submit_admin_request(2, removal.clone());
+        let is_removed = (0..100_000).any(|_| {
+            script.run_for(20);
+            script.get_status(2).members.len() == 3
+        });
+        assert!(is_removed, "n2 has not removed n0 within 2 s");
+        script.cluster.suspend_region_checks(0, true);
+        script.cut(&[1], &[2]);
+        stop_nodes(script, &[1]);
+        wipe_disk(script, 1);
+        script.heal(&[0, 1], &[3]);
+        script.heal(&[0], &[1]);
+        start_nodes(script, &[1]);
+        script.run_for(5 * SECOND);
+        script.cut(&[0, 1], &[3]);
+        script.run_for(3 * SECOND);
+        write_scores(script, 0, 10);
+
+        script.destroy_node(0);
+        stop_nodes(script, &[1]);
+        wipe_disk(script, 1);
+        script.heal(&[1, 3], &[2]);
+        script.heal(&[1], &[3]);
+        start_nodes(script, &[1]);
         script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
         assert_eq!(script.get_status(2).key_count, 0);
-        script.wait_until(|script| count_loss_alarms(script) == 5);
-    });
-}
-
-#[test]
-fn witness_that_was_cut_off_between_the_checks_of_a_removal_is_not_removed() {
-    run_scripts(&[6], &build_unfenced_settings(), |script| {
-        let [first, second] = ["n0", "n4"].map(|name| AdminRequest::RemoveReplica { name: name.to_owned() });
-        write_between_the_checks_of_a_removal(script);
-
-        script.restart_node(2);
-        script.wait_until(|script| script.get_status(2).is_ready);
-        let refusal = script.run_admin_request(2, second.clone()).unwrap_err();
-        assert!(refusal.message.starts_with("n4 may have the last copy"), "{refusal}");
-
-        script.destroy_node(0);
-        script.heal(&[4], &MAJORITY);
-        script.wait_until(|script| script.run_admin_request(2, first.clone()).is_ok());
-        stop_nodes(script, &[4]);
-        script.wait_until(|script| script.run_admin_request(3, second.clone()).is_ok());
-        script.wait_for_keys();
+        script.wait_until(|script| count_loss_alarms(script) == 3);
     });
 }
 

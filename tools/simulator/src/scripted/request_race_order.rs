@@ -47,7 +47,7 @@ fn build_increment(dot: &mut Dot, amount: u64) -> Operation<'static> {
 /// The second region has learners. Each key gets increments of several writers before and after its finisher.
 #[test]
 fn finishers_rank_in_the_order_of_their_request() {
-    for wire_version in [6, WireVersions::SUPPORTED.newest] {
+    for wire_version in [WireVersions::SUPPORTED.oldest, WireVersions::SUPPORTED.newest] {
         run_races(&[3, 9], wire_version, |script| {
             let (mut dots, mut random) = (create_dots(script, 3..12), Random::new(0));
             for (keyspace, nodes) in [("kills", 3..12), ("home", 0..12)] {

@@ -112,8 +112,6 @@ class BatchCodec:
     """Tokens are encoded relative to the previous one, so a codec must see one connection's payloads in wire order."""
 
     def __init__(self) -> None:
-        self.accepts_update_tokens = False
-        """Whether the replica has announced `_UPDATES_WITH_TOKENS`, which release 0.3.0 lacks."""
         self._sent_token: SessionToken | None = None
         self._received_token: SessionToken | None = None
         self._next_request_id = 0
@@ -126,13 +124,11 @@ class BatchCodec:
     def encode_request(self, request: Request) -> tuple[int, bytes]:
         """Returns a new request ID and the payload."""
         match request:
-            case UpdateRequest() if self.accepts_update_tokens:
+            case UpdateRequest():
                 runs = [
                     pack_varint(index) + self._pack_token(token) for index, token in _list_token_runs(request.tokens)
                 ]
                 kind, body = _UPDATES_WITH_TOKENS, b"".join([pack_varint(len(runs)), *runs, request.items])
-            case UpdateRequest():
-                kind, body = _UPDATES, request.items
             case QueryRequest():
                 kind, body = _QUERIES, pack_varint(request.wait_ms) + self._pack_token(request.token) + request.items
             case AdminRequest():

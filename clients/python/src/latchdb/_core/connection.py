@@ -17,7 +17,6 @@ class ReplicaIdentity:
     cluster_id: int
     region: str
     name: str
-    accepts_update_tokens: bool = False
     is_sharded: bool = False
 
 
@@ -62,7 +61,6 @@ class ConnectionState:
                 raise frame
             if self.identity is None:
                 self.identity = _parse_hello(frame)
-                self._codec.accepts_update_tokens = self.identity.accepts_update_tokens
             elif isinstance(frame, bytes):
                 replies.append(self._codec.decode_reply(frame))
             elif frame != "PONG":
@@ -101,7 +99,6 @@ def _parse_hello(frame: RespReply) -> ReplicaIdentity:
             int(fields[b"cluster_id"], 16),
             fields[b"region"].decode(),
             fields[b"replica"].decode(),
-            fields.get(b"update_tokens") == b"yes",
             b"shard_count" in fields,
         )
     except (KeyError, ValueError):

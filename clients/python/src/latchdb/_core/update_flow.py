@@ -21,14 +21,12 @@ from ..errors import (
     DuplicateError,
     ExpiredError,
     InvalidRequestError,
-    NoPermissionError,
     ProtocolError,
     RefusedError,
     SealedError,
     UnknownOutcomeError,
     WrongRegionError,
 )
-from ..queries import Filled
 from ..updates import Dot, FeedAck, Fill, FillRetry, Increment, Retry, Rule, Seal, Update
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader, pack_target
@@ -290,14 +288,9 @@ def _omit_excess_sessions(cluster_id: int, items: list[UpdateItem]) -> list[Upda
 async def _check_token_coverage(route: Route, token: SessionToken | None, key: bytes) -> bool:
     """Returns whether the replica of `route` has the positions of `token` that the keyspace of `key` depends on.
 
-    A query of a keyspace with `survives = "region"` waits for no ordinary region. A session check needs no right
-    `read`, but release 0.4.0 rejects it as malformed. A request without queries waits for the whole token, and needs no right.
+    A query of a keyspace with `survives = "region"` waits for no ordinary region. A session check needs no right `read`.
     """
-    reply = await route.exchange_request(QueryRequest(Filled(key).pack_item(), 1, 0, token))
-    if any(isinstance(result, NoPermissionError) for result in reply.results):
-        reply = await route.exchange_request(QueryRequest(pack_target(_SESSION_CHECK, key), 1, 0, token))
-        if any(isinstance(result, NoPermissionError | InvalidRequestError) for result in reply.results):
-            reply = await route.exchange_request(QueryRequest(b"", 0, 0, token))
+    reply = await route.exchange_request(QueryRequest(pack_target(_SESSION_CHECK, key), 1, 0, token))
     return reply.token is not None
 
 

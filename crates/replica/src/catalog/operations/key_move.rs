@@ -36,9 +36,6 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
 
-/// The first version in which the destination of a move that begins after a restore has the finality of its source.
-const SUSPENDED_MOVE_WIRE_VERSION: u16 = 7;
-
 #[derive(Clone, Copy)]
 enum MovePhase {
     Prepared,
@@ -83,15 +80,6 @@ impl CatalogOperation {
             schema.plan_move(source_name, destination_name, schema_text, &regions).map_err(convert_schema_error)?;
         if changes.is_empty() && !destination.is_some_and(|destination| store.is_keyspace_moving(destination)) {
             return Ok(Step::Done);
-        }
-        if !changes.is_empty()
-            && store.get_suspension_release_key().is_some()
-            && state.get_wire_version() < SUSPENDED_MOVE_WIRE_VERSION
-        {
-            return reject(format!(
-                "its final keys would be pending until `replica accept-loss`: run that first, or `latchdb replica \
-                 activate-version {SUSPENDED_MOVE_WIRE_VERSION}`"
-            ));
         }
         if (schema.find_keyspace(source_name.as_bytes()).zip(schema.find_move_destination(source_name)))
             .is_some_and(|(source, destination)| store.is_move_held(source, destination))

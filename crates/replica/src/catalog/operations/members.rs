@@ -13,8 +13,8 @@ use latchdb_stream::Scope;
 use super::keyspace_seal::is_finality_held;
 use super::loss_acceptance::plan_fills;
 use super::{CatalogOperation, Operations, Step};
+use crate::catalog::CatalogChange;
 use crate::catalog::spanning_members::check_spanning_members;
-use crate::catalog::{CatalogChange, TIE_LOSER_WIRE_VERSION};
 use crate::membership::region_departure::{check_new_region_name, find_other_region};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -49,11 +49,7 @@ pub(super) fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefiniti
     if added.is_empty() {
         return Ok(Step::Done);
     }
-    check_spanning_members(
-        membership.list_members().map(|id| catalog.get_member(id)),
-        &added,
-        state.get_wire_version(),
-    )?;
+    check_spanning_members(membership.list_members().map(|id| catalog.get_member(id)), &added)?;
     catalog.validate_members(&added)?;
     added.iter().try_for_each(|replica| check_new_region_name(state, &replica.region))?;
     for (region, name) in membership.list_regions().zip(catalog.get_regions()) {
@@ -133,7 +129,6 @@ pub(super) fn plan_voter_change(state: &ReplicatedState) -> Option<CatalogChange
     let has_local_loss = state.list_unaccepted_losses().any(|loss| state.is_local(loss.stream.get_origin()));
     (!has_local_loss && !state.is_catalog_suspended()).then_some(match change {
         VoterChange::Begin(voters) => CatalogChange::BeginVoterChange { region, voters },
-        VoterChange::BeginTieLoser(_) if state.get_wire_version() < TIE_LOSER_WIRE_VERSION => return None,
         // While a region is unreachable, no global key becomes final.
         VoterChange::BeginTieLoser(_)
             if state.find_catalog_home().is_none() && state.get_replicator().has_unreachable_region() =>

@@ -6,19 +6,7 @@ use latchdb_schema::SchemaChange;
 use crate::membership::region_departure::check_home_regions;
 use crate::state::ReplicatedState;
 
-/// The first version with the settings `progress_above` and `hash_tag`.
-const NEW_SETTINGS_WIRE_VERSION: u16 = 6;
-
 pub(super) fn check_schema_changes(state: &ReplicatedState, changes: &[SchemaChange]) -> Result<(), CommandError> {
-    let new_setting = changes.iter().find_map(|change| match change {
-        SchemaChange::AddProgressAbove { .. } => Some("progress_above"),
-        SchemaChange::SetHashTag { .. } => Some("hash_tag"),
-        _ => None,
-    });
-    if let Some(setting) = new_setting.filter(|_| state.get_wire_version() < NEW_SETTINGS_WIRE_VERSION) {
-        let message = format!("{setting} needs `latchdb replica activate-version {NEW_SETTINGS_WIRE_VERSION}`");
-        return Err(CommandError::new_malformed(message));
-    }
     let is_moving_ended_races = matches!(changes.first(), Some(SchemaChange::BeginMove { source, .. })
         if state.get_store().have_untagged_races_ended(source));
     if state.get_catalog().is_sharded() && !is_moving_ended_races {

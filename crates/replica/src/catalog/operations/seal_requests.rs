@@ -11,8 +11,6 @@ use super::keyspace_seal::is_finality_held;
 use super::loss_acceptance::is_key_final;
 use crate::state::ReplicatedState;
 
-const SEAL_REQUEST_WIRE_VERSION: u16 = 6;
-
 fn format_request_key(index: usize) -> Vec<u8> {
     format!("{CATALOG_KEYSPACE}:seal-request-{index}").into_bytes()
 }
@@ -39,8 +37,7 @@ pub(super) fn is_seal_requested(state: &ReplicatedState, keyspace: &str) -> bool
 
 /// Returns the key to fill with the name of the open `keyspace`, if it still needs a request.
 pub(super) fn find_unfilled_request_key(state: &ReplicatedState, keyspace: &str) -> Option<Vec<u8>> {
-    (state.get_wire_version() >= SEAL_REQUEST_WIRE_VERSION && !is_seal_requested(state, keyspace))
-        .then(|| format_request_key(iter_open_keyspaces(state, 0).count()))
+    (!is_seal_requested(state, keyspace)).then(|| format_request_key(iter_open_keyspaces(state, 0).count()))
 }
 
 impl ReplicatedState {

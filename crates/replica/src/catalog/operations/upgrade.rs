@@ -44,20 +44,21 @@ fn list_droppable_voters(state: &ReplicatedState) -> Vec<ReplicaId> {
 }
 
 /// Returns the request that a member makes by itself to bring an old catalog to the version that it sends. The activation needs
-/// every member, so the first one proposes it. The first reachable member of any region can finish it.
+/// every member, so the first one proposes it. The first reachable member of any region can drop the removed voters.
 pub(super) fn find_automatic_activation(state: &ReplicatedState) -> Option<AdminRequest> {
     let is_first_reachable = || {
         let members = state.get_membership().get_region_members(state.get_region()).iter();
         (members.take_while(|&&member| member != state.get_id()))
             .all(|&member| state.get_replicator().is_reachable(member) == Some(false))
     };
-    (state.get_wire_version() == VOTERS_WIRE_VERSION
-        && state.get_replicator().is_serving()
-        && match lacks_voters(state) {
-            true => is_completing_member(state),
-            false => !list_droppable_voters(state).is_empty() && is_first_reachable(),
+    let version = state.get_wire_version();
+    let is_outdated = state.get_catalog().get_activated_wire_version() < version;
+    (state.get_replicator().is_serving()
+        && match list_droppable_voters(state).is_empty() {
+            true => is_outdated && is_completing_member(state),
+            false => is_first_reachable(),
         })
-    .then_some(AdminRequest::ActivateWireVersion { version: VOTERS_WIRE_VERSION, is_dry_run: false })
+    .then_some(AdminRequest::ActivateWireVersion { version, is_dry_run: false })
 }
 
 pub(super) struct VersionActivation {
@@ -101,14 +102,15 @@ impl VersionActivation {
                 "cannot activate wire version {version}: version {active_version} is active, which cannot be undone"
             )));
         }
-        if version == active_version && state.get_store().is_rekeying() {
+        let is_activated = version == state.get_catalog().get_activated_wire_version();
+        if is_activated && state.get_store().is_rekeying() {
             let message = format!(
                 "wire version {version} is active, and the tallies from before release 0.3.0 accept no event until every \
                  member has it; repeat the request"
             );
             return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
         }
-        if version == active_version && !lacks_voters(state) {
+        if is_activated {
             task.report.extend(task.report.is_empty().then(|| format!("wire version {version} is active")));
             return Ok(Step::Done);
         }
@@ -146,6 +148,8 @@ impl VersionActivation {
         if lacks_voters(state) {
             let removals = self.requested_removals.iter().flatten();
             task.accompanying_keys = removals.map(|&replica| format_removal_key(state, replica)).collect();
+            // The catalog would take a later version as its first change for that of a new cluster, and skip the rekeying.
+            return Ok(Step::Propose(CatalogChange::ActivateWireVersion(VOTERS_WIRE_VERSION), Vec::new()));
         }
         let description = vec![format!("activated wire version {version}")];
         Ok(Step::Propose(CatalogChange::ActivateWireVersion(version), description))

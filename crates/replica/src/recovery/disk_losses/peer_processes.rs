@@ -13,8 +13,6 @@ use crate::wire::PeerMessage;
 
 /// Bounds each list of the processes of a peer that keeps restarting.
 const MAX_PROCESS_COUNT: usize = 16;
-/// The wire version that introduces `PeerMessage::QueryCopy`.
-const COPY_QUERY_WIRE_VERSION: u16 = 6;
 
 #[derive(Default)]
 pub(crate) struct PeerProcesses {
@@ -110,8 +108,7 @@ impl PeerProcesses {
     ) -> Option<bool> {
         let (is_due, mut result) = (self.copy_poll.is_request_due(state.get_time()), Some(false));
         for (copier, log) in [(logs[0].0, logs[1]), (logs[1].0, logs[0])] {
-            let can_answer = state.get_wire_version() >= COPY_QUERY_WIRE_VERSION
-                && state.get_replicator().find_incarnation(copier).is_some();
+            let can_answer = state.get_replicator().find_incarnation(copier).is_some();
             match (self.copy_poll.get_replies().get(&(copier, log)), self.intact_processes.get(&log)) {
                 (Some(true), _) => return Some(true),
                 (None, Some(processes)) if can_answer => {

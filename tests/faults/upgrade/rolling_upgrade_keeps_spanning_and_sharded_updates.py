@@ -1,4 +1,4 @@
-"""The rolling upgrade from release 0.4.0 (`LATCHDB_0_4_0`) loses no update, with spanning members and with shards.
+"""The rolling upgrade from release 0.5.0 (`LATCHDB_0_5_0`) loses no update, with spanning members and with shards.
 
 Steps: while a client with the Python library of that release counts wins, increments counters, finishes a race and seals rounds,
 replace the executable one replica at a time. Take one replica back and forth again, activate the newest wire version, and
@@ -22,7 +22,7 @@ from harness import BINARY, Cluster, Verdict, run_checks, wait_until
 from topology_fixtures import start_topology
 from upgrade_support import list_race_positions, replace_executable, use_executable
 
-OLD_BINARY, OLD_COMMIT, LIBRARY_PATH = os.environ["LATCHDB_0_4_0"], "75b4de3f", "clients/python/src"
+OLD_BINARY, OLD_COMMIT, LIBRARY_PATH = os.environ["LATCHDB_0_5_0"], "02290438", "clients/python/src"
 SCHEMA = """
 [keyspaces]
 wins = { type = "tally", progress_cap = 1_000_000_000, survives = "failure_group" }

@@ -1,7 +1,7 @@
-"""The new command line cancels an interrupted move in shards that run release 0.4.0 (`LATCHDB_0_4_0`).
+"""The new command line cancels an interrupted move in shards that run release 0.5.0 (`LATCHDB_0_5_0`).
 
-Steps: start two shards of 0.4.0. Interrupt a move before shard 0 copies its keys. Run `schema cancel-move` of the new release.
-CONTROL=1 runs the command of 0.4.0 instead.
+Steps: start two shards of 0.5.0. Interrupt a move before shard 0 copies its keys. Run `schema cancel-move` of the new release.
+CONTROL=1 runs the command of 0.5.0 instead.
 Promises: U6, H10, O12.
 Expected: the command succeeds, and both shards accept updates to the source again.
 
@@ -16,7 +16,7 @@ from resp import Error
 from shards_support import interrupt_command, start_movable_shards
 from upgrade_support import use_executable
 
-OLD_BINARY = os.environ["LATCHDB_0_4_0"]
+OLD_BINARY = os.environ["LATCHDB_0_5_0"]
 
 
 def check_cancellation(cluster: Cluster) -> Verdict:

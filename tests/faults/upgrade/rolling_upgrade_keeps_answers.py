@@ -1,4 +1,4 @@
-"""The rolling upgrade from release 0.3.0 (`LATCHDB_0_3_0`) keeps every update, session, race position and final value.
+"""The rolling upgrade from release 0.5.0 (`LATCHDB_0_5_0`) keeps every update, session, race position and final value.
 
 Steps: run three regions, 30 ms apart. Three sessions send each request to a random replica, a library client counts,
 and a consumer reads two races. Upgrade half of the replicas, wipe one of each release, and cut a region off. Upgrade
@@ -6,7 +6,7 @@ the rest, and take a backup. Downgrade region eu by a crash and region us in tur
 wire version, and restart one replica of each region.
 Promises: O7, O21, G1, G4, G5, G6, Q18.
 Expected: every request succeeds within its retries, sessions read their own updates, and every replica has every update
-and the first race positions that were read. Release 0.3.0 reads the backup, and exits with status 3 after the activation.
+and the first race positions that were read. Release 0.5.0 reads the backup, and exits with status 3 after the activation.
 
 Tags: promise, no_control
 """
@@ -24,7 +24,7 @@ from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client,
 from resp import Error
 from upgrade_support import list_race_positions, replace_executable, start_executable, stop_for_restart, use_executable
 
-OLD_BINARY = os.environ["LATCHDB_0_3_0"]
+OLD_BINARY = os.environ["LATCHDB_0_5_0"]
 AP_NAMES = ("ap-1", "ap-2", "ap-3")
 NAMES = (*EU_NAMES, *US_NAMES, *AP_NAMES)
 SESSION_COUNT = 3
@@ -143,7 +143,7 @@ def upgrade_cluster(cluster, outages):
     cluster.run_latchdb("backup", "upgraded.backup", at="ap-1")
     with use_executable(OLD_BINARY):
         has_succeeded, output = cluster.try_latchdb("export", "--backup-file", "upgraded.backup")
-    check_equal(has_succeeded, True, f"the export of the backup by release 0.3.0 ({output[-200:]})")
+    check_equal(has_succeeded, True, f"the export of the backup by release 0.5.0 ({output[-200:]})")
 
     with outages.record_outage((*US_NAMES, *AP_NAMES)):
         cluster.kill_replicas(*EU_NAMES)
@@ -152,7 +152,7 @@ def upgrade_cluster(cluster, outages):
         replace_executable(cluster, name, OLD_BINARY)
     for name in (*EU_NAMES, *US_NAMES):
         replace_executable(cluster, name, BINARY)
-    check_equal({cluster.get_status(name)["wire_version"] for name in NAMES}, {5}, "the wire version")
+    check_equal({cluster.get_status(name)["wire_version"] for name in NAMES}, {7}, "the wire version")
     cluster.run_latchdb("replica", "activate-version", cluster.get_status("eu-1")["newest_wire_version"], at="eu-1")
     for name in NAMES[::3]:
         replace_executable(cluster, name, BINARY)
@@ -205,7 +205,7 @@ def check_upgrade(cluster: Cluster) -> Verdict:
     summary = (
         f"{sum(session.iteration_count for session in sessions)} iterations and {increments.result()} batches count"
     )
-    return Verdict(exit_code == 3, f"{summary}; release 0.3.0 exits with {exit_code}, expected 3")
+    return Verdict(exit_code == 3, f"{summary}; release 0.5.0 exits with {exit_code}, expected 3")
 
 
 run_checks(check_upgrade)
