@@ -5,6 +5,8 @@ use std::fmt;
 use latchdb_lattice::Threshold;
 use serde::{Deserialize, Serialize};
 
+use crate::RuleDefinition;
+
 /// One step of schema evolution. Every replica applies the same changes in the same order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaChange {
@@ -100,6 +102,23 @@ pub enum SchemaChange {
     },
     /// Since wire version 7. It changes no definition. The caller has applied every event that has an unkeyed hash.
     FinishRekeying,
+    /// Since wire version 8. Sets `derived`. It follows the `AddKeyspace` of `keyspace`, in one catalog version.
+    SetDerived {
+        keyspace: String,
+    },
+    /// Since wire version 8. Gives `trigger` its `updates`, and a built-in group with backfill.
+    AddRule {
+        trigger: String,
+        definition: RuleDefinition,
+    },
+    /// Records that no rule of any shard will write to `keyspace` again.
+    FinishRules {
+        keyspace: String,
+    },
+    /// Makes every rule handle all its events again, because the losses or restores `loss_ids` may have undone its updates.
+    RerunRules {
+        loss_ids: Vec<u64>,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -154,6 +173,10 @@ impl fmt::Display for SchemaChange {
             Self::FinishRekeying => {
                 write!(formatter, "switched the tallies from before release 0.3.0 to the keyed hash")
             }
+            Self::SetDerived { keyspace } => write!(formatter, "set derived on keyspace {keyspace}"),
+            Self::AddRule { trigger, .. } => write!(formatter, "added the updates of trigger {trigger}"),
+            Self::FinishRules { keyspace } => write!(formatter, "finished the rules that write to keyspace {keyspace}"),
+            Self::RerunRules { .. } => write!(formatter, "restarted every rule at its first event"),
             Self::FinishSeal { keyspace } => write!(formatter, "sealed keyspace {keyspace}"),
             Self::BeginRetirement { keyspace } | Self::BeginSeal { keyspace } => {
                 write!(formatter, "stopped updates to keyspace {keyspace}")

@@ -10,6 +10,18 @@ pub enum SchemaError {
     InvalidKeyspace { keyspace: String, reason: String },
     #[error("trigger {trigger:?}: {reason}")]
     InvalidTrigger { trigger: String, reason: String },
+    #[error("trigger {trigger:?}: {reason}")]
+    InvalidRule { trigger: String, entry_index: usize, reason: String },
+    #[error(
+        "the updates of trigger {trigger:?} can still write to keyspace {keyspace:?}: first seal or retire keyspace \
+         {source_keyspace:?}. `latchdb explain {keyspace}:KEY` names what the rules wait for"
+    )]
+    RuleCanWrite { keyspace: String, trigger: String, source_keyspace: String },
+    #[error(
+        "trigger {trigger:?} gets updates on the existing keyspace {keyspace:?}, and they also apply to the keys that \
+         already meet the condition: confirm that with the backfill option, or use a new keyspace"
+    )]
+    RuleBackfillRequired { keyspace: String, trigger: String },
     #[error("{kind} {name:?} already exists")]
     Duplicate { kind: &'static str, name: String },
     #[error("trigger {trigger:?} already belongs to keyspace {keyspace:?}: trigger names are unique in a cluster")]

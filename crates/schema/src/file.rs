@@ -5,13 +5,15 @@ use std::fmt;
 
 use latchdb_encoding::describe_text_error;
 use latchdb_lattice::LatticeType;
+use latchdb_template::{UpdateConfig, UpdateEntry};
 use serde::Deserialize;
 use toml::Spanned;
 
 use crate::string_literal::find_character_offset;
 use crate::survival::Survives;
 use crate::{
-    Keyspace, KeyspaceDefinition, Schema, SchemaError, SealState, Trigger, TriggerCondition, TriggerDefinition,
+    Keyspace, KeyspaceDefinition, RuleDefinition, Schema, SchemaError, SealState, Trigger, TriggerCondition,
+    TriggerDefinition,
 };
 
 /// The greatest size of a schema file, in bytes.
@@ -23,6 +25,9 @@ const FILE_LIMIT: usize = 1 << 20;
 pub struct SchemaFile {
     #[serde(default)]
     pub keyspaces: BTreeMap<String, KeyspaceTable>,
+    /// For the positions of errors.
+    #[serde(skip)]
+    pub text: String,
 }
 
 #[derive(Deserialize)]
@@ -33,6 +38,8 @@ pub struct KeyspaceTable {
     pub sealable: Option<bool>,
     #[serde(default)]
     pub requires_seal: bool,
+    #[serde(default)]
+    pub derived: bool,
     pub max_amount: Option<u64>,
     pub hash_tag: Option<String>,
     pub home_region: Option<String>,
@@ -45,7 +52,7 @@ pub struct KeyspaceTable {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a trigger table with a condition and `groups`")]
+#[serde(deny_unknown_fields, expecting = "a trigger table with a condition and `groups` or `updates`")]
 pub struct TriggerTable {
     at_least: Option<i64>,
     at_most: Option<i64>,
@@ -57,6 +64,9 @@ pub struct TriggerTable {
     at: Vec<String>,
     #[serde(default)]
     pub groups: Vec<String>,
+    pub updates: Option<Vec<Spanned<UpdateConfig>>>,
+    #[serde(default)]
+    literals: Vec<String>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -90,7 +100,7 @@ impl SchemaFile {
                 return Err(build_error(offset, &format!("keyspace {name:?} has an invalid type: {}", error.reason)));
             }
         }
-        Ok(file)
+        Ok(SchemaFile { text: text.to_owned(), ..file })
     }
 }
 
@@ -98,7 +108,7 @@ impl KeyspaceTable {
     pub fn build_definition(&self, home_region: Option<String>) -> KeyspaceDefinition {
         KeyspaceDefinition {
             lattice_type: self.lattice_type.get_ref().clone(),
-            is_sealable: self.sealable == Some(true),
+            is_sealable: self.sealable == Some(true) || self.derived,
             home_region,
             progress_cap: self.progress_cap,
         }
@@ -106,6 +116,11 @@ impl KeyspaceTable {
 }
 
 impl TriggerTable {
+    pub fn build_rule_definition(&self) -> Option<RuleDefinition> {
+        let updates = self.updates.as_ref()?.iter().map(|config| UpdateEntry::from(config.get_ref())).collect();
+        Some(RuleDefinition { updates, literals: self.literals.clone() })
+    }
+
     pub fn build_definition(&self, name: &str) -> Result<TriggerDefinition, SchemaError> {
         let reject = |reason| Err(SchemaError::InvalidTrigger { trigger: name.to_owned(), reason });
         let conditions = [
@@ -123,6 +138,9 @@ impl TriggerTable {
             return reject(
                 "disputed = false can stop holding: use disputed = true, or outcome = \"sealed\"".to_owned(),
             );
+        }
+        if self.updates.is_none() && !self.literals.is_empty() {
+            return reject("literals requires updates".to_owned());
         }
         let mut conditions: Vec<_> = conditions.into_iter().flatten().collect();
         if conditions.len() != 1 {
@@ -180,7 +198,7 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 10] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 11] {
         let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         [
@@ -188,7 +206,8 @@ impl Keyspace {
             ("requires_seal", self.requires_seal.then(|| true.to_string())),
             ("max_amount", self.max_amount.map(|amount| amount.to_string())),
             ("hash_tag", self.hash_tag.as_deref().map(|tag| quote_string(tag).to_string())),
-            ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
+            ("derived", self.is_derived.then(|| true.to_string())),
+            ("sealable", (self.is_sealable && !is_slots && !self.is_derived).then(|| true.to_string())),
             ("survives", self.is_spanning().then(|| quote_string("region").to_string())),
             ("home_region", home_region.map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
@@ -254,8 +273,10 @@ impl Schema {
     }
 
     fn format_trigger(&self, trigger: &Trigger) -> String {
-        let groups = toml::Value::from(self.iter_groups(trigger).map(|group| group.name.as_str()).collect::<Vec<_>>());
+        let groups = self.iter_groups(trigger).filter(|group| !group.is_built_in());
+        let groups = toml::Value::from(Vec::from_iter(groups.map(|group| group.name.as_str())));
+        let rule = self.format_rule(trigger).map(|text| format!(", {text}")).unwrap_or_default();
         let condition = format_condition(&trigger.condition, &trigger.path, trigger.winner_count);
-        format!("triggers.{} = {{ {condition}, groups = {groups} }}\n", quote_key(&trigger.name))
+        format!("triggers.{} = {{ {condition}, groups = {groups}{rule} }}\n", quote_key(&trigger.name))
     }
 }

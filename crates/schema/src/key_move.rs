@@ -76,6 +76,9 @@ impl Schema {
         if let Some(reason) = find_incompatibility(source, &resolve_keyspace(0, destination_name, definition)?) {
             return Err(reject(reason));
         }
+        if let Some(reason) = self.find_rule_conflict(source) {
+            return Err(reject(reason));
+        }
         let mut changed = self.clone();
         changed.add_keyspace(destination_name, definition)?;
         if source.requires_seal {

@@ -1,6 +1,7 @@
 //! The changes that add a schema file to a schema.
 
 use latchdb_command::SPANNING_REGION_NAME;
+use latchdb_encoding::describe_text_error;
 use latchdb_lattice::LatticeType;
 
 use crate::file::{KeyspaceTable, SchemaFile, TriggerTable, format_condition};
@@ -100,7 +101,7 @@ impl Schema {
             planner.plan_trigger(destination, trigger, trigger_table)?;
             planner.plan_groups(destination, trigger, &trigger_table.groups, true, None)?;
         }
-        if !planner.changes.is_empty() {
+        if !planner.changes.is_empty() || table.triggers.values().any(|trigger| trigger.updates.is_some()) {
             return reject(format!(
                 "{destination:?} has a new trigger or group, or a new progress_top or progress_above: add it after the move, with `schema apply`"
             ));
@@ -121,6 +122,13 @@ impl Schema {
             for (trigger, trigger_table) in &table.triggers {
                 planner.plan_trigger(name, trigger, trigger_table)?;
                 planner.plan_groups(name, trigger, &trigger_table.groups, is_new, backfill)?;
+            }
+        }
+        // A rule can name any keyspace of the file.
+        for (name, table) in &file.keyspaces {
+            let can_backfill = backfill == Some(true) || self.find_keyspace(name.as_bytes()).is_none();
+            for (trigger, trigger_table) in &table.triggers {
+                planner.plan_rule(file, [name, trigger], trigger_table, can_backfill)?;
             }
         }
         backfill.map_or(Ok(()), |backfill| planner.check_backfill(self.get_groups().len(), backfill))?;
@@ -173,17 +181,23 @@ impl Planner {
         let definition = table.build_definition(home_region);
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
         (requested.max_amount, requested.progress_above) = (table.max_amount, table.progress_above);
-        requested.hash_tag = table.hash_tag.clone();
+        (requested.hash_tag, requested.is_derived) = (table.hash_tag.clone(), table.derived);
         if table.requires_seal {
             requested.add_seal_slot()?;
         }
         if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
             return reject("sealable = false does not apply to slots, which always seal when full".to_owned());
         }
+        if table.sealable == Some(false) && table.derived {
+            return reject("sealable = false contradicts derived, which seals the keyspace".to_owned());
+        }
         if self.planned.find_keyspace(name.as_bytes()).is_none() {
             self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition })?;
             if table.requires_seal {
                 self.add_change(SchemaChange::RequireSeal { keyspace: name.to_owned() })?;
+            }
+            if table.derived {
+                self.add_change(SchemaChange::SetDerived { keyspace: name.to_owned() })?;
             }
             self.plan_update_limits(name, table)?;
         }
@@ -252,6 +266,35 @@ impl Planner {
                 limit.map_or(Ok(()), |change| self.add_change(change))
             }
         }
+    }
+
+    /// A table without `updates` keeps the rule that its trigger has.
+    fn plan_rule(
+        &mut self,
+        file: &SchemaFile,
+        [keyspace, trigger]: [&String; 2],
+        table: &TriggerTable,
+        can_backfill: bool,
+    ) -> Result<(), SchemaError> {
+        let (Some(definition), Some(entries)) = (table.build_rule_definition(), &table.updates) else { return Ok(()) };
+        let existing = self.planned.find_trigger(trigger).expect("the trigger is planned");
+        if let Some(rule) = &existing.rule {
+            let (current, requested) = (rule.definition.to_string(), definition.to_string());
+            if current == requested || self.planned.format_rule(existing).as_ref() == Some(&requested) {
+                return Ok(());
+            }
+            return Err(SchemaError::Redefined { kind: "trigger", name: trigger.clone(), current, requested });
+        }
+        let result = self.add_change(SchemaChange::AddRule { trigger: trigger.clone(), definition });
+        result.and_then(|()| self.planned.check_targets_open(trigger)).map_err(|error| match error {
+            SchemaError::InvalidRule { entry_index, .. } => {
+                let offset = entries[entry_index].span().start;
+                SchemaError::InvalidFile(describe_text_error(&file.text, offset, &error.to_string()))
+            }
+            other => other,
+        })?;
+        let backfill_error = SchemaError::RuleBackfillRequired { keyspace: keyspace.clone(), trigger: trigger.clone() };
+        if can_backfill { Ok(()) } else { Err(backfill_error) }
     }
 
     fn plan_groups(

@@ -1,12 +1,14 @@
 //! The keyspaces, triggers and groups of a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use latchdb_lattice::LatticeType;
 
 use crate::validate::{check_name, check_trigger, check_winner_count, resolve_keyspace};
 use crate::{
-    KeyspaceDefinition, MoveSource, SchemaChange, SchemaError, SealState, TriggerCondition, TriggerDefinition,
+    KeyspaceDefinition, MoveSource, Rule, RuleWrites, SchemaChange, SchemaError, SealState, TriggerCondition,
+    TriggerDefinition,
 };
 
 /// The keyspaces of a cluster, in order of creation. Retired keyspaces keep their names and indexes.
@@ -18,6 +20,9 @@ pub struct Schema {
     keyspace_indexes: BTreeMap<Box<[u8]>, u32>,
     pub(crate) trigger_indexes: BTreeMap<String, u32>,
     retired_counts: RetiredCounts,
+    /// The triggers that have had a rule.
+    pub(crate) rule_trigger_indexes: Vec<u32>,
+    pub(crate) rerun_loss_ids: BTreeSet<u64>,
 }
 
 /// The definitions in retired keyspaces, which do not count toward `Schema::DEFINITION_LIMIT`.
@@ -57,6 +62,11 @@ pub struct Keyspace {
     pub moved_to: Option<String>,
     pub moved_from: Option<MoveSource>,
     pub trigger_indexes: Vec<u32>,
+    /// Whether only rules may change its values. It implies `is_sealable`.
+    pub is_derived: bool,
+    /// Whether one of its triggers has had a rule.
+    pub has_rules: bool,
+    pub rule_writes: RuleWrites,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +80,8 @@ pub struct Trigger {
     /// The setting `first`: the trigger fires only for this many keys.
     pub winner_count: Option<u32>,
     pub group_indexes: Vec<u32>,
+    /// The setting `updates`.
+    pub rule: Option<Arc<Rule>>,
 }
 
 /// A set of consumers that share the acknowledgements of one trigger's events.
@@ -92,7 +104,6 @@ impl Trigger {
 
 /// Returns the index for a new definition after `count` others, of which `retired_count` are retired.
 fn allocate_index(kind: &'static str, name: &str, count: usize, retired_count: usize) -> Result<u32, SchemaError> {
-    check_name(kind, name)?;
     if count - retired_count >= Schema::DEFINITION_LIMIT {
         return Err(SchemaError::LimitReached { kind, name: name.to_owned(), limit: Schema::DEFINITION_LIMIT });
     }
@@ -201,6 +212,10 @@ impl Schema {
             SchemaChange::SetHashTag { keyspace, hash_tag } => self.set_hash_tag(keyspace, hash_tag),
             SchemaChange::LimitAmount { keyspace, max_amount } => self.limit_amount(keyspace, *max_amount),
             SchemaChange::FinishRekeying => Ok(()),
+            SchemaChange::SetDerived { keyspace } => self.set_derived(keyspace),
+            SchemaChange::AddRule { trigger, definition } => self.add_rule(trigger, definition),
+            SchemaChange::FinishRules { keyspace } => self.finish_rules(keyspace),
+            SchemaChange::RerunRules { loss_ids } => self.rerun_rules(loss_ids),
             SchemaChange::BeginSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealing),
             SchemaChange::FinishSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealed),
             SchemaChange::LimitTrigger { trigger, winner_count } => {
@@ -221,6 +236,7 @@ impl Schema {
             return Ok(None);
         }
         definition.check_modifiable()?;
+        self.check_no_rule_writes(keyspace)?;
         Ok(Some(SchemaChange::RetireKeyspace { keyspace: keyspace.to_owned() }))
     }
 
@@ -243,6 +259,7 @@ impl Schema {
             existing.check_not_retired()?;
             return Err(SchemaError::Duplicate { kind: "keyspace", name: name.to_owned() });
         }
+        check_name("keyspace", name)?;
         let index = allocate_index("keyspace", name, self.keyspaces.len(), self.retired_counts.keyspace_count)?;
         self.keyspaces.push(resolve_keyspace(index, name, definition)?);
         self.keyspace_indexes.insert(name.as_bytes().into(), index);
@@ -261,6 +278,7 @@ impl Schema {
             let keyspace = self.keyspaces[existing.keyspace_index as usize].name.clone();
             return Err(SchemaError::TriggerNameInUse { trigger: name.to_owned(), keyspace });
         }
+        check_name("trigger", name)?;
         let index = allocate_index("trigger", name, self.triggers.len(), self.retired_counts.trigger_count)?;
         let (keyspace_index, TriggerDefinition { path, condition }) = (keyspace.index, definition.clone());
         let trigger = Trigger {
@@ -271,6 +289,7 @@ impl Schema {
             condition,
             winner_count: None,
             group_indexes: Vec::new(),
+            rule: None,
         };
         check_trigger(keyspace, &trigger)?;
         self.triggers.push(trigger);
@@ -291,8 +310,18 @@ impl Schema {
         if self.find_group(trigger_name, name).is_some() {
             return Err(SchemaError::Duplicate { kind: "group", name: format!("{trigger_name}/{name}") });
         }
+        check_name("group", name)?;
+        self.push_group(trigger.index, name, backfill)
+    }
+
+    /// The group is active, and gets every event. It is no choice of the backfill option, so its `backfill` is `None`.
+    pub(crate) fn add_built_in_group(&mut self, trigger_index: u32, name: &str) -> Result<(), SchemaError> {
+        self.keyspaces[self.triggers[trigger_index as usize].keyspace_index as usize].check_modifiable()?;
+        self.push_group(trigger_index, name, None)
+    }
+
+    fn push_group(&mut self, trigger_index: u32, name: &str, backfill: Option<bool>) -> Result<(), SchemaError> {
         let index = allocate_index("group", name, self.groups.len(), self.retired_counts.group_count)?;
-        let trigger_index = trigger.index;
         self.groups.push(Group {
             index,
             name: name.to_owned(),

@@ -3,7 +3,7 @@
 use latchdb_lattice::{LatticeType, Threshold, TypeError};
 
 use crate::progress::check_progress_cap;
-use crate::{Keyspace, KeyspaceDefinition, SchemaError, SealState, Trigger, TriggerCondition};
+use crate::{Keyspace, KeyspaceDefinition, RuleWrites, SchemaError, SealState, Trigger, TriggerCondition};
 
 const NAME_LIMIT: usize = 64;
 /// The greatest value of `first`. Every replica keeps about 160 bytes for each winner.
@@ -53,6 +53,9 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         moved_to: None,
         moved_from: None,
         trigger_indexes: Vec::new(),
+        is_derived: false,
+        has_rules: false,
+        rule_writes: RuleWrites::Absent,
     })
 }
 

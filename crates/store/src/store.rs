@@ -178,6 +178,10 @@ impl Store {
             | SchemaChange::AddTrigger { .. }
             | SchemaChange::AddGroup { .. }
             | SchemaChange::AddGroupWithBackfill { .. } => self.add_definitions(trigger_count),
+            SchemaChange::AddRule { .. } | SchemaChange::RerunRules { .. } => {
+                self.add_definitions(trigger_count);
+                self.refresh_definitions();
+            }
             SchemaChange::BeginMove { .. } => {
                 self.gate
                     .inherit_backup_watermark(self.schema.get_keyspaces().last().expect("a destination was added"));
@@ -199,6 +203,8 @@ impl Store {
             }
             // A catalog can have thousands of these changes, so they must not visit every keyspace.
             SchemaChange::RequireSeal { keyspace }
+            | SchemaChange::SetDerived { keyspace }
+            | SchemaChange::FinishRules { keyspace }
             | SchemaChange::SetHashTag { keyspace, .. }
             | SchemaChange::LimitAmount { keyspace, .. }
             | SchemaChange::AddProgressCap { keyspace, .. }

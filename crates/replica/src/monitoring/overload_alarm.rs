@@ -72,8 +72,8 @@ mod tests {
 
     #[test]
     fn only_sustained_overload_raises_the_alarm() {
-        assert_eq!(list_alarm_seconds(ReasonCode::Backlogged, |second| second % 10 < 4), []);
-        assert_eq!(list_alarm_seconds(ReasonCode::KeyspaceUnavailable, |_| true), []);
+        assert_eq!(list_alarm_seconds(ReasonCode::Backlogged, |second| second % 10 < 4), [0u64; 0]);
+        assert_eq!(list_alarm_seconds(ReasonCode::KeyspaceUnavailable, |_| true), [0u64; 0]);
         assert_eq!(list_alarm_seconds(ReasonCode::LogFull, |second| second <= 12), Vec::from_iter(4..22));
     }
 }

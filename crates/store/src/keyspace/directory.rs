@@ -108,6 +108,9 @@ impl Keyspaces {
             moved_to: None,
             moved_from: None,
             trigger_indexes: Vec::new(),
+            is_derived: false,
+            has_rules: false,
+            rule_writes: Default::default(),
         });
         keyspaces
     }

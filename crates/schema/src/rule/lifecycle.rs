@@ -1,0 +1,74 @@
+//! The end of the writes to a target, and the rerun of rules after a loss. `tools/models/src/derived_seal.rs` checks both.
+
+use std::collections::BTreeSet;
+
+use super::{GROUP_PREFIX, RuleWrites};
+use crate::{Keyspace, Schema, SchemaError, SealState, Trigger};
+
+impl Keyspace {
+    /// Whether the cluster has yet to seal this derived keyspace, which no rule can change any more.
+    pub fn is_derived_seal_due(&self) -> bool {
+        self.is_derived
+            && self.rule_writes == RuleWrites::Finished
+            && self.seal_state == SealState::Open
+            && !self.is_retired
+    }
+}
+
+impl Schema {
+    /// Fails while a rule can still write to the keyspace `name`, which must then be neither sealed nor retired.
+    pub fn check_no_rule_writes(&self, name: &str) -> Result<(), SchemaError> {
+        let keyspace = self.require_keyspace(name)?;
+        match self.iter_writing_triggers(keyspace.index).last() {
+            Some(trigger) if keyspace.rule_writes == RuleWrites::Possible => Err(SchemaError::RuleCanWrite {
+                keyspace: name.to_owned(),
+                trigger: trigger.name.clone(),
+                source_keyspace: self.keyspaces[trigger.keyspace_index as usize].name.clone(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the losses and restores, of any shard, that the current group of each rule follows.
+    pub fn get_rerun_loss_ids(&self) -> &BTreeSet<u64> {
+        &self.rerun_loss_ids
+    }
+
+    /// Returns why `keyspace` cannot move, if a rule names it. The copy would have neither its rules nor their guarantees.
+    pub(crate) fn find_rule_conflict(&self, keyspace: &Keyspace) -> Option<String> {
+        let own_trigger = self.iter_triggers(keyspace).find(|trigger| trigger.rule.is_some());
+        let is_live = |trigger: &&Trigger| !self.keyspaces[trigger.keyspace_index as usize].is_retired;
+        match own_trigger.or_else(|| self.iter_writing_triggers(keyspace.index).find(is_live)) {
+            Some(trigger) => Some(format!("the updates of trigger {:?} read or write it", trigger.name)),
+            None => keyspace.is_derived.then(|| "it is derived: add a rule that fills a new keyspace".to_owned()),
+        }
+    }
+
+    pub(crate) fn set_derived(&mut self, name: &str) -> Result<(), SchemaError> {
+        self.get_modifiable_keyspace(name)?.is_derived = true;
+        Ok(())
+    }
+
+    pub(crate) fn finish_rules(&mut self, name: &str) -> Result<(), SchemaError> {
+        self.get_modifiable_keyspace(name)?.rule_writes = RuleWrites::Finished;
+        Ok(())
+    }
+
+    /// Gives each rule a new group, to which every event is pending. A target that is sealed here may be open in another shard.
+    pub(crate) fn rerun_rules(&mut self, loss_ids: &[u64]) -> Result<(), SchemaError> {
+        let mut changed = self.clone();
+        changed.rerun_loss_ids.extend(loss_ids);
+        let is_retired = |&index: &u32| self.keyspaces[index as usize].is_retired;
+        for (trigger, rule) in self.iter_rules() {
+            if is_retired(&trigger.keyspace_index) || rule.target_indexes.iter().all(is_retired) {
+                continue;
+            }
+            changed.add_built_in_group(trigger.index, &format!("{GROUP_PREFIX}-{}", changed.get_groups().len()))?;
+            for &index in &rule.target_indexes {
+                changed.keyspaces[index as usize].rule_writes = RuleWrites::Possible;
+            }
+        }
+        *self = changed;
+        Ok(())
+    }
+}
