@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares latchdb with Valkey: three replicas of two cores each, equal durability, one generator.
+"""Compares counter increments with Valkey: three replicas of two cores each, equal durability, one generator.
 
 For each case, short trials select each system's best settings. The systems then run in turn at
 those settings, on fresh processes and directories. Requires taskset, and valkey-server in PATH.
@@ -13,35 +13,22 @@ import shutil
 import signal
 import socket
 import statistics
-import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from peer_systems import start_valkey_shard
 from pinned_cluster import DEFAULT_BINARY, REPLICA_COUNT, CoreAssignment, assign_cores, run_command, start_cluster
 
 CORES_PER_REPLICA = 2
-START_TIMEOUT_S = 60
 TRIAL_DURATION_S = 2
 WARMUP_S = 1
 # Connections and items per pipeline.
 PIPELINED_SHAPES = [(12, 250), (12, 2000), (48, 2000), (24, 16000)]
 UNPIPELINED_SHAPES = [(240, 1), (2400, 1)]
 VALKEY_IO_THREAD_COUNTS = [1, 2]
-VALKEY_CONFIG = """
-bind 127.0.0.1
-appendonly yes
-appendfsync always
-# Snapshots and log rewrites would only slow Valkey down.
-save ""
-auto-aof-rewrite-percentage 0
-repl-diskless-sync-delay 0
-repl-backlog-size 256mb
-client-output-buffer-limit replica 0 0 0
-"""
 
 
 @dataclass(frozen=True)
@@ -97,39 +84,13 @@ def find_free_ports(count: int) -> list[int]:
         return [server.getsockname()[1] for server in servers]
 
 
-def is_valkey_replica_ready(port: int) -> bool:
-    """Whether the replica has synchronized, and has finished the rewrite that starts its log."""
-    try:
-        with socket.create_connection(("127.0.0.1", port), timeout=5) as connection:
-            connection.sendall(b"INFO replication persistence\r\nQUIT\r\n")
-            report = connection.makefile().read()
-    except OSError:
-        return False
-    fields = ["master_link_status:up", "aof_enabled:1", "aof_rewrite_in_progress:0"]
-    return all(field in report for field in fields)
-
-
 @contextlib.contextmanager
 def start_valkey(options: Options, directory: Path, io_thread_count: int) -> Iterator[list[str]]:
     """Yields the arguments that direct the generator to a new primary and its replicas."""
     base_port = options.base_port
     ports = list(range(base_port, base_port + REPLICA_COUNT)) if base_port else find_free_ports(REPLICA_COUNT)
-    with contextlib.ExitStack() as stack:
-        for port, cores in zip(ports, options.cores.replicas, strict=True):
-            data_directory = directory / str(port)
-            data_directory.mkdir()
-            config = f"{VALKEY_CONFIG}port {port}\nio-threads {io_thread_count}\nlogfile valkey.log\n"
-            if port != ports[0]:
-                config += f"replicaof 127.0.0.1 {ports[0]}\n"
-            (data_directory / "valkey.conf").write_text(config)
-            command = ["taskset", "-c", cores, "valkey-server", "valkey.conf"]
-            process = stack.enter_context(subprocess.Popen(command, cwd=data_directory))
-            stack.callback(process.kill)
-        deadline = time.monotonic() + START_TIMEOUT_S
-        while not all(map(is_valkey_replica_ready, ports[1:])):
-            if time.monotonic() > deadline:
-                sys.exit(f"the Valkey replicas were not ready after {START_TIMEOUT_S} s")
-            time.sleep(0.1)
+    config = f"io-threads {io_thread_count}\nrepl-backlog-size 256mb"
+    with start_valkey_shard(directory, ports, options.cores.replicas, config):
         yield ["--valkey", ",".join(f"127.0.0.1:{port}" for port in ports)]
 
 

@@ -73,11 +73,11 @@ def run_command(*arguments: str) -> str:
 
 @contextlib.contextmanager
 def start_cluster(
-    binary: str, directory: Path, cores: CoreAssignment, start_arguments: Sequence[str] = ()
+    binary: str, directory: Path, cores: CoreAssignment, start_arguments: Sequence[str] = (), schema: str = ""
 ) -> Iterator[Path]:
-    """Yields the path of the cluster.json of a new cluster that has the benchmark schema."""
+    """Yields the path of the cluster.json of a new cluster that has `schema`, or else the benchmark's."""
     schema_path, manifest_path = directory / "schema.toml", directory / "cluster/cluster.json"
-    schema_path.write_text(run_command(binary, "bench", "schema"))
+    schema_path.write_text(schema or run_command(binary, "bench", "schema"))
     cluster = [binary, "cluster", "--directory", str(manifest_path.parent)]
     try:
         # A replica sizes its thread pool at start-up, from the cores that it may use.
