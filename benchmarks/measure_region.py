@@ -19,7 +19,14 @@ import time
 from pathlib import Path
 from typing import Any
 
-from pinned_cluster import DEFAULT_BINARY, assign_cores, read_process_field, read_thread_cpu_ns, start_cluster
+from pinned_cluster import (
+    DEFAULT_BINARY,
+    assign_cores,
+    read_process_field,
+    read_thread_cpu_ns,
+    run_command,
+    start_cluster,
+)
 
 CPU_SAMPLE_INTERVAL_S = 0.5
 IDLE_SETTLING_S = 2
@@ -99,6 +106,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", help="where to create the data directories; it must be on a real disk")
     parser.add_argument("--cores-per-replica", type=int, choices=range(1, 65), default=2, metavar="COUNT")
     parser.add_argument("--start-arguments", default="", help="for `cluster start`, such as --start-arguments=--tls")
+    parser.add_argument("--uncapped", action="store_true", help="the tallies keep counting beyond the prize")
     parser.add_argument("--dataset-arguments", default="", help="for each preload and run, such as '--keys 300000'")
     parser.add_argument("--run-arguments", default="", help="for each run and saturate, such as '--duration-s 5'")
     return parser.parse_args()
@@ -110,9 +118,14 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cores = assign_cores(arguments.cores_per_replica)
+    schema = run_command(
+        arguments.generator or arguments.latchdb, "bench", "schema", *["--uncapped"] * arguments.uncapped
+    )
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
-        start_cluster(arguments.latchdb, Path(directory), cores, shlex.split(arguments.start_arguments)) as path,
+        start_cluster(
+            arguments.latchdb, Path(directory), cores, shlex.split(arguments.start_arguments), schema
+        ) as path,
     ):
         manifest = json.loads(path.read_text())
         pid = manifest["replicas"][0]["pid"]

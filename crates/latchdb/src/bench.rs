@@ -38,6 +38,9 @@ enum Command {
         /// The failure that `wins` and `rounds` survive
         #[arg(long, default_value = "failure_group", value_parser = ["failure_group", "region"])]
         survives: String,
+        /// Let the tallies of `wins` keep counting beyond the prize
+        #[arg(long)]
+        uncapped: bool,
     },
     /// Create the keys of the workload
     Preload(PreloadOptions),
@@ -81,8 +84,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// Returns whether the benchmark passed its verification.
 async fn run_benchmark(Arguments { json, command }: Arguments) -> anyhow::Result<bool> {
     match command {
-        Command::Schema { home_region, survives } => {
-            print!("{}", format_schema(home_region.as_deref(), &survives));
+        Command::Schema { home_region, survives, uncapped } => {
+            print!("{}", format_schema(home_region.as_deref(), &survives, uncapped));
             Ok(true)
         }
         Command::Preload(options) => print_report(&preload_dataset(&options).await?, json).map(|()| true),

@@ -23,9 +23,11 @@ struct Fixture {
 
 impl Fixture {
     async fn start(regions: &[&str]) -> Fixture {
-        let cluster =
-            TestCluster::start(BINARY, &ClusterOptions::new(regions, &format_schema(Some("eu"), "failure_group")))
-                .await;
+        Fixture::start_with_schema(regions, &format_schema(Some("eu"), "failure_group", false)).await
+    }
+
+    async fn start_with_schema(regions: &[&str], schema: &str) -> Fixture {
+        let cluster = TestCluster::start(BINARY, &ClusterOptions::new(regions, schema)).await;
         let directory = tempfile::tempdir().unwrap();
         let manifest = serde_json::to_vec(&cluster.load_manifest().unwrap()).unwrap();
         std::fs::write(directory.path().join("cluster.json"), manifest).unwrap();
@@ -85,11 +87,28 @@ async fn repeated_runs_pass_until_an_unscheduled_update_changes_an_answer() {
     }
 
     // The model does not know these updates, so to the benchmark the cluster has invented them.
-    let namer = KeyNamer::new(&Dataset { name: "player".to_owned(), key_count: 3_000, names: NameStyle::Numeric }, 2);
+    let namer = KeyNamer::new(&Dataset::new("player", 3_000, NameStyle::Numeric), 2);
     let popular_key = namer.describe_cell(Cell { family: Family::Best, player: 0 });
     let connection = RespConnection::open(&fixture.cluster, "eu-1").await;
     connection.retry_update(&format!("MAX {popular_key} 1000000000")).await;
     let output = fixture.run_latchdb(&format!("bench {SMALL_RUN}")).await.unwrap_err();
+    assert!(output.contains(&format!("{popular_key} reached")), "{output}");
+}
+
+#[tokio::test]
+async fn uncapped_tallies_are_verified_beyond_the_prize() {
+    let fixture = Fixture::start_with_schema(&["eu"], &format_schema(None, "failure_group", true)).await;
+    let arguments = format!("{SMALL_RUN} --names uuid --mix tally=100 --history history --history-sample 3");
+    assert_eq!(fixture.run_benchmark(&arguments).await["wrong_answers"]["count"], 0);
+    fixture.run_latchdb("check history").await.unwrap();
+
+    let namer = KeyNamer::new(&Dataset::new("player", 3_000, NameStyle::Uuid), 1);
+    let popular_key = namer.describe_cell(Cell { family: Family::Wins, player: 0 });
+    let connection = RespConnection::open(&fixture.cluster, "eu-1").await;
+    assert!(connection.is_at_least(&popular_key, 101).await);
+    // A model with a cap would accept any value of this key.
+    connection.retry_update(&format!("TALLY {popular_key} unscheduled 1000000")).await;
+    let output = fixture.run_latchdb(&format!("bench {arguments}")).await.unwrap_err();
     assert!(output.contains(&format!("{popular_key} reached")), "{output}");
 }
 
@@ -108,8 +127,7 @@ async fn retrying_run_counts_each_update_once_despite_an_outage() {
     let fixture = Fixture::start(&["eu"]).await;
     let interrupt_run = async {
         let connection = RespConnection::open(&fixture.cluster, "eu-1").await;
-        let namer =
-            KeyNamer::new(&Dataset { name: "player".to_owned(), key_count: 3_000, names: NameStyle::Numeric }, 0);
+        let namer = KeyNamer::new(&Dataset::new("player", 3_000, NameStyle::Numeric), 0);
         while !connection.is_at_least(&namer.describe_cell(Cell { family: Family::Shots, player: 0 }), 1).await {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

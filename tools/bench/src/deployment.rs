@@ -53,6 +53,7 @@ pub struct Deployment {
     /// Ordered by lane, and then by shard.
     pub targets: Vec<Arc<Target>>,
     pub history: Arc<History>,
+    pub has_uncapped_wins: bool,
     convergence_timeout: Duration,
 }
 
@@ -76,12 +77,14 @@ impl Deployment {
         let connecting = stream::iter(Vec::from_iter(lanes.into_iter().flat_map(list_shards).map(connect_target)));
         let targets: Vec<Arc<Target>> = connecting.buffered(MAX_CONNECTING_LANE_COUNT).try_collect().await?;
         let schema = targets[0].connection.fetch_schema().await.context("cannot read the cluster's schema")?;
+        let has_uncapped_wins = crate::workload::has_uncapped_wins(&schema);
         let history = Arc::new(History::create(&options.history, schema, &group.clock)?);
         Ok(Deployment {
             group,
             router,
             targets,
             history,
+            has_uncapped_wins,
             convergence_timeout: Duration::from_secs(options.convergence_timeout_s),
         })
     }

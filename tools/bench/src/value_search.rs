@@ -1,6 +1,6 @@
 //! Finds exact values through threshold queries, because no command returns a value that may still change.
 
-use crate::workload::Cell;
+use crate::workload::{Cell, Dataset};
 
 /// No cell of a benchmark gets this large.
 const VALUE_LIMIT: u64 = 1 << 44;
@@ -12,8 +12,10 @@ pub struct ValueSearch {
 }
 
 impl ValueSearch {
-    pub fn new(cells: &[Cell]) -> ValueSearch {
-        ValueSearch { ranges: cells.iter().map(|&cell| (cell, 0, cell.family.get_cap().min(VALUE_LIMIT))).collect() }
+    pub fn new(dataset: &Dataset, cells: &[Cell]) -> ValueSearch {
+        ValueSearch {
+            ranges: cells.iter().map(|&cell| (cell, 0, dataset.get_cap(cell.family).min(VALUE_LIMIT))).collect(),
+        }
     }
 
     /// Returns the next thresholds to query, or `None` once every value is known.

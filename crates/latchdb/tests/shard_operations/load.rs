@@ -6,7 +6,7 @@ use crate::harness::ShardedCluster;
 #[tokio::test(flavor = "multi_thread")]
 async fn benchmarks_verify_every_shard() {
     let cluster =
-        ShardedCluster::start(&["eu"], 2, &latchdb_bench::workload::format_schema(None, "failure_group")).await;
+        ShardedCluster::start(&["eu"], 2, &latchdb_bench::workload::format_schema(None, "failure_group", false)).await;
     let run_bench = |arguments: &str| {
         let output = run_latchdb(cluster.get_directory(), &format!("bench --json {arguments} --cluster cluster.json"));
         serde_json::from_str::<serde_json::Value>(&output.unwrap()).unwrap()

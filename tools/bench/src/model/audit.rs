@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::replay::{replay_in_parallel, replay_lanes};
 use super::{Finding, Ledger, Observation, Observations, Outcome, WrongAnswers};
-use crate::workload::{Cell, Family, KeyNamer, Schedule, Series, SeriesKind, Source, TALLY_CAP, Write};
+use crate::workload::{Cell, Family, KeyNamer, Schedule, Series, SeriesKind, Source, Write};
 
 /// The size of a filter that spares most updates a hash table lookup.
 const FILTER_LENGTH: usize = 1 << 16;
@@ -47,7 +47,7 @@ pub struct Audit {
 #[derive(Clone, Default)]
 struct Total {
     amount: u64,
-    /// Limited to `TALLY_CAP` events, because more do not change the value.
+    /// Limited to as many events as the cap, because more do not change the value.
     events: BTreeSet<u64>,
 }
 
@@ -56,10 +56,10 @@ impl Total {
         self.amount = if family.is_maximum() { self.amount.max(amount) } else { self.amount.saturating_add(amount) };
     }
 
-    fn add_write(&mut self, family: Family, amount: u32, event: u64) {
+    fn add_write(&mut self, family: Family, cap: u64, amount: u32, event: u64) {
         if family != Family::Wins {
             self.add_amount(family, amount.into());
-        } else if self.events.len() < TALLY_CAP as usize {
+        } else if (self.events.len() as u64) < cap {
             self.events.insert(event);
         }
     }
@@ -71,7 +71,7 @@ impl Total {
 
     fn compute_value(mut self, family: Family, value_before: u64) -> u64 {
         self.add_amount(family, value_before);
-        self.amount.saturating_add(self.events.len() as u64).min(family.get_cap())
+        self.amount.saturating_add(self.events.len() as u64)
     }
 }
 
@@ -156,7 +156,8 @@ fn sum_updates(schedule: &Schedule, ledger: &Ledger, cells: &[Cell], range_us: R
             {
                 let affected =
                     &mut totals[index][ledger.get_outcome(lane, update.source, update.block).get_affected_bounds()];
-                affected.iter_mut().for_each(|total| total.add_write(cell.family, amount, event));
+                let cap = schedule.plan.workload.dataset.get_cap(cell.family);
+                affected.iter_mut().for_each(|total| total.add_write(cell.family, cap, amount, event));
             }
         }
     });
@@ -184,7 +185,7 @@ fn audit_read_back(schedule: &Schedule, namer: &KeyNamer, ledger: &Ledger, read_
         let [lower, upper] = [0, 1].map(|bound| {
             let mut total = Total::default();
             parts.iter().for_each(|part| total.merge_total(cell.family, &part[index][bound]));
-            total.compute_value(cell.family, read_back.values_before[index])
+            total.compute_value(cell.family, read_back.values_before[index]).min(namer.dataset.get_cap(cell.family))
         });
         audit.read_back_count += 1;
         audit.exact_read_back_count += u64::from(lower == upper);

@@ -26,12 +26,14 @@ pub struct Bounds {
     /// Indexed by family and player. A bound of `u32::MAX` is infinite.
     upper: [Vec<AtomicU32>; 3],
     preloaded_counts: [u64; 3],
+    caps: [u64; 3],
 }
 
 impl Bounds {
     pub fn new(dataset: &Dataset, earlier_steps: &[Step]) -> Bounds {
         let upper = QUERIED_FAMILIES.map(|family| Vec::from_iter((0..dataset.count_players(family)).map(|_| 0.into())));
-        let mut bounds = Bounds { upper, preloaded_counts: [0; 3] };
+        let caps = QUERIED_FAMILIES.map(|family| dataset.get_cap(family));
+        let mut bounds = Bounds { upper, preloaded_counts: [0; 3], caps };
         for step in earlier_steps {
             match step {
                 Step::PreloadStarted(earlier) if earlier.names == dataset.names => bounds.add_preload(earlier),
@@ -71,7 +73,7 @@ impl Bounds {
     /// Returns `None` for a cell that is not modelled, or whose bound has overflowed.
     pub fn get_upper_bound(&self, cell: Cell) -> Option<u64> {
         let upper = self.find_upper_bound(cell)?.load(Relaxed);
-        (upper < u32::MAX).then(|| cell.family.get_cap().min(upper.into()))
+        (upper < u32::MAX).then(|| self.caps[cell.family as usize].min(upper.into()))
     }
 
     pub fn get_lower_bound(&self, cell: Cell) -> u64 {

@@ -62,9 +62,10 @@ pub struct RunOptions {
 /// Every generator of the group must call it.
 pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResult> {
     let cluster = Cluster::read_file(&options.deployment.cluster.cluster_file)?;
-    let workload = options.workload.resolve_workload(&options.deployment.dataset, &cluster.list_regions())?;
+    let mut workload = options.workload.resolve_workload(&options.deployment.dataset, &cluster.list_regions())?;
     let one_way_delays_us = options.round_trip_ms.compute_delays(&workload.regions)?;
     let mut deployment = Deployment::connect(&options.deployment, &cluster).await?;
+    workload.dataset.is_uncapped = deployment.has_uncapped_wins;
     deployment.compare_parameters(&(&workload, &one_way_delays_us)).await?;
 
     let (plan, earlier_steps) = register_run(&mut deployment, workload).await?;

@@ -40,7 +40,7 @@ impl QueryBatch {
                 1 => 1 + random.draw_below(upper),
                 _ => upper + 1,
             };
-            let threshold = threshold.clamp(1, cell.family.get_cap());
+            let threshold = threshold.clamp(1, context.namer.dataset.get_cap(cell.family));
             ScheduledQuery { time_us: arrivals.get_time_us(index), cell, threshold, is_reached: threshold <= lower }
         };
         let queries = Vec::from_iter(indexes.iter().zip(draws).map(create_query));

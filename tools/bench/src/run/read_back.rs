@@ -16,7 +16,7 @@ use crate::value_search::ValueSearch;
 use crate::workload::{Cell, KeyNamer, UpdateBuffer};
 
 async fn read_values(connection: &Connection, namer: &KeyNamer, cells: &[Cell]) -> anyhow::Result<Vec<u64>> {
-    let mut search = ValueSearch::new(cells);
+    let mut search = ValueSearch::new(&namer.dataset, cells);
     while let Some(thresholds) = search.list_thresholds() {
         let answers = connection.check_thresholds(namer, &thresholds, Duration::ZERO).await;
         search.apply_answers(&answers.with_context(|| format!("cannot read back from {}", connection.name))?);
@@ -77,8 +77,9 @@ async fn record_final_reads(context: &Context, monitor: &Monitor) -> anyhow::Res
     let cells = context.router.divide_cells(&context.namer, cells, |&cell| cell).swap_remove(monitor.shard);
     let values = read_values(connection, &context.namer, &cells).await?;
     let pairs = cells.into_iter().zip(values).flat_map(|(cell, value)| [(cell, value), (cell, value + 1)]);
-    let thresholds =
-        Vec::from_iter(pairs.filter(|&(cell, threshold)| (1..=cell.family.get_cap()).contains(&threshold)));
+    let thresholds = Vec::from_iter(
+        pairs.filter(|&(cell, threshold)| (1..=context.namer.dataset.get_cap(cell.family)).contains(&threshold)),
+    );
     let request = connection
         .send_queries(Connection::pack_thresholds(&context.namer, thresholds.iter().copied()), Duration::ZERO);
     let (answers, call) = context.history.time_call(connection, request).await;

@@ -35,7 +35,7 @@ pub(super) struct Counters {
 
 impl Counters {
     pub fn new(dataset_name: String, count: u64, names: NameStyle) -> Counters {
-        Counters { namer: KeyNamer::new(&Dataset { name: dataset_name, key_count: count, names }, 0), count }
+        Counters { namer: KeyNamer::new(&Dataset::new(&dataset_name, count, names), 0), count }
     }
 
     /// Returns the counter of `player` and its value after [`Counters::load_values`].

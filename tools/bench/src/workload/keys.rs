@@ -44,10 +44,6 @@ impl Family {
     pub fn is_maximum(self) -> bool {
         matches!(self, Family::Best | Family::Board)
     }
-
-    pub fn get_cap(self) -> u64 {
-        if self == Family::Wins { TALLY_CAP.into() } else { u64::MAX }
-    }
 }
 
 /// The location of one number: a key, or a member of the leaderboard.
@@ -99,8 +95,7 @@ pub struct UpdateBuffer {
 
 #[derive(Clone)]
 pub struct KeyNamer {
-    dataset_name: String,
-    names: NameStyle,
+    pub dataset: Dataset,
     run_number: u64,
     family_prefixes: [String; 5],
     series_prefixes: [String; 3],
@@ -113,8 +108,7 @@ impl KeyNamer {
         let name = &dataset.name;
         let mut namer = KeyNamer {
             prefix_slots: Default::default(),
-            dataset_name: name.clone(),
-            names: dataset.names,
+            dataset: dataset.clone(),
             run_number,
             family_prefixes: [
                 format!("wins:{name}:"),
@@ -157,7 +151,10 @@ impl KeyNamer {
                 let (key, path, argument) = self.name_cell(cell, buffer);
                 let operation = match cell.family {
                     Family::Wins => {
-                        append_hexadecimal(argument, mix_bits(event), 16);
+                        match self.dataset.names {
+                            NameStyle::Numeric => append_hexadecimal(argument, mix_bits(event), 16),
+                            NameStyle::Uuid => self.append_player_name(argument, event),
+                        }
                         Operation::Tally { event_id: argument, amount: amount.into() }
                     }
                     Family::Shots | Family::HotCounter => {
@@ -223,7 +220,7 @@ impl KeyNamer {
     }
 
     pub fn is_in_dataset(&self, key: &[u8]) -> bool {
-        key.split(|&byte| byte == b':').nth(1) == Some(self.dataset_name.as_bytes())
+        key.split(|&byte| byte == b':').nth(1) == Some(self.dataset.name.as_bytes())
     }
 
     /// Returns `None` for a key of another dataset, of another run's series, or of a family without a feed.
@@ -235,7 +232,7 @@ impl KeyNamer {
             }
         }
         let name = key.strip_prefix(&self.family_prefixes[Family::Wins as usize])?;
-        Some(ParsedKey::Player(match self.names {
+        Some(ParsedKey::Player(match self.dataset.names {
             NameStyle::Numeric => match name.parse().ok()? {
                 number @ 0..MAX_PLAYER_COUNT => number * NUMERIC_INVERSE % MAX_PLAYER_COUNT,
                 unique => unique,
@@ -272,7 +269,7 @@ impl KeyNamer {
     }
 
     fn append_player_name(&self, output: &mut Vec<u8>, player: u64) {
-        match self.names {
+        match self.dataset.names {
             NameStyle::Numeric if player < MAX_PLAYER_COUNT => {
                 output.extend_from_slice(&format_eight_digits(scatter_player(player)))
             }
@@ -334,7 +331,7 @@ mod tests {
     #[test]
     fn slot_of_a_cell_is_that_of_its_key() {
         for (name, names) in [("player", NameStyle::Numeric), ("{tag}", NameStyle::Numeric), ("p", NameStyle::Uuid)] {
-            let namer = KeyNamer::new(&Dataset { name: name.to_owned(), key_count: 1_000, names }, 0);
+            let namer = KeyNamer::new(&Dataset::new(name, 1_000, names), 0);
             let mut buffer = UpdateBuffer::default();
             for (player, family) in
                 (0..1_000).chain(MAX_PLAYER_COUNT - 5..MAX_PLAYER_COUNT + 5).zip(Family::ALL.into_iter().cycle())
@@ -348,7 +345,7 @@ mod tests {
     #[test]
     fn parsing_a_key_recovers_its_player() {
         for names in [NameStyle::Numeric, NameStyle::Uuid] {
-            let namer = KeyNamer::new(&Dataset { name: "player".to_owned(), key_count: 1_000, names }, 4);
+            let namer = KeyNamer::new(&Dataset::new("player", 1_000, names), 4);
             for player in [0, 1, 12_345_678, MAX_PLAYER_COUNT - 1, Cell::new_unique(Family::Wins, 4, 77).player] {
                 let key = namer.describe_cell(Cell { family: Family::Wins, player });
                 assert_eq!(namer.parse_key(key.as_bytes()), Some(ParsedKey::Player(player)), "{key}");

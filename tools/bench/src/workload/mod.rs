@@ -15,5 +15,5 @@ pub use options::{Dataset, Distribution, NameStyle, Region, Workload, WorkloadOp
 pub use popularity::Popularity;
 pub use random::SplitMix;
 pub use schedule::{Lane, Plan, Schedule, ScheduledUpdate, Source, Write};
-pub use schema::{FEEDS, Feed, SLOT_COUNT, TALLY_CAP, format_schema};
+pub use schema::{FEEDS, Feed, SLOT_COUNT, TALLY_CAP, format_schema, has_uncapped_wins};
 pub use series::{Series, SeriesKind};

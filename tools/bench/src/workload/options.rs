@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 
-use super::Family;
+use super::{Family, TALLY_CAP};
 
 /// Numeric names have 8 digits.
 pub(super) const MAX_PLAYER_COUNT: u64 = 100_000_000;
@@ -42,9 +42,13 @@ pub struct Dataset {
     /// The number of keys: 10/30 are tallies, 14/30 counters and 6/30 maxes. The leaderboard has 1/30 as many members
     #[arg(long = "keys", default_value_t = 300_000, value_parser = clap::value_parser!(u64).range(1_000..=1_000_000_000))]
     pub key_count: u64,
-    /// The form of a player's name
+    /// The form of a player's name, and of a win's event ID
     #[arg(long, value_enum, default_value = "numeric")]
     pub names: NameStyle,
+    /// Whether the cluster's tallies keep counting beyond the prize. A run reads it from the cluster's schema.
+    #[arg(skip)]
+    #[serde(default)]
+    pub is_uncapped: bool,
 }
 
 fn parse_dataset_name(name: &str) -> anyhow::Result<String> {
@@ -54,6 +58,15 @@ fn parse_dataset_name(name: &str) -> anyhow::Result<String> {
 }
 
 impl Dataset {
+    pub fn new(name: &str, key_count: u64, names: NameStyle) -> Dataset {
+        Dataset { name: name.to_owned(), key_count, names, is_uncapped: false }
+    }
+
+    /// Returns the value at which the cells of `family` stop growing.
+    pub fn get_cap(&self, family: Family) -> u64 {
+        if family == Family::Wins && !self.is_uncapped { TALLY_CAP.into() } else { u64::MAX }
+    }
+
     pub fn count_players(&self, family: Family) -> u64 {
         match family {
             Family::Wins => self.key_count * 10 / 30,

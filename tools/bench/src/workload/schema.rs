@@ -4,6 +4,7 @@ use super::SeriesKind;
 
 pub const TALLY_CAP: u32 = 100;
 pub const SLOT_COUNT: u32 = 64;
+const UNCAPPED_TYPE: &str = "tally";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Feed {
@@ -20,12 +21,19 @@ pub const FEEDS: [Feed; 3] = [
     Feed { trigger: "round_disputed", group: "referee", is_conflict: true, series: SeriesKind::Round },
 ];
 
+/// Whether `schema` is a result of `format_schema` with `is_uncapped`.
+pub fn has_uncapped_wins(schema: &str) -> bool {
+    let find_type = || Some(schema.parse::<toml::Table>().ok()?.get("keyspaces")?.get("wins")?.get("type")?.clone());
+    find_type() == Some(UNCAPPED_TYPE.into())
+}
+
 /// Returns the schema as TOML. With `home_region`, it has a keyspace for rounds that seal within that region.
-/// `survives` is the setting of `wins` and `rounds`.
-pub fn format_schema(home_region: Option<&str>, survives: &str) -> String {
+/// `survives` is the setting of `wins` and `rounds`. With `is_uncapped`, `wins` keeps counting beyond the prize.
+pub fn format_schema(home_region: Option<&str>, survives: &str, is_uncapped: bool) -> String {
+    let tally_type = if is_uncapped { UNCAPPED_TYPE.to_owned() } else { format!("tally({TALLY_CAP})") };
     let mut schema = format!(
         r#"[keyspaces.wins]
-type = "tally({TALLY_CAP})"
+type = "{tally_type}"
 survives = "{survives}"
 triggers.prize = {{ at_least = {TALLY_CAP}, groups = ["payer"] }}
 
