@@ -1,11 +1,13 @@
 //! `latchdb serve`: runs one replica.
 
 use std::io::IsTerminal;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use latchdb_replica::StartError;
 use latchdb_server::{Config, ServeOptions, ServerError, Signals, run_server};
+use latchdb_trace::TraceOptions;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -25,6 +27,15 @@ pub struct Arguments {
     /// Format of the log on standard error. RUST_LOG selects the level
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
+    /// Record the stages of sampled batches in this file. {name} stands for the replica's name
+    #[arg(long, value_name = "FILE", env = "LATCHDB_TRACE_FILE")]
+    trace_file: Option<String>,
+    /// Trace one batch in this many. Give every replica the same value
+    #[arg(long, value_name = "COUNT", env = "LATCHDB_TRACE_SAMPLE", default_value = "128")]
+    trace_sample: NonZeroU64,
+    /// The size limit of the trace, which keeps its newest records
+    #[arg(long, value_name = "MIB", env = "LATCHDB_TRACE_MAX_MIB", default_value = "128")]
+    trace_max_mib: NonZeroU64,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -34,7 +45,12 @@ enum LogFormat {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let options = ServeOptions { allow_insecure: arguments.allow_insecure, ..ServeOptions::default() };
+    let trace = arguments.trace_file.map(|path_template| TraceOptions {
+        path_template,
+        sample_divisor: arguments.trace_sample,
+        max_bytes: arguments.trace_max_mib.get().saturating_mul(1 << 20),
+    });
+    let options = ServeOptions { allow_insecure: arguments.allow_insecure, trace, ..ServeOptions::default() };
     crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
     let signals = Signals::install_handlers()?;
     let log = LogQueue::start()?;

@@ -77,3 +77,9 @@ pub(crate) fn record_durable(view: &ClusterView, durable: &Frontier, positions: 
         }
     }
 }
+
+pub(crate) fn record_intervals(view: &ClusterView) {
+    latchdb_trace::set_intervals(|| {
+        [view.get_batch_interval(), view.get_broadcast_tick(), view.get_wide_area_tick(), view.get_heartbeat_tick()]
+    });
+}
