@@ -53,6 +53,9 @@ struct Arguments {
     /// Prints how often each fault, protocol step and check occurred.
     #[arg(long)]
     coverage: bool,
+    /// Prints a hash of the messages and replies of each schedule, for `scripts/compare-fingerprints`.
+    #[arg(long)]
+    fingerprints: bool,
 }
 
 fn main() -> ExitCode {
@@ -81,6 +84,9 @@ fn main() -> ExitCode {
     let started_at = Instant::now();
     let summary = run_campaign(&options, |seed, outcome| {
         progress.update(|state| state.set_pos(state.pos().max(seed - first_seed + 1)));
+        if arguments.fingerprints {
+            progress.suspend(|| println!("fingerprint {seed} {:016x}", outcome.fingerprint));
+        }
         if let Some(violation) = &outcome.violation {
             progress.suspend(|| println!("seed {seed}: {violation}"));
         }

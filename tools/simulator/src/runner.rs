@@ -17,7 +17,7 @@ use crate::violation::{Violation, violation};
 pub struct Outcome {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
-    /// A hash of every message and its time.
+    /// A hash of every message and reply, with its time.
     pub fingerprint: u64,
     /// The longest time from the end of the faults to convergence.
     pub max_convergence_time: Micros,

@@ -229,6 +229,12 @@ impl Cluster {
         if let Some(deadline) = process.request_deadlines.remove(&id) {
             let excess = process.clock.get_reading(now).saturating_sub(deadline);
             ensure!(excess == 0, "late_reply", "n{node} answered request {id} {excess} us too late: {reply:?}");
+            self.reply_fingerprint.write_u64(now);
+            match &reply {
+                // A status has the memory use, which a refactoring may change.
+                Reply::Admin(response) => self.reply_fingerprint.write_u8(response.is_ok().into()),
+                _ => self.reply_fingerprint.write(format!("{id} {reply:?}").as_bytes()),
+            }
             self.notices.push_back(Notice::Reply { id, reply });
         }
         Ok(())

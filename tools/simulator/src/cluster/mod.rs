@@ -140,6 +140,7 @@ pub struct Cluster {
     pub processor_model: Option<ProcessorModel>,
     /// Hashes every message with its time, to detect nondeterminism.
     fingerprint: Xxh3,
+    reply_fingerprint: Xxh3,
     is_tracing: bool,
     turn_count: u64,
     /// The number of messages on the repair lane, and of batches that were written to a log.
@@ -177,6 +178,7 @@ impl Cluster {
             send_watch: None,
             message_corrupter: None,
             fingerprint: Xxh3::new(),
+            reply_fingerprint: Xxh3::new(),
             is_tracing,
             turn_count: 0,
             repair_message_count: 0,
@@ -197,6 +199,7 @@ impl Cluster {
             now: self.now,
             next_request_id: self.next_request_id,
             fingerprint: self.fingerprint.clone(),
+            reply_fingerprint: self.reply_fingerprint.clone(),
             turn_count: self.turn_count,
             coverage: std::mem::take(&mut self.coverage),
             ..Cluster::new(self.random.fork(), genesis, self.settings.clone(), self.is_tracing)
@@ -209,6 +212,11 @@ impl Cluster {
 
     pub fn get_fingerprint(&self) -> u64 {
         self.fingerprint.finish()
+    }
+
+    /// Returns a hash of every reply and its time.
+    pub fn get_reply_fingerprint(&self) -> u64 {
+        self.reply_fingerprint.finish()
     }
 
     pub fn get_invariants(&self) -> &Invariants {

@@ -74,7 +74,7 @@ impl Simulation {
         self.cluster.record_final_counters();
         Outcome {
             violation,
-            fingerprint: self.cluster.get_fingerprint(),
+            fingerprint: self.cluster.get_fingerprint() ^ self.cluster.get_reply_fingerprint(),
             coverage: self.cluster.coverage,
             max_convergence_time: self.max_convergence_time,
             max_seal_delay: self.max_seal_delay,
