@@ -587,6 +587,7 @@ A file in this directory records one design decision: the problem, each option w
 
 ## Upgrades
 
+- [Dropping wire versions 5 and 6](dropping-wire-versions-5-and-6.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
 <details><summary>Bugs</summary>

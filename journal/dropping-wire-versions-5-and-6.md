@@ -9,6 +9,7 @@ Release 0.6.0 supports versions 7 and 8. The comparisons that remain test the *a
 |---|---|
 | The automatic activation reached only version 5, so a directory of 0.3.0 or 0.4.0 would have sent version 7 for good without activating it. | The first member proposes the version that it sends. |
 | The catalog takes a first change that activates version 7 for that of a new cluster. A cluster of 0.2.0 without any catalog change would thus have skipped the rekeying of its tallies. | A catalog without voters activates version 5 first. |
+| My first version took both steps in one request, with one set of reports. A member that died between them left the rekeying unfinished, and old tallies refused events. Two fault scripts showed that. | Each step is a request of its own, and asks every member again. |
 | Two eviction rules tested the version that is sent, and so would have changed the files before the activation. | They test the activated version. |
 | `Status::wire_version` would have shown 7 while the activation waits for a dead member. | It shows the activated version. |
 

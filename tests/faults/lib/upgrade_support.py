@@ -39,6 +39,14 @@ def replace_executable(cluster: Cluster, name: str, binary: Path | str) -> None:
     start_executable(cluster, binary, name)
 
 
+def upgrade_without_member(cluster: Cluster, absent_name: str) -> None:
+    """Starts this release on all other members of a stopped cluster. The start of `absent_name` then causes the activation."""
+    names = [name for name in cluster.replicas if name != absent_name]
+    cluster.start_replicas(*names)
+    are_serving = wait_until(lambda: all(cluster.get_status(name).get("is_serving") for name in names), 60)
+    require_equal(are_serving, True, f"{names} serve")
+
+
 def list_race_positions(
     cluster: Cluster, name: str, trigger: str = "race", options: tuple[object, ...] = ()
 ) -> dict[str, int]:

@@ -2,7 +2,7 @@
 
 Steps: the late start of eu-3 causes the activation. us acknowledges wins meanwhile,
 and is destroyed as soon as eu-1 has the version. Seal the key, declare us
-destroyed, replay the wins, and run `accept-loss`. CONTROL=1 destroys us without the activation.
+destroyed, replay the wins, and run `accept-loss`. CONTROL=1 destroys us after the activation has finished.
 Promises: G28, G5, and docs/operations.md ("refused until it returns or is removed").
 Expected: the replay is acknowledged, and the final total has every acknowledged win once.
 
@@ -14,8 +14,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_steps import IS_CONTROL, declare_destroyed, retry_update
-from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, build_tallies, require_equal, run_checks, wait_until
-from upgrade_support import start_executable, use_executable
+from harness import EU_NAMES, US_NAMES, Cluster, Verdict, build_tallies, require_equal, run_checks, wait_until
+from upgrade_support import upgrade_without_member, use_executable
 
 NAMES = (*EU_NAMES, *US_NAMES)
 SCHEMA = 'keyspaces.wins = { type = "tally", sealable = true }'
@@ -34,7 +34,10 @@ def check_replay(cluster: Cluster) -> Verdict:
     with use_executable(os.environ["LATCHDB_0_2_0"]):
         cluster.start_regions("eu,us", "--round-trip-ms", 800, schema=SCHEMA)
     cluster.kill_replicas(*NAMES)
-    start_executable(cluster, BINARY, "eu-1", "eu-2", *US_NAMES)
+    upgrade_without_member(cluster, "eu-3")
+    if IS_CONTROL:
+        cluster.start_replicas("eu-3")
+        cluster.run_latchdb("replica", "activate-version", 7, at="eu-1")
     retry_update(cluster, "us-2", "TALLY", "wins:ada", 0)
     with ThreadPoolExecutor(1) as pool:
         load = pool.submit(send_wins, cluster)
@@ -46,9 +49,7 @@ def check_replay(cluster: Cluster) -> Verdict:
                 time.sleep(0.005)
         cluster.run_action("partition", "eu", "us")
         cluster.kill_replicas(*US_NAMES)
-    require_equal(cluster.get_status("eu-1")["wire_version"], 4 if IS_CONTROL else 7, "wire version")
-    if IS_CONTROL:
-        cluster.start_replicas("eu-3")
+    require_equal(cluster.get_status("eu-1")["wire_version"], 7, "wire version")
     declare_destroyed(cluster, US_NAMES, "eu-2")
     retry_update(cluster, "eu-2", "SEAL", "wins:ada")
     replies = []

@@ -18,6 +18,7 @@ from pathlib import Path
 from fault_steps import IS_CONTROL, get_data_directory, retry_update
 from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 from resp import Connection
+from upgrade_support import use_executable
 
 OLD_BINARY = Path(os.environ["LATCHDB_0_2_0"]).resolve()
 GROUP_COUNT = 100 if IS_CONTROL else 600
@@ -41,11 +42,11 @@ def log_oversized_batch(cluster: Cluster) -> None:
     cluster.require_replies(["eu-1", "eu-2"], ("FINAL", "rounds:1"), ["ada"])
     groups = [f"group-{index}" for index in range(GROUP_COUNT)]
     path = cluster.write_file("new.toml", f"{SCHEMA}triggers.prize = {{ at_least = 100, groups = {groups} }}")
-    cluster.try_latchdb("schema", "apply", path, "--no-backfill", "--timeout-seconds", 2, at="eu-1")
-    cluster.require_replies(["eu-1"], ("ATLEAST", "wins:ada", 1), None)
-    require_equal(
-        wait_until(lambda: "group-99" in cluster.run_latchdb("schema", "show", at="eu-1"), 30), True, "groups"
-    )
+    with use_executable(OLD_BINARY):
+        cluster.try_latchdb("schema", "apply", path, "--no-backfill", "--timeout-seconds", 2, at="eu-1")
+        cluster.require_replies(["eu-1"], ("ATLEAST", "wins:ada", 1), None)
+        has_groups = wait_until(lambda: "group-99" in cluster.run_latchdb("schema", "show", at="eu-1"), 30)
+    require_equal(has_groups, True, "groups")
     event_ids = (str(index).encode() for index in range(UPDATE_COUNT))
     items = b"".join(b"\x00\x08wins:ada%c%s\x01" % (len(event_id), event_id) for event_id in event_ids)
     Connection(cluster.get_address("eu-1")).execute_command("BATCH", b"\x01\x01\x00" + items)

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fault_steps import retry_update
 from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, build_tallies, require_equal, run_checks, wait_until
 from known_defaults_support import start_restored_cluster
-from upgrade_support import start_executable, use_executable
+from upgrade_support import start_executable, upgrade_without_member, use_executable
 
 NAMES = (*EU_NAMES, *US_NAMES)
 SCHEMA = 'keyspaces.wins = { type = "tally", progress_cap = 1000000 }'
@@ -57,7 +57,7 @@ def check_rekeying(cluster: Cluster) -> Verdict:
         cluster.start_regions("eu,us", *options, schema=SCHEMA)
         cluster.write_updates("eu-1", *COLD_UPDATES)
     cluster.kill_replicas(*NAMES)
-    start_executable(cluster, BINARY, *(name for name in NAMES if name != "eu-3"))
+    upgrade_without_member(cluster, "eu-3")
     are_cold = wait_until(lambda: cluster.get_status("us-3")["cold_file_count"] > 0, 60)
     require_equal(are_cold, True, "a cold file at us-3")
     stop = threading.Event()

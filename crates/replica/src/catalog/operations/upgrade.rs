@@ -51,14 +51,17 @@ pub(super) fn find_automatic_activation(state: &ReplicatedState) -> Option<Admin
         (members.take_while(|&&member| member != state.get_id()))
             .all(|&member| state.get_replicator().is_reachable(member) == Some(false))
     };
-    let version = state.get_wire_version();
-    let is_outdated = state.get_catalog().get_activated_wire_version() < version;
-    (state.get_replicator().is_serving()
-        && match list_droppable_voters(state).is_empty() {
-            true => is_outdated && is_completing_member(state),
-            false => is_first_reachable(),
-        })
-    .then_some(AdminRequest::ActivateWireVersion { version, is_dry_run: false })
+    let activated_version = state.get_catalog().get_activated_wire_version();
+    // Each step is a request of its own. With the reports of an earlier step, a rekeying could begin without a member.
+    let (version, is_proposer) = if lacks_voters(state) {
+        (VOTERS_WIRE_VERSION, is_completing_member(state))
+    } else if !list_droppable_voters(state).is_empty() {
+        (activated_version, is_first_reachable())
+    } else {
+        (state.get_wire_version(), activated_version < state.get_wire_version() && is_completing_member(state))
+    };
+    (is_proposer && state.get_replicator().is_serving())
+        .then_some(AdminRequest::ActivateWireVersion { version, is_dry_run: false })
 }
 
 pub(super) struct VersionActivation {
@@ -92,25 +95,25 @@ impl VersionActivation {
         outbox: &mut Outbox,
         task: &mut Task,
     ) -> Result<Step, CommandError> {
-        let (version, active_version) = (self.version, state.get_wire_version());
+        let (version, active_version) = (self.version, state.get_catalog().get_activated_wire_version());
         let droppable_voters = list_droppable_voters(state);
         if !self.is_dry_run && !droppable_voters.is_empty() {
             return Ok(Step::Propose(CatalogChange::DropInitialVoters(droppable_voters), Vec::new()));
         }
-        if version < active_version {
+        if version < active_version.max(VOTERS_WIRE_VERSION) {
             return Err(CommandError::new_malformed(format!(
-                "cannot activate wire version {version}: version {active_version} is active, which cannot be undone"
+                "cannot activate wire version {version}: version {} is active, which cannot be undone",
+                state.get_wire_version()
             )));
         }
-        let is_activated = version == state.get_catalog().get_activated_wire_version();
-        if is_activated && state.get_store().is_rekeying() {
+        if version == active_version && state.get_store().is_rekeying() {
             let message = format!(
                 "wire version {version} is active, and the tallies from before release 0.3.0 accept no event until every \
                  member has it; repeat the request"
             );
             return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
         }
-        if is_activated {
+        if version == active_version {
             task.report.extend(task.report.is_empty().then(|| format!("wire version {version} is active")));
             return Ok(Step::Done);
         }
