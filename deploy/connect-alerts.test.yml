@@ -9,6 +9,9 @@ tests:
       - { series: 'latchdb_connect_messages_total{source="matches",result="applied"}', values: 0+9x30 }
       - { series: 'latchdb_connect_messages_total{source="matches",result="retried"}', values: 0x10 1+1x20 }
       - { series: 'latchdb_connect_messages_total{source="matches",result="dead_lettered"}', values: 0x20 1x10 }
+      - { series: 'latchdb_connect_lost_messages{source="matches"}', values: 0x9 1 0 800x20 }
+      - { series: 'latchdb_connect_lag_messages{source="matches",queue="source",instance="a"}', values: 5x10 9+9x20 }
+      - { series: 'latchdb_connect_lag_messages{source="matches",queue="source",instance="b"}', values: 5x30 }
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: [] }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -18,3 +21,5 @@ tests:
           - { labels: '{alertname="LatchdbConnectFailing"}', value: 1 }
           - { labels: '{alertname="LatchdbConnectRetrying"}', value: 1 }
           - { labels: '{alertname="LatchdbConnectDeadLetters"}', value: 1 }
+          - { labels: '{alertname="LatchdbConnectLostMessages"}', value: 1 }
+          - { labels: '{alertname="LatchdbConnectLagging"}', value: 1 }

@@ -18,6 +18,19 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "Source {{ $labels.source }} keeps retrying messages." }
+      - alert: LatchdbConnectLostMessages
+        expr: max by (source) (latchdb_connect_lost_messages) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The queue of source {{ $labels.source }} has deleted {{ $value }} unapplied messages." }
+      - alert: LatchdbConnectLagging
+        # Every instance reports the lag of the whole source, and the rate of its own messages.
+        expr: >-
+          sum by (source) (max by (source, queue) (latchdb_connect_lag_messages))
+          > 60 * sum by (source) (rate(latchdb_connect_messages_total{result=~"applied|dead_lettered"}[2m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "Source {{ $labels.source }} is over a minute behind, by {{ $value }} messages." }
       - alert: LatchdbConnectDeadLetters
         # `increase` omits the first sample of a series, and a new process can read its backlog before the first scrape.
         expr: >-

@@ -633,7 +633,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Deployment
 
 - [Signals for load balancers and operators](signals.md)
-- [Connectors](connectors.md)
+- [Connectors](connectors.md), their [lost and failing messages](source-losses.md), and the [rates of sinks](sink-rates.md)
 - [Shards](shards.md), and [routing in the libraries](client-shard-routing.md)
 - [Many threads on the Python client](python-threads.md)
 - [Finding a slot in a packed round](slot-skip-table.md)

@@ -92,6 +92,8 @@ class WebhookHandler(BaseHTTPRequestHandler):
     def send_status(self, status):
         with contextlib.suppress(OSError):
             self.send_response_only(status)
+            if status == 429:
+                self.send_header("Retry-After", "3")
             self.send_header("Location", "/login")
             self.send_header("Content-Length", "0")
             self.end_headers()

@@ -96,7 +96,7 @@ pub fn parse_key_template(text: &str) -> anyhow::Result<Template<String>> {
 }
 
 /// Checks the constant parts of the template of a key.
-fn check_key_template(text: &str) -> anyhow::Result<()> {
+pub fn check_key_template(text: &str) -> anyhow::Result<()> {
     match text.split_once(':') {
         Some((keyspace, name)) if !name.is_empty() && !keyspace.contains('{') => {
             Ok(latchdb_schema::check_name("keyspace", keyspace)?)

@@ -30,7 +30,7 @@ use tracing_subscriber::EnvFilter;
 use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::monitoring::Monitor;
-use crate::sink::Sink;
+use crate::sink::{RateLimiters, Sink};
 use crate::source::Source;
 
 #[global_allocator]
@@ -53,12 +53,12 @@ struct Arguments {
 async fn run_connector(arguments: Arguments, shutdown: CancellationToken) -> anyhow::Result<()> {
     let config = Config::read_file(&arguments.config)?;
     let (client_options, mut monitor) = (config.cluster.build_client_options()?, Monitor::default());
-    let (mut sources, mut sinks) = (Vec::new(), Vec::new());
+    let (mut sources, mut sinks, mut limiters) = (Vec::new(), Vec::new(), RateLimiters::default());
     for (name, source) in config.sources {
         sources.push(Source::new(&name, source, &mut monitor).with_context(|| format!("source {name:?}"))?);
     }
     for (name, sink) in config.sinks {
-        sinks.push(Sink::new(&name, sink, &mut monitor).with_context(|| format!("sink {name:?}"))?);
+        sinks.push(Sink::new(&name, sink, &mut limiters, &mut monitor).with_context(|| format!("sink {name:?}"))?);
     }
     if arguments.check {
         println!("{} is valid. Sources: {}. Sinks: {}.", arguments.config.display(), sources.len(), sinks.len());

@@ -41,6 +41,7 @@ struct HealthState {
     first_failure_time: Option<Instant>,
     last_log_time: Option<Instant>,
     task_failure_times: Vec<Weak<Instant>>,
+    children: Vec<Arc<Health>>,
 }
 
 /// The failure of one of a component's tasks. It lasts until it is dropped, even if the other tasks succeed.
@@ -52,6 +53,14 @@ impl Health {
     /// Returns a separate state that logs under the same name, and does not affect `/health`.
     pub fn create_unlisted_copy(&self) -> Arc<Health> {
         Arc::new(Health { component: self.component.clone(), state: Mutex::default(), gauge: Gauge::default() })
+    }
+
+    /// Like `create_unlisted_copy`, but this component also fails while the returned one does.
+    pub fn create_child(&self) -> Arc<Health> {
+        let child = self.create_unlisted_copy();
+        child.record_success();
+        self.lock_state().children.push(child.clone());
+        child
     }
 
     fn lock_state(&self) -> MutexGuard<'_, HealthState> {
@@ -102,7 +111,9 @@ impl Health {
     }
 
     fn is_healthy(&self) -> bool {
-        !self.has_lasting_failure() && !self.has_lasting_task_failure() && self.lock_state().has_succeeded
+        let has_failure = self.has_lasting_failure() || self.has_lasting_task_failure();
+        let state = self.lock_state();
+        !has_failure && state.has_succeeded && state.children.iter().all(|child| child.is_healthy())
     }
 }
 
@@ -121,6 +132,8 @@ pub struct Monitor {
     components: Vec<Arc<Health>>,
     healthy: Family<Labels, Gauge>,
     messages: Family<Labels, Counter>,
+    lag_messages: Family<Labels, Gauge>,
+    lost_messages: Family<Labels, Gauge>,
     events: Family<Labels, Counter>,
     active_triggers: Family<Labels, Gauge>,
 }
@@ -135,6 +148,14 @@ impl Monitor {
 
     pub fn add_message_counter(&self, source: &str, result: &str) -> Counter {
         self.messages.get_or_create_owned(&vec![("source", source.to_owned()), ("result", result.to_owned())])
+    }
+
+    pub fn add_lag_gauge(&self, source: &str, queue: &str) -> Gauge {
+        self.lag_messages.get_or_create_owned(&vec![("source", source.to_owned()), ("queue", queue.to_owned())])
+    }
+
+    pub fn add_loss_gauge(&self, source: &str) -> Gauge {
+        self.lost_messages.get_or_create_owned(&vec![("source", source.to_owned())])
     }
 
     pub fn add_event_counter(&self, sink: &str, result: &str) -> Counter {
@@ -169,6 +190,12 @@ async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     let (mut registry, mut text) = (Registry::with_prefix("latchdb_connect"), String::new());
     registry.register("healthy", "Whether the component works", monitor.healthy.clone());
     registry.register("messages", "Attempts to apply a message, by result", monitor.messages.clone());
+    registry.register("lag_messages", "Messages that no instance has acknowledged", monitor.lag_messages.clone());
+    registry.register(
+        "lost_messages",
+        "Messages that the queue deleted before they were applied, beyond accepted_loss_count",
+        monitor.lost_messages.clone(),
+    );
     registry.register("events", "Attempts to deliver an event, by result", monitor.events.clone());
     registry.register(
         "active_triggers",

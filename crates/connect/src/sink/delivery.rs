@@ -14,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 use super::call_queue::CallQueue;
 use super::destination::{DeliveryError, Destination};
 use super::event::{EventBody, EventSource};
-use super::event_states::EventStates;
+use super::event_states::{EventStates, STUCK_EVENT_TIMEOUT};
+use super::rate_limiter::ThrottleScope;
 use super::standby::OVERDUE_TIMEOUT;
 use super::verdict::VerdictDecider;
 use crate::cluster::Cluster;
@@ -42,6 +43,7 @@ pub struct Deliverer {
     slow_call_time: Mutex<Option<Instant>>,
     delivered: Counter,
     withheld: Counter,
+    throttled: Counter,
     failed: Counter,
 }
 
@@ -52,8 +54,8 @@ impl Deliverer {
         verdicts: Option<VerdictDecider>,
         monitor: &mut Monitor,
     ) -> Deliverer {
-        let [delivered, withheld, failed] =
-            ["delivered", "withheld", "failed"].map(|result| monitor.add_event_counter(name, result));
+        let [delivered, withheld, throttled, failed] =
+            ["delivered", "withheld", "throttled", "failed"].map(|result| monitor.add_event_counter(name, result));
         let health = monitor.add_component(format!("sinks.{name}.destination"));
         let verdicts = verdicts.map(|decider| (decider, monitor.add_component(format!("sinks.{name}.verdicts"))));
         let call_permits = Arc::new(Semaphore::new(destination.get_concurrency()));
@@ -69,6 +71,7 @@ impl Deliverer {
             slow_call_time: Mutex::default(),
             delivered,
             withheld,
+            throttled,
             failed,
         };
         deliverer.reset_health();
@@ -87,10 +90,15 @@ impl Deliverer {
     }
 
     pub fn update_event_health(&self) {
+        let is_blocked = self
+            .destination
+            .get_rate_limiter()
+            .is_some_and(|limiter| limiter.get_blocked_duration() >= STUCK_EVENT_TIMEOUT);
         match self.event_states.find_stuck_event(Instant::now()) {
             Some(event_id) => {
                 self.event_health.record_failure(&format_args!("every attempt for event {event_id} fails"))
             }
+            None if is_blocked => self.event_health.record_failure(&"the destination throttles every call"),
             None => self.event_health.record_success(),
         }
     }
@@ -106,13 +114,50 @@ impl Deliverer {
         slow_call_time.is_some_and(|time| time.elapsed() < self.destination.get_call_timeout() + OVERDUE_TIMEOUT)
     }
 
-    async fn call_destination(&self, body: &EventBody<'_>) -> Result<(), DeliveryError> {
-        let mut call = pin!(self.destination.deliver_event(body));
-        if let Ok(result) = tokio::time::timeout(SLOW_CALL_THRESHOLD, &mut call).await {
-            return result;
+    /// Returns `None` if `stop` has interrupted a wait for the rate limit.
+    async fn call_destination(
+        &self,
+        body: &EventBody<'_>,
+        is_retry: bool,
+        stop: &CancellationToken,
+    ) -> Option<Result<(), DeliveryError>> {
+        let mut call = pin!(self.call_within_limit(body, is_retry, stop));
+        loop {
+            if let Ok(result) = tokio::time::timeout(SLOW_CALL_THRESHOLD, &mut call).await {
+                return result;
+            }
+            *self.slow_call_time.lock().expect("a panic aborts the process") = Some(Instant::now());
         }
-        *self.slow_call_time.lock().expect("a panic aborts the process") = Some(Instant::now());
-        call.await
+    }
+
+    /// Repeats a throttled call itself. At the end of its queue, the event would look overdue to a standby.
+    async fn call_within_limit(
+        &self,
+        body: &EventBody<'_>,
+        is_retry: bool,
+        stop: &CancellationToken,
+    ) -> Option<Result<(), DeliveryError>> {
+        let Some(limiter) = self.destination.get_rate_limiter() else {
+            return Some(self.destination.deliver_event(body, is_retry).await);
+        };
+        loop {
+            stop.run_until_cancelled(limiter.acquire_slot()).await?;
+            match self.destination.deliver_event(body, is_retry).await {
+                Err(DeliveryError::Throttled { error, retry_after }) => {
+                    match limiter.record_throttling(body.event_id, retry_after) {
+                        ThrottleScope::Destination => {
+                            self.throttled.inc();
+                            self.health.record_success();
+                            self.health.log_warning(&error.context("reducing the rate of calls"));
+                        }
+                        ThrottleScope::Event(delay) => {
+                            return Some(Err(DeliveryError::Throttled { error, retry_after: Some(delay) }));
+                        }
+                    }
+                }
+                result => return Some(result.inspect(|()| limiter.record_success(body.event_id))),
+            }
+        }
     }
 
     /// `sequence_number` is `None` for a retry, which joins the end of `queue`.
@@ -155,7 +200,12 @@ impl Deliverer {
                 self.withheld.inc();
                 return true;
             }
-            Some(Ok(Some((body, _permits)))) => Box::pin(self.call_destination(&body)).await,
+            Some(Ok(Some((body, permits)))) => {
+                let Some(result) = Box::pin(self.call_destination(&body, permits.0.is_some(), stop)).await else {
+                    return false;
+                };
+                result
+            }
             Some(Err(error)) => {
                 self.record_failure(event, &error);
                 return false;
@@ -169,6 +219,11 @@ impl Deliverer {
             Err(DeliveryError::Rejected(error)) => {
                 self.record_failure(event, error);
                 self.health.record_success();
+            }
+            Err(DeliveryError::Throttled { error, retry_after }) => {
+                self.record_failure(event, error);
+                self.health.record_success();
+                stop.run_until_cancelled(tokio::time::sleep(retry_after.unwrap_or_default())).await;
             }
             Err(DeliveryError::Unreachable(error)) => {
                 self.record_failure(event, error);

@@ -12,8 +12,10 @@ use tokio::sync::OnceCell;
 
 use super::SinkConfig;
 use super::event::EventBody;
-use super::postgres::{self, Ledger};
-use super::webhook::Webhook;
+use super::postgres::{self, Ledger, Row};
+use super::rate_limiter::RateLimiter;
+use super::row_batcher::{MAX_PENDING_ROW_COUNT, RowBatcher};
+use super::webhook::{RateLimiters, Webhook};
 use crate::kafka::{PRODUCER_DEFAULTS, build_client_config, create_producer};
 use crate::nats::{NatsConnector, check_subject};
 use crate::publisher::{OutgoingMessage, Publisher, is_size_error};
@@ -40,12 +42,14 @@ pub struct NatsSinkConfig {
     credentials_file: Option<PathBuf>,
 }
 
-/// Both kinds are retried.
+/// All kinds are retried.
 pub enum DeliveryError {
     /// It may affect every event, and another instance may not have it.
     Unreachable(anyhow::Error),
     /// The destination works, and has rejected this event.
     Rejected(anyhow::Error),
+    /// The destination asks for fewer calls, and may say how long the next one must wait.
+    Throttled { error: anyhow::Error, retry_after: Option<Duration> },
 }
 
 pub enum Broker {
@@ -70,15 +74,19 @@ impl Broker {
 /// Each connects when it delivers its first event.
 pub enum Destination {
     Webhook(Box<Webhook>),
-    Postgres(Box<Ledger>),
+    Postgres(RowBatcher),
     Broker(Broker, Box<OnceCell<Publisher>>),
 }
 
 impl Destination {
-    pub fn new(name: &str, config: &SinkConfig) -> anyhow::Result<Destination> {
+    pub fn new(name: &str, config: &SinkConfig, limiters: &mut RateLimiters) -> anyhow::Result<Destination> {
         let broker = match (&config.webhook, &config.postgres, &config.kafka, &config.nats) {
-            (Some(config), None, None, None) => return Ok(Destination::Webhook(Box::new(Webhook::new(config)?))),
-            (None, Some(config), None, None) => return Ok(Destination::Postgres(Box::new(Ledger::new(config, name)?))),
+            (Some(config), None, None, None) => {
+                return Ok(Destination::Webhook(Box::new(Webhook::new(config, limiters)?)));
+            }
+            (None, Some(config), None, None) => {
+                return Ok(Destination::Postgres(RowBatcher::new(Ledger::new(config, name)?)));
+            }
             (None, None, Some(KafkaSinkConfig { brokers, topic, properties, password_file }), None) => {
                 let config = build_client_config(brokers, PRODUCER_DEFAULTS, properties, password_file.as_deref())?;
                 Broker::Kafka { config, topic: topic.clone() }
@@ -98,7 +106,7 @@ impl Destination {
     pub fn get_concurrency(&self) -> usize {
         match self {
             Destination::Webhook(webhook) => webhook.concurrency,
-            Destination::Postgres(_) => postgres::CONNECTION_COUNT,
+            Destination::Postgres(_) => MAX_PENDING_ROW_COUNT,
             Destination::Broker(..) => BROKER_CONCURRENCY,
         }
     }
@@ -111,11 +119,18 @@ impl Destination {
         }
     }
 
+    pub fn get_rate_limiter(&self) -> Option<&RateLimiter> {
+        match self {
+            Destination::Webhook(webhook) => Some(&webhook.rate_limiter),
+            Destination::Postgres(_) | Destination::Broker(..) => None,
+        }
+    }
+
     /// Succeeds once the destination has confirmed the event.
-    pub async fn deliver_event(&self, body: &EventBody<'_>) -> Result<(), DeliveryError> {
+    pub async fn deliver_event(&self, body: &EventBody<'_>, is_retry: bool) -> Result<(), DeliveryError> {
         match self {
             Destination::Webhook(webhook) => webhook.post_event(body).await,
-            Destination::Postgres(ledger) => ledger.insert_event(body).await,
+            Destination::Postgres(batcher) => batcher.insert_row(Row::new(body), is_retry).await,
             Destination::Broker(broker, publisher) => {
                 let (idempotency_key, payload) = (body.event_id, &body.encode_json());
                 let message = OutgoingMessage { idempotency_key, key: Some(body.key_bytes), headers: &[], payload };

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 /// A feed returns an unacknowledged event again within this time, with a margin.
 pub const REDELIVERY_TIMEOUT: Duration = Duration::from_secs(25);
 /// An event is stuck once its attempts have failed for this long.
-const STUCK_EVENT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const STUCK_EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// An event without an attempt for this long is forgotten, because another instance may have acknowledged it.
 const FAILURE_RETENTION: Duration = Duration::from_secs(60);
 

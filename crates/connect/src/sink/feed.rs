@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Sink;
 use super::call_queue::CallQueue;
 use super::delivery::Deliverer;
+use super::dormant_feeds::DormantFeeds;
 use super::event::EventSource;
 use super::event_states::Exclusion;
 use super::reader_tokens::ReaderTokens;
@@ -27,6 +28,16 @@ const FEED_WAIT: Duration = Duration::from_secs(2);
 /// After this many attempts, a task ends, and the feed returns its event again within 20 s.
 const MAX_ATTEMPT_COUNT: usize = 6;
 
+/// What the readers of one shard share.
+#[derive(Clone)]
+pub struct ShardContext {
+    pub cluster: Cluster,
+    pub shard_index: usize,
+    pub shard_health: Arc<Health>,
+    pub reader_tokens: Arc<ReaderTokens>,
+    pub dormant_feeds: Arc<DormantFeeds>,
+}
+
 #[derive(Clone)]
 pub struct FeedReader {
     cluster: Cluster,
@@ -39,6 +50,7 @@ pub struct FeedReader {
     deliverer: Arc<Deliverer>,
     call_queue: Arc<CallQueue>,
     reader_tokens: Arc<ReaderTokens>,
+    dormant_feeds: Arc<DormantFeeds>,
     /// Fails while no feed of this shard can be read.
     shard_health: Arc<Health>,
     sink_health: Arc<Health>,
@@ -46,15 +58,8 @@ pub struct FeedReader {
 }
 
 impl FeedReader {
-    pub fn new(
-        sink: &Sink,
-        cluster: Cluster,
-        source: EventSource,
-        shard_index: usize,
-        shard_health: Arc<Health>,
-        reader_tokens: Arc<ReaderTokens>,
-        stop: CancellationToken,
-    ) -> Arc<FeedReader> {
+    pub fn new(sink: &Sink, shard: ShardContext, source: EventSource, stop: CancellationToken) -> Arc<FeedReader> {
+        let ShardContext { cluster, shard_index, shard_health, reader_tokens, dormant_feeds } = shard;
         let (group, deliverer, sink_health) = (sink.group.clone(), sink.deliverer.clone(), sink.feed_health.clone());
         let call_queue = Arc::default();
         Arc::new(FeedReader {
@@ -67,6 +72,7 @@ impl FeedReader {
             deliverer,
             call_queue,
             reader_tokens,
+            dormant_feeds,
             shard_health,
             sink_health,
             stop,
@@ -167,12 +173,17 @@ impl FeedReader {
     }
 
     pub async fn read_page(&self, client: &Client, cursor: &mut Vec<u8>) -> anyhow::Result<Vec<FeedEvent>> {
-        self.query_feed(client, cursor, PAGE_SIZE, FEED_WAIT).await
+        let result = self.query_feed(client, cursor, PAGE_SIZE, FEED_WAIT).await;
+        if !result.as_ref().is_ok_and(Vec::is_empty) {
+            self.dormant_feeds.record_activity(&self.source.trigger);
+        }
+        result
     }
 
     /// Returns whether the feed has an event, without waiting for one.
     pub async fn probe_feed(&self, client: &Client) -> anyhow::Result<bool> {
-        Ok(!timeout(FEED_WAIT, self.query_feed(client, &mut Vec::new(), 1, Duration::ZERO)).await??.is_empty())
+        let events = timeout(FEED_WAIT, self.query_feed(client, &mut Vec::new(), 1, Duration::ZERO)).await??;
+        Ok(events.first().inspect(|_| self.dormant_feeds.record_activity(&self.source.trigger)).is_some())
     }
 
     async fn query_feed(

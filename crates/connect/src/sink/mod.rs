@@ -5,6 +5,7 @@ mod ban_keys;
 mod call_queue;
 mod delivery;
 mod destination;
+mod dormant_feeds;
 mod election;
 mod event;
 mod event_states;
@@ -12,8 +13,10 @@ mod feed;
 mod key_layout;
 mod postgres;
 mod postgres_connection;
+mod rate_limiter;
 mod reader_tokens;
 mod replica_scanner;
+mod row_batcher;
 mod standby;
 mod tls;
 mod verdict;
@@ -21,7 +24,7 @@ mod webhook;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use latchdb_schema::{NamePattern, Schema, Trigger, check_name};
@@ -32,15 +35,16 @@ use tokio_util::task::TaskTracker;
 
 use self::delivery::Deliverer;
 use self::destination::{Destination, KafkaSinkConfig, NatsSinkConfig};
+use self::dormant_feeds::{DormantFeeds, ProbeKey};
 pub use self::election::FailoverConfig;
 use self::election::{Election, HEARTBEAT_INTERVAL};
 use self::event::EventSource;
 use self::event_states::{Exclusion, REDELIVERY_TIMEOUT};
-use self::feed::FeedReader;
+use self::feed::{FeedReader, ShardContext};
 use self::postgres::PostgresConfig;
-use self::reader_tokens::ReaderTokens;
 use self::standby::{FeedWatcher, OVERDUE_TIMEOUT, WatcherContext};
 use self::verdict::VerdictConfig;
+pub use self::webhook::RateLimiters;
 use self::webhook::WebhookConfig;
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
@@ -88,7 +92,7 @@ pub struct Sink {
     /// See `WatcherContext`.
     region_health: Arc<Health>,
     /// The names of the triggers that this instance delivers, by shard index.
-    active_triggers: Mutex<HashMap<usize, Vec<String>>>,
+    active_triggers: Mutex<HashMap<usize, Vec<Arc<str>>>>,
     active_trigger_count: Gauge,
 }
 
@@ -124,7 +128,12 @@ fn list_watcher_keys(cluster: &Cluster, schema: &Schema, trigger: &Trigger, is_o
 }
 
 impl Sink {
-    pub fn new(name: &str, config: SinkConfig, monitor: &mut Monitor) -> anyhow::Result<Sink> {
+    pub fn new(
+        name: &str,
+        config: SinkConfig,
+        limiters: &mut RateLimiters,
+        monitor: &mut Monitor,
+    ) -> anyhow::Result<Sink> {
         check_name("group", &config.group)?;
         let verdicts = config.verdict.as_ref().map(VerdictConfig::build_decider).transpose()?;
         let region_health = monitor.add_component(format!("sinks.{name}.regions"));
@@ -132,7 +141,7 @@ impl Sink {
         Ok(Sink {
             region_health,
             name: name.to_owned(),
-            deliverer: Arc::new(Deliverer::new(name, Destination::new(name, &config)?, verdicts, monitor)),
+            deliverer: Arc::new(Deliverer::new(name, Destination::new(name, &config, limiters)?, verdicts, monitor)),
             trigger_pattern: config.trigger,
             group: config.group,
             feed_health: monitor.add_component(format!("sinks.{name}.feed")),
@@ -157,7 +166,7 @@ impl Sink {
         join_all(shard_indexes.map(|index| self.consume_shard(&cluster, index, failover.clone(), &shutdown))).await;
     }
 
-    /// Runs a reader for each matching trigger while this instance is the leader for the shard at `shard_index`, and
+    /// Runs a reader for each matching trigger that is not dormant while this instance is the leader for the shard at `shard_index`, and
     /// the watchers of `list_watcher_keys`.
     async fn consume_shard(
         &self,
@@ -171,12 +180,23 @@ impl Sink {
         let (tasks, mut readers) = (TaskTracker::new(), HashMap::<String, DropGuard>::new());
         let mut watchers = HashMap::<WatcherKey, FeedWatcher>::new();
         let watcher_context = WatcherContext::new(self.region_health.clone());
-        let reader_tokens = Arc::<ReaderTokens>::default();
         let (shard_health, mut was_active) = (self.feed_health.create_unlisted_copy(), None);
-        let mut coverage_failure = None;
+        let dormant_feeds = DormantFeeds::new(cluster.clone(), group.clone(), shard_index);
+        let shard = ShardContext {
+            cluster: cluster.clone(),
+            shard_index,
+            shard_health: shard_health.clone(),
+            reader_tokens: Arc::default(),
+            dormant_feeds: dormant_feeds.clone(),
+        };
+        let (mut probes, mut known_schema) = (HashMap::<ProbeKey, DropGuard>::new(), None::<Arc<Schema>>);
+        let (mut coverage_failure, mut is_active, mut heartbeat_time) = (None, false, Instant::now());
         while !shutdown.is_cancelled() {
-            let can_deliver = !shard_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
-            let is_active = election.update_role(can_deliver, self.deliverer.has_slow_calls()).await;
+            if Instant::now() >= heartbeat_time {
+                let can_deliver = !shard_health.has_lasting_failure() && self.deliverer.is_destination_reachable();
+                is_active = election.update_role(can_deliver, self.deliverer.has_slow_calls()).await;
+                heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
+            }
             watcher_context.set_overdue_timeout(match election.is_leader_slow() && !is_active {
                 true => self.deliverer.get_slow_delivery_timeout(),
                 false => OVERDUE_TIMEOUT,
@@ -186,7 +206,27 @@ impl Sink {
                 tracing::info!("sink {name:?} is {role} for shard {shard_index}");
             }
             let schemas = cluster.list_schemas();
-            let triggers = self.find_triggers(&schemas[shard_index]);
+            let schema = &schemas[shard_index];
+            if !known_schema.replace(schema.clone()).is_some_and(|known| Arc::ptr_eq(&known, schema)) {
+                let triggers = self.find_triggers(schema).into_iter();
+                dormant_feeds.set_triggers(
+                    triggers.map(|(name, trigger)| (name, !needs_region_watchers(schema, trigger))).collect(),
+                );
+            }
+            dormant_feeds.set_leadership(is_active);
+            let mut old_probes = std::mem::take(&mut probes);
+            probes.extend(dormant_feeds.list_probe_keys().into_iter().map(|key| {
+                let stop_guard = old_probes.remove(&key).unwrap_or_else(|| {
+                    let stop = shutdown.child_token();
+                    tasks.spawn(dormant_feeds.clone().run_probes(key.clone(), stop.clone()));
+                    stop.drop_guard()
+                });
+                (key, stop_guard)
+            }));
+            drop(old_probes);
+            let awake_triggers =
+                dormant_feeds.list_awake_triggers().into_iter().filter_map(|name| schema.find_trigger(&name));
+            let triggers = HashMap::<_, _>::from_iter(awake_triggers.map(|trigger| (trigger.name.as_str(), trigger)));
             if triggers.is_empty() && schemas.iter().all(|schema| self.find_triggers(schema).is_empty()) {
                 let error = format!("no trigger \"{trigger_pattern}\" has the group {group:?}");
                 shard_health.record_failure(&error);
@@ -199,9 +239,7 @@ impl Sink {
                 }
             }
             match cluster.check_region_coverage() {
-                Err(error)
-                    if triggers.values().any(|trigger| needs_region_watchers(&schemas[shard_index], trigger)) =>
-                {
+                Err(error) if triggers.values().any(|trigger| needs_region_watchers(schema, trigger)) => {
                     // The first check logs nothing, because the clients of the regions connect at the start.
                     match coverage_failure {
                         Some(_) => self.region_health.log_warning(&error),
@@ -210,23 +248,13 @@ impl Sink {
                 }
                 _ => coverage_failure = None,
             }
-            reader_tokens.retain_triggers(|name| triggers.contains_key(name));
+            shard.reader_tokens.retain_triggers(|name| triggers.contains_key(name));
             readers.retain(|name, _| is_active && triggers.contains_key(name.as_str()));
             let mut old_watchers = std::mem::take(&mut watchers);
             for trigger in triggers.into_values() {
-                let create_reader = || {
-                    let (source, health) = (EventSource::new(&schemas[shard_index], trigger), shard_health.clone());
-                    FeedReader::new(
-                        self,
-                        cluster.clone(),
-                        source,
-                        shard_index,
-                        health,
-                        reader_tokens.clone(),
-                        shutdown.child_token(),
-                    )
-                };
-                for key in list_watcher_keys(cluster, &schemas[shard_index], trigger, is_active) {
+                let create_reader =
+                    || FeedReader::new(self, shard.clone(), EventSource::new(schema, trigger), shutdown.child_token());
+                for key in list_watcher_keys(cluster, schema, trigger, is_active) {
                     let watcher = old_watchers.remove(&key).unwrap_or_else(|| {
                         let exclusion = if is_active { Exclusion::RunningTaskOrRetry } else { Exclusion::RunningTask };
                         let reader = create_reader().create_secondary(key.region.clone(), exclusion);
@@ -256,10 +284,14 @@ impl Sink {
                 });
             }
             drop(old_watchers);
-            let watched_names =
-                watchers.iter().filter(|(_, watcher)| watcher.is_delivering()).map(|(key, _)| &key.trigger);
-            self.record_active_triggers(shard_index, readers.keys().chain(watched_names).cloned().collect());
-            shutdown.run_until_cancelled(tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
+            let watched_keys = watchers.iter().filter(|(_, watcher)| watcher.is_delivering()).map(|(key, _)| key);
+            let watched_names = watched_keys.map(|key| key.trigger.as_str().into());
+            self.record_active_triggers(
+                shard_index,
+                if is_active { dormant_feeds.list_all_triggers() } else { watched_names.collect() },
+            );
+            let next_cycle = tokio::time::timeout_at(heartbeat_time.into(), dormant_feeds.wait_for_awakening());
+            shutdown.run_until_cancelled(next_cycle).await;
         }
         // Heartbeats continue until the last delivery has ended, so that the next leader repeats none.
         tasks.close();
@@ -269,12 +301,13 @@ impl Sink {
         election.resign_leadership().await;
     }
 
-    fn record_active_triggers(&self, shard_index: usize, names: Vec<String>) {
+    fn record_active_triggers(&self, shard_index: usize, names: Vec<Arc<str>>) {
         let mut active_triggers = self.active_triggers.lock().expect("a panic aborts the process");
-        active_triggers.insert(shard_index, names);
-        let active_names: HashSet<_> = active_triggers.values().flatten().collect();
-        self.active_trigger_count.set(active_names.len() as i64);
-        if active_names.is_empty() {
+        if active_triggers.get(&shard_index) != Some(&names) {
+            active_triggers.insert(shard_index, names);
+            self.active_trigger_count.set(HashSet::<_>::from_iter(active_triggers.values().flatten()).len() as i64);
+        }
+        if self.active_trigger_count.get() == 0 {
             self.deliverer.reset_health();
         }
     }

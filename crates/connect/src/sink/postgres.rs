@@ -14,16 +14,14 @@ use serde::Deserialize;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
-use tokio_postgres::error::SqlState;
+use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::destination::DeliveryError;
 use super::event::{ByteString, EventBody};
 use super::postgres_connection::PostgresConnector;
 use super::tls::build_tls_config;
 use crate::config::read_secret;
 
-/// Each row is a transaction of its own, so a row that is rejected or locked affects no other.
 pub const CONNECTION_COUNT: usize = 8;
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which the next address of the URL is tried, unless that has `connect_timeout`.
@@ -34,6 +32,8 @@ const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// needs the warnings of the commit.
 const BEGIN_STATEMENTS: &str = "SET LOCAL lock_timeout = '4s'; SET LOCAL client_min_messages = warning; \
     SELECT set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), true)";
+/// A locked row delays the others of its transaction by this much, for each time that `row_batcher` halves it.
+const BATCH_LOCK_STATEMENT: &str = "SET LOCAL lock_timeout = '100ms';";
 /// The classes of SQLSTATE that one row can cause: its data, a constraint, a deadlock, a limit and a trigger's exception.
 const ROW_ERROR_CLASSES: [&str; 5] = ["22", "23", "40", "54", "P0"];
 
@@ -83,6 +83,33 @@ fn needs_encryption(options: &tokio_postgres::Config) -> bool {
         || !options.get_hostaddrs().iter().all(|address| is_exempt(address.is_loopback()))
 }
 
+pub struct Row {
+    pub event_id: String,
+    /// An element of a `VALUES` list.
+    pub values: String,
+}
+
+impl Row {
+    pub fn new(body: &EventBody<'_>) -> Row {
+        let key = if let ByteString::Text(text) = &body.key { quote_literal(text) } else { "NULL".to_owned() };
+        let json = String::from_utf8(body.encode_json()).expect("JSON is UTF-8");
+        let [event_id, trigger, json] = [body.event_id, body.trigger, &json].map(quote_literal);
+        Row {
+            event_id: body.event_id.to_owned(),
+            values: format!("({event_id}::text, {trigger}::text, {key}::text, {json}::jsonb)"),
+        }
+    }
+}
+
+pub enum InsertError {
+    /// Some row has caused it.
+    Row(anyhow::Error),
+    /// Some row may have caused it, as with a lock or a row security policy.
+    Statement(anyhow::Error),
+    Server(anyhow::Error),
+    Timeout,
+}
+
 pub struct Ledger {
     pool: Pool,
     connection_timeout: Duration,
@@ -120,50 +147,47 @@ impl Ledger {
     }
 
     /// The caller makes at most `CONNECTION_COUNT` concurrent calls.
-    pub async fn insert_event(&self, body: &EventBody<'_>) -> Result<(), DeliveryError> {
+    pub async fn insert_rows(&self, rows: &[&Row]) -> Result<(), InsertError> {
         let connection = async { anyhow::Ok(timeout(self.connection_timeout, self.pool.get()).await??) };
         let connection = (connection.await)
             .context(
                 "cannot connect to PostgreSQL (an unknown certificate needs ca_file, and a server without TLS needs \
                  sslmode=disable in url)",
             )
-            .map_err(DeliveryError::Unreachable)?;
+            .map_err(InsertError::Server)?;
         let insertion = async {
-            match self.execute_insert(&connection, body).await {
+            match self.execute_insert(&connection, rows).await {
                 Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
                     connection.batch_execute(&self.create_statement).await?;
-                    self.execute_insert(&connection, body).await
+                    self.execute_insert(&connection, rows).await
                 }
                 result => result,
             }
         };
         let error = match timeout(REQUEST_TIMEOUT, insertion).await {
             Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) if is_row_error(&error) => {
-                return Err(DeliveryError::Rejected(anyhow!(error).context("cannot insert its row")));
-            }
-            Ok(Err(error)) => anyhow!(error).context("cannot insert its row"),
-            Err(_) => anyhow!("PostgreSQL did not reply within {REQUEST_TIMEOUT:?}"),
+            Ok(Err(error)) => classify_error(error),
+            Err(_) => InsertError::Timeout,
         };
-        // The server may be silent or demoted, and a new connection may reach another one.
-        drop(Object::take(connection));
-        Err(DeliveryError::Unreachable(error))
+        if !matches!((&error, rows.len()), (InsertError::Row(_), _) | (InsertError::Statement(_), 2..)) {
+            // The server may be silent or demoted, and a new connection may reach another one.
+            drop(Object::take(connection));
+        }
+        Err(error)
     }
 
     /// The statements of one query message are an implicit transaction, which an error rolls back.
-    async fn execute_insert(&self, connection: &Object, body: &EventBody<'_>) -> Result<(), tokio_postgres::Error> {
+    async fn execute_insert(&self, connection: &Object, rows: &[&Row]) -> Result<(), tokio_postgres::Error> {
         let begin_statement = match self.begin_statements.iter().find_map(|statement| statement.try_lock().ok()) {
             Some(statement) => statement,
             None => self.begin_statements[0].lock().await,
         };
-        let key = if let ByteString::Text(text) = &body.key { quote_literal(text) } else { "NULL".to_owned() };
-        let json = String::from_utf8(body.encode_json()).expect("JSON is UTF-8");
-        let [event_id, trigger, json] = [body.event_id, body.trigger, &json].map(quote_literal);
+        let lock_statement = if rows.len() > 1 { BATCH_LOCK_STATEMENT } else { "" };
+        let values = Vec::from_iter(rows.iter().map(|row| row.values.as_str())).join(",");
         // A row can be visible before a synchronous standby has it, and only a commit that has written WAL waits for
-        // the standby. So a repetition writes a WAL message, which needs no right to update the table.
+        // the standby. So a transaction of only repetitions writes a WAL message, which needs no right to update the table.
         let statements = format!(
-            "{}; WITH inserted AS (INSERT INTO {} (event_id, trigger, key, body) \
-             VALUES ({event_id}::text, {trigger}::text, {key}::text, {json}::jsonb) \
+            "{}; {lock_statement} WITH inserted AS (INSERT INTO {} (event_id, trigger, key, body) VALUES {values} \
              ON CONFLICT (event_id) DO NOTHING RETURNING 1) \
              SELECT pg_logical_emit_message(true, 'latchdb-connect', ''::text)::text \
              WHERE NOT EXISTS (SELECT FROM inserted)",
@@ -173,8 +197,15 @@ impl Ledger {
     }
 }
 
-fn is_row_error(error: &tokio_postgres::Error) -> bool {
-    error.code().is_some_and(|state| ROW_ERROR_CLASSES.iter().any(|class| state.code().starts_with(class)))
+fn classify_error(error: tokio_postgres::Error) -> InsertError {
+    let state =
+        error.as_db_error().filter(|error| error.parsed_severity() == Some(Severity::Error)).map(|error| error.code());
+    let build_error = match state {
+        Some(state) if ROW_ERROR_CLASSES.iter().any(|class| state.code().starts_with(class)) => InsertError::Row,
+        Some(state) if *state != SqlState::READ_ONLY_SQL_TRANSACTION => InsertError::Statement,
+        _ => InsertError::Server,
+    };
+    build_error(anyhow!(error).context("cannot insert its row"))
 }
 
 /// The result does not depend on `standard_conforming_strings`. `text` has no NUL, and the client's encoding is UTF-8.

@@ -1,19 +1,22 @@
 //! Posts each event to a URL, with a signature in the format of Standard Webhooks.
 
+use std::collections::HashMap;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, Url, redirect};
+use reqwest::header::{CONTENT_TYPE, DATE, HeaderMap, RETRY_AFTER};
+use reqwest::{Client, StatusCode, Url, redirect};
 use serde::Deserialize;
 
 use super::destination::DeliveryError;
 use super::event::EventBody;
+use super::rate_limiter::RateLimiter;
 use super::tls::build_tls_config;
 use crate::config::read_secret;
 
@@ -32,6 +35,8 @@ pub struct WebhookConfig {
     concurrency: Option<NonZeroU16>,
 }
 
+pub type RateLimiters = HashMap<Url, Arc<RateLimiter>>;
+
 pub struct Webhook {
     client: Client,
     url: Url,
@@ -39,6 +44,7 @@ pub struct Webhook {
     bearer_token: Option<String>,
     pub concurrency: usize,
     pub timeout: Duration,
+    pub rate_limiter: Arc<RateLimiter>,
 }
 
 fn read_signing_key(path: &Path) -> anyhow::Result<hmac::Key> {
@@ -52,7 +58,7 @@ fn read_signing_key(path: &Path) -> anyhow::Result<hmac::Key> {
 }
 
 impl Webhook {
-    pub fn new(config: &WebhookConfig) -> anyhow::Result<Webhook> {
+    pub fn new(config: &WebhookConfig, limiters: &mut RateLimiters) -> anyhow::Result<Webhook> {
         let url = Url::parse(&config.url).context("webhook.url is invalid")?;
         ensure!(matches!(url.scheme(), "http" | "https"), "webhook.url must start with http:// or https://");
         ensure!(url.scheme() == "https" || config.ca_file.is_none(), "webhook.ca_file needs a url with https://");
@@ -66,6 +72,7 @@ impl Webhook {
             .user_agent(concat!("latchdb-connect/", env!("CARGO_PKG_VERSION")));
         Ok(Webhook {
             client: client.build()?,
+            rate_limiter: limiters.entry(url.clone()).or_default().clone(),
             url,
             signing_key: config.secret_file.as_deref().map(read_signing_key).transpose()?,
             bearer_token: config
@@ -99,9 +106,47 @@ impl Webhook {
         let mut response = response.map_err(|error| DeliveryError::Unreachable(error.without_url().into()))?;
         // A connection is reused only once its response has been read.
         while let Ok(Some(_)) = response.chunk().await {}
-        match response.status() {
-            status if status.is_success() => Ok(()),
-            status => Err(DeliveryError::Rejected(anyhow!("the webhook replied {status}"))),
+        let status = response.status();
+        if status.is_success() {
+            return Ok(());
+        }
+        let (error, retry_after) = (anyhow!("the webhook replied {status}"), parse_retry_after(response.headers()));
+        Err(match status {
+            StatusCode::TOO_MANY_REQUESTS => DeliveryError::Throttled { error, retry_after },
+            StatusCode::SERVICE_UNAVAILABLE if retry_after.is_some() => DeliveryError::Throttled { error, retry_after },
+            _ => DeliveryError::Rejected(error),
+        })
+    }
+}
+
+/// The header has seconds or a date. A date counts from the response's `Date`, because the clocks may differ.
+fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let get_text = |name| Some(headers.get(name)?.to_str().ok()?.trim());
+    let parse_date = |name| httpdate::parse_http_date(get_text(name)?).ok();
+    match get_text(RETRY_AFTER)?.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => parse_date(RETRY_AFTER)?.duration_since(parse_date(DATE).unwrap_or_else(SystemTime::now)).ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_after_has_seconds_or_a_date() {
+        for (text, expected_ms) in [
+            ("120", Some(120_000)),
+            ("0.5", Some(500)),
+            ("Sun, 06 Nov 1994 08:49:37 GMT", Some(7000)),
+            ("Sun, 06 Nov 1994 08:49:00 GMT", None),
+            ("-1", None),
+            ("inf", None),
+            ("soon", None),
+        ] {
+            let headers = [(RETRY_AFTER, text), (DATE, "Sun, 06 Nov 1994 08:49:30 GMT")];
+            let headers = HeaderMap::from_iter(headers.map(|(name, value)| (name, value.parse().unwrap())));
+            assert_eq!(parse_retry_after(&headers), expected_ms.map(Duration::from_millis), "{text}");
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 
-use super::ingester::QueueMessage;
+use super::reader::QueueMessage;
 
 /// Between this many and twice as many messages are kept, because another instance may finish one.
 const GENERATION_SIZE: usize = 1 << 18;

@@ -1,6 +1,6 @@
 //! Stores the whole payload of a rejected message, in several parts if the broker accepts no single one.
 
-use super::ingester::QueueMessage;
+use super::reader::QueueMessage;
 use crate::publisher::{OutgoingMessage, Publisher, is_size_error};
 
 pub const MAX_REASON_BYTES: usize = 1000;

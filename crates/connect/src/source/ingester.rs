@@ -1,48 +1,29 @@
 //! Applies batches of messages to the cluster, and publishes the rejected ones as dead letters.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use futures::future::join_all;
-use futures::{FutureExt, Stream, StreamExt};
 use latchdb_client::{CommandError, ErrorCode, UpdateBatch};
-use latchdb_command::quote_bytes;
+use latchdb_command::{get_keyspace, quote_bytes};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::accepted_fills::AcceptedFills;
 use super::dead_letters::{MAX_REASON_BYTES, publish_dead_letter};
 use super::keyspaces::KnownMoves;
 use super::mapping::{MappedUpdate, Mapping};
+use super::reader::QueueMessage;
+use super::route_breakers::{Reply, RouteBreakers};
 use super::shard_health::ShardFailures;
 use super::stages::{Pipeline, PipelineBuilder, StagedItem};
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor, format_single_line};
 use crate::publisher::Publisher;
 
-/// A source stops reading while its unfinished messages have this size.
-pub const MAX_PENDING_BYTES: usize = 16 << 20;
-/// Each message counts as at least this many bytes.
-const MIN_MESSAGE_BYTES: usize = 256;
-const MAX_BATCH_BYTES: usize = 2048 * MIN_MESSAGE_BYTES;
-/// How long an incomplete batch waits for more messages.
-const BATCH_DELAY: Duration = Duration::from_millis(1);
 const REJECTED_FILL_NOTE: &str =
     "; the message's updates other than fills have not been applied, unless an earlier attempt applied them";
-
-pub trait QueueMessage {
-    fn get_payload(&self) -> &[u8];
-    fn get_key(&self) -> Option<&[u8]>;
-    /// Identifies the message in its queue. It is the same for a redelivery.
-    fn format_position(&self) -> String;
-
-    fn get_byte_count(&self) -> usize {
-        let byte_count = self.get_payload().len() + self.get_key().map_or(0, <[u8]>::len);
-        byte_count.clamp(MIN_MESSAGE_BYTES, MAX_PENDING_BYTES - MAX_BATCH_BYTES)
-    }
-}
 
 /// The result of one attempt for a message. That of several updates is their maximum, so that a message is rejected
 /// only once each of its other updates is settled.
@@ -81,7 +62,7 @@ impl SourceMetrics {
     }
 }
 
-/// One request to the cluster.
+/// One request to the cluster, for one keyspace of one shard.
 #[derive(Default)]
 struct Request {
     batch: UpdateBatch,
@@ -93,7 +74,7 @@ pub struct Ingester {
     mapping: Mapping,
     moves: KnownMoves,
     metrics: SourceMetrics,
-    pending_bytes: Arc<Semaphore>,
+    breakers: RouteBreakers,
     accepted_fills: Mutex<AcceptedFills>,
     shard_failures: Mutex<ShardFailures>,
 }
@@ -101,13 +82,12 @@ pub struct Ingester {
 impl Ingester {
     pub fn new(cluster: Cluster, mapping: Mapping, metrics: SourceMetrics) -> Ingester {
         let moves = KnownMoves::new(cluster.clone());
-        let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
         Ingester {
             cluster,
             mapping,
             moves,
             metrics,
-            pending_bytes,
+            breakers: RouteBreakers::default(),
             accepted_fills: Mutex::default(),
             shard_failures: Mutex::default(),
         }
@@ -121,25 +101,9 @@ impl Ingester {
         self.shard_failures.lock().expect("a panic aborts the process")
     }
 
-    /// Returns the next messages of `stream`, and a permit for the sum of their byte counts. `None` is its end.
-    pub async fn receive_batch<M: QueueMessage>(
-        &self,
-        stream: &mut (impl Stream<Item = M> + Unpin),
-    ) -> Option<(Vec<M>, OwnedSemaphorePermit)> {
-        let mut messages = vec![stream.next().await?];
-        let mut byte_count = messages[0].get_byte_count();
-        for delay in [None, Some(BATCH_DELAY)] {
-            if let Some(delay) = delay.filter(|_| byte_count < MAX_BATCH_BYTES) {
-                tokio::time::sleep(delay).await;
-            }
-            while byte_count < MAX_BATCH_BYTES
-                && let Some(Some(message)) = tokio::task::unconstrained(stream.next()).now_or_never()
-            {
-                byte_count += message.get_byte_count();
-                messages.push(message);
-            }
-        }
-        Some((messages, self.pending_bytes.clone().acquire_many_owned(byte_count as u32).await.ok()?))
+    /// See `RouteBreakers::is_outage`.
+    pub fn is_cluster_unavailable(&self) -> bool {
+        self.breakers.is_outage(self.cluster.get_shard_count())
     }
 
     /// Without `dead_letters`, a rejected message is retried.
@@ -231,12 +195,14 @@ impl Ingester {
         // The messages with a fill. Those that reach the last stage have had all fills acknowledged.
         let mut filling_indexes = HashSet::new();
         for stage in pipeline {
-            let ((packed_updates, items), mut requests) = (stage.finish_packing(), Vec::<Request>::new());
+            let ((packed_updates, items), mut requests) = (stage.finish_packing(), BTreeMap::<_, Vec<Request>>::new());
             for (update, item) in packed_updates.iter().flat_map(|updates| updates.iter()).zip(items) {
                 if stopped_indexes.contains(&item.message_index) {
                     continue;
                 }
                 filling_indexes.extend(item.is_fill.then_some(item.message_index));
+                let requests =
+                    requests.entry((self.cluster.find_shard(update.key), get_keyspace(update.key))).or_default();
                 if requests.last().is_none_or(|request| request.batch.is_full()) {
                     requests.push(Request::default());
                 }
@@ -244,7 +210,9 @@ impl Ingester {
                 request.batch.push(&update).expect("the update is validated, and the batch is not full");
                 request.items.push(item);
             }
-            let submissions = requests.into_iter().map(|request| self.submit_request(request));
+            let submissions = requests.into_iter().flat_map(|((shard_index, keyspace), requests)| {
+                requests.into_iter().map(move |request| self.submit_request(shard_index, keyspace, request))
+            });
             for (item, disposition) in join_all(submissions).await.into_iter().flatten() {
                 // A late update of another type, such as that of an expired quest, does not contradict its message.
                 if item.is_fill || disposition == Disposition::Retried {
@@ -260,15 +228,32 @@ impl Ingester {
     }
 
     /// Returns the disposition of each update that was not applied.
-    async fn submit_request(&self, Request { batch, items }: Request) -> Vec<(StagedItem, Disposition)> {
-        let outcome = self.cluster.create_session().submit_updates(batch).await;
+    async fn submit_request(
+        &self,
+        shard_index: usize,
+        keyspace: &[u8],
+        Request { batch, items }: Request,
+    ) -> Vec<(StagedItem, Disposition)> {
+        let submission = async {
+            let outcome = self.cluster.create_session().submit_updates(batch).await;
+            let transient_count =
+                outcome.get_failures().iter().filter(|failure| failure.error.code.is_transient()).count();
+            (Reply::classify_failures(transient_count, items.len()), outcome)
+        };
+        let Some(outcome) = self.breakers.run_request(shard_index, keyspace, submission).await else {
+            self.lock_shard_failures().record_failure(shard_index, &self.metrics.health, Instant::now());
+            let keyspace = quote_bytes(keyspace);
+            self.metrics
+                .health
+                .record_failure(&format_args!("keyspace {keyspace} of shard {shard_index} accepts no update"));
+            return items.into_iter().map(|item| (item, Disposition::Retried)).collect();
+        };
         if outcome.get_failures().is_empty() && !items.iter().any(|item| item.is_probe) {
-            let shard_indexes = outcome.get_updates().iter().map(|update| self.cluster.find_shard(update.key));
-            self.lock_shard_failures().record_successes(shard_indexes, Instant::now());
+            self.lock_shard_failures().record_success(shard_index, Instant::now());
             return Vec::new();
         }
         let (mut failures, mut dispositions) = (outcome.get_failures().iter().peekable(), Vec::new());
-        let (mut retry_reason, mut failed_shards, mut working_shards) = (None, HashSet::new(), HashSet::new());
+        let (mut retry_reason, mut has_settled_update) = (None, false);
         for (index, (update, item)) in outcome.get_updates().iter().zip(items).enumerate() {
             let error = failures.next_if(|failure| failure.index as usize == index).map(|failure| &failure.error);
             if error.is_some_and(|error| self.moves.record_move(update.key, error)) {
@@ -283,16 +268,17 @@ impl Ingester {
                     None => format!("retrying key {}: its keyspace does not exist yet", quote_bytes(update.key)),
                 });
                 dispositions.push((item, Disposition::Retried));
-                failed_shards.insert(self.cluster.find_shard(update.key));
                 continue;
             }
-            working_shards.insert(self.cluster.find_shard(update.key));
+            has_settled_update = true;
         }
         let (mut shard_failures, now) = (self.lock_shard_failures(), Instant::now());
-        failed_shards.into_iter().for_each(|index| shard_failures.record_failure(index, &self.metrics.health, now));
-        shard_failures.record_successes(working_shards.into_iter(), now);
         if let Some(reason) = retry_reason {
+            shard_failures.record_failure(shard_index, &self.metrics.health, now);
             self.metrics.health.record_failure(&reason);
+        }
+        if has_settled_update {
+            shard_failures.record_success(shard_index, now);
         }
         dispositions
     }
@@ -302,30 +288,4 @@ impl Ingester {
 /// right can be granted, and `ERR` comes from a replica whose schema lacks the keyspace.
 fn is_rejection(error: &CommandError, is_probe: bool) -> bool {
     error.code == ErrorCode::Retired || error.code == ErrorCode::Sealed && !is_probe
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    struct KeyedMessage(Vec<u8>);
-
-    impl QueueMessage for KeyedMessage {
-        fn get_payload(&self) -> &[u8] {
-            b"{}"
-        }
-
-        fn get_key(&self) -> Option<&[u8]> {
-            Some(&self.0)
-        }
-
-        fn format_position(&self) -> String {
-            String::new()
-        }
-    }
-
-    #[test]
-    fn key_counts_toward_the_pending_bytes() {
-        assert_eq!(KeyedMessage(vec![0; 100_000]).get_byte_count(), 100_002);
-    }
 }

@@ -1,30 +1,33 @@
-//! Reads a Kafka topic in a consumer group. An offset is committed once every earlier message is finished.
+//! Reads a Kafka topic in a consumer group. An offset is committed once every earlier message of its partition is finished.
 
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use futures::StreamExt;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::message::BorrowedMessage;
-use rdkafka::{ClientConfig, ClientContext, Message, Statistics};
+use rdkafka::error::KafkaError;
+use rdkafka::{ClientConfig, ClientContext, Statistics};
 use serde::Deserialize;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::ingester::{AttemptResult, Ingester, QueueMessage};
+use super::kafka_inspector::TopicInspector;
+use super::kafka_partitions::{KafkaMessage, PartitionQueues};
 use super::offset_committer::OffsetCommitter;
-use super::offsets::OffsetTracker;
+use super::offsets::SharedOffsets;
+use super::reader::{QueueMessage, QueueReader, QueueRole};
 use crate::backoff::Backoff;
 use crate::kafka::{PRODUCER_DEFAULTS, build_client_config, create_producer};
 use crate::monitoring::Health;
 use crate::publisher::Publisher;
 
+const POSITION_INTERVAL: Duration = Duration::from_secs(1);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// A consumer is healthy only after this time without an error, so that one that fails after each start is not.
 const MIN_ASSIGNMENT_AGE_MS: i64 = 2000;
@@ -40,6 +43,8 @@ const CONSUMER_DEFAULTS: &[(&str, &str)] = &[
     ("session.timeout.ms", "10000"),
     // With the default of 1 s, a fast consumer is idle most of the time.
     ("fetch.queue.backoff.ms", "10"),
+    // Each partition has its own queue of this size.
+    ("queued.max.messages.kbytes", "4096"),
     ("topic.metadata.refresh.interval.ms", "10000"),
     ("statistics.interval.ms", "1000"),
 ];
@@ -63,37 +68,8 @@ impl KafkaSourceConfig {
     }
 }
 
-struct KafkaMessage {
-    topic: Arc<str>,
-    partition: i32,
-    offset: i64,
-    key: Option<Vec<u8>>,
-    payload: Vec<u8>,
-}
-
-impl KafkaMessage {
-    fn new(topic: Arc<str>, message: &BorrowedMessage<'_>) -> KafkaMessage {
-        let (key, payload) = (message.key().map(Vec::from), message.payload().unwrap_or_default().to_vec());
-        KafkaMessage { topic, partition: message.partition(), offset: message.offset(), key, payload }
-    }
-}
-
-impl QueueMessage for KafkaMessage {
-    fn get_payload(&self) -> &[u8] {
-        &self.payload
-    }
-
-    fn get_key(&self) -> Option<&[u8]> {
-        self.key.as_deref()
-    }
-
-    fn format_position(&self) -> String {
-        format!("{}/{}/{}", self.topic, self.partition, self.offset)
-    }
-}
-
 /// Derives the health of the queue from the statistics of librdkafka, which reconnects by itself.
-struct HealthReporter(Arc<Health>);
+pub struct HealthReporter(Arc<Health>);
 
 impl ClientContext for HealthReporter {
     fn stats(&self, statistics: Statistics) {
@@ -111,18 +87,23 @@ impl ClientContext for HealthReporter {
 
 impl ConsumerContext for HealthReporter {}
 
-pub struct KafkaSource {
-    consumer_config: ClientConfig,
-    producer_config: ClientConfig,
+struct TopicConfig {
     topic: Arc<str>,
+    consumer_config: ClientConfig,
+}
+
+pub struct KafkaSource {
+    producer_config: ClientConfig,
+    source: TopicConfig,
+    retries: TopicConfig,
     dead_letter_topic: String,
 }
 
 /// What the tasks of all batches share.
 struct Subscription {
-    offsets: Mutex<OffsetTracker>,
+    offsets: SharedOffsets,
     dead_letters: Publisher,
-    ingester: Arc<Ingester>,
+    reader: Arc<QueueReader>,
     /// Ends the retries.
     stop: CancellationToken,
 }
@@ -135,7 +116,7 @@ impl KafkaSource {
         let build_config = |defaults| build_client_config(&brokers, defaults, &properties, password_file.as_deref());
         let (mut consumer_config, producer_config) =
             (build_config(CONSUMER_DEFAULTS)?, build_config(PRODUCER_DEFAULTS)?);
-        consumer_config.set("group.id", group);
+        consumer_config.set("group.id", &group);
         // With this protocol, the broker sets the timeout, and librdkafka rejects the property.
         if consumer_config.get("group.protocol") == Some("consumer") {
             ensure!(
@@ -144,113 +125,124 @@ impl KafkaSource {
             );
             consumer_config.remove("session.timeout.ms");
         }
-        Ok(KafkaSource { consumer_config, producer_config, topic: topic.into(), dead_letter_topic })
+        let mut retry_config = consumer_config.clone();
+        retry_config.set("group.id", format!("{group}.retries")).set("auto.offset.reset", "earliest");
+        let is_reserved = |character: char| !character.is_ascii_alphanumeric() && !".-".contains(character);
+        let retry_topic = format!("{topic}.{}.retries", group.replace(is_reserved, "_"));
+        Ok(KafkaSource {
+            producer_config,
+            source: TopicConfig { topic: topic.into(), consumer_config },
+            retries: TopicConfig { topic: retry_topic.into(), consumer_config: retry_config },
+            dead_letter_topic,
+        })
     }
 
-    pub async fn consume_topic(
-        &self,
-        ingester: &Arc<Ingester>,
-        health: &Arc<Health>,
-        shutdown: &CancellationToken,
-    ) -> anyhow::Result<()> {
-        let consumer = self.consumer_config.create_with_context(HealthReporter(health.clone()));
+    pub async fn consume_topic(&self, reader: &Arc<QueueReader>, shutdown: &CancellationToken) -> anyhow::Result<()> {
+        let TopicConfig { topic, consumer_config } = match reader.role {
+            QueueRole::Source => &self.source,
+            QueueRole::Retries => &self.retries,
+        };
+        let (inspector, producer) =
+            (TopicInspector::new(consumer_config, topic.clone())?, create_producer(&self.producer_config)?);
+        let preparation = async {
+            if reader.role == QueueRole::Retries {
+                inspector.provide_topic(self.source.topic.clone(), &self.producer_config).await?;
+                reader
+                    .retry_queue
+                    .set_publisher(Publisher::Kafka { producer: producer.clone(), topic: topic.to_string() });
+            }
+            inspector.fetch_leaders().await
+        };
+        let Some(leaders) = shutdown.run_until_cancelled(preparation).await.transpose()? else { return Ok(()) };
+        let consumer = consumer_config.create_with_context(HealthReporter(reader.health.clone()));
         let consumer: Arc<StreamConsumer<_>> = Arc::new(consumer.context("cannot create the Kafka consumer")?);
-        let producer = create_producer(&self.producer_config)?;
         let subscription = Arc::new(Subscription {
-            offsets: Mutex::default(),
+            offsets: SharedOffsets::default(),
             dead_letters: Publisher::Kafka { producer, topic: self.dead_letter_topic.clone() },
-            ingester: ingester.clone(),
+            reader: reader.clone(),
             stop: shutdown.child_token(),
         });
-        consumer.subscribe(&[&self.topic]).context("cannot subscribe to kafka.topic")?;
-        let (tasks, mut committer) = (TaskTracker::new(), OffsetCommitter::new(consumer.clone(), self.topic.clone()));
+        let queues = PartitionQueues::new(consumer.clone(), topic.clone(), leaders.into_keys(), reader.clone());
+        consumer.subscribe(&[topic]).with_context(|| format!("cannot subscribe to topic {topic:?}"))?;
+        let starts_at_earliest =
+            matches!(consumer_config.get("auto.offset.reset"), Some("earliest" | "smallest" | "beginning"));
+        let mut committer =
+            OffsetCommitter::new(consumer.clone(), inspector.clone(), subscription.offsets.clone(), starts_at_earliest);
+        let tasks = TaskTracker::new();
         let consumption = async {
-            let reception = self.receive_batches(&consumer, &subscription, &tasks, health);
+            let reception = async {
+                tokio::select! {
+                    error = subscription.receive_batches(&queues, &tasks) => error,
+                    never = inspector.report_progress(reader, &subscription.offsets) => match never {},
+                }
+            };
             let error = shutdown.run_until_cancelled(reception).await;
             subscription.stop.cancel();
             tasks.close();
             tasks.wait().await;
-            error.map_or(Ok(()), Err)
+            error.map_or(Ok(()), |error| Err(error.context(format!("cannot read topic {topic:?}"))))
         };
         let commits = async {
             while !(tasks.is_closed() && tasks.is_empty()) {
                 _ = tokio::time::timeout(COMMIT_INTERVAL, tasks.wait()).await;
-                let offsets = subscription.lock_offsets().take_finished_offsets();
-                committer.commit_offsets(offsets).await?;
+                committer.commit_offsets().await?;
             }
-            let offsets = subscription.lock_offsets().take_finished_offsets();
-            committer.commit_offsets(offsets).await
+            committer.commit_offsets().await
         };
         // If the topic was replaced, the tasks keep retrying its messages, which nothing would deliver again.
         let result = futures::future::try_join(async { anyhow::Ok(consumption.await) }, commits).await;
         // Dropping the consumer finishes its commits and leaves the group. It blocks while the brokers are unreachable, so it runs
         // on a thread for which the process does not wait.
         let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        std::thread::spawn(move || drop((committer, consumer, subscription, sender)));
+        std::thread::spawn(move || drop((queues, committer, consumer, subscription, sender)));
         receiver.await.unwrap_or_default();
         result?.0
     }
-
-    /// Starts a task for each batch. Returns the first error after which a new consumer must resume from the committed offsets.
-    async fn receive_batches(
-        &self,
-        consumer: &StreamConsumer<HealthReporter>,
-        subscription: &Arc<Subscription>,
-        tasks: &TaskTracker,
-        health: &Health,
-    ) -> anyhow::Error {
-        let mut last_error = anyhow!("the consumer has ended");
-        let stream =
-            consumer.stream().map(|result| result.map(|message| KafkaMessage::new(self.topic.clone(), &message)));
-        let stream = stream.take_while(|result| {
-            let error = result.as_ref().err().filter(|error| needs_new_consumer(error));
-            ready(error.map(|error| last_error = anyhow!("{error}")).is_none())
-        });
-        let record_failure =
-            |error: &KafkaError| health.record_failure(&format_args!("topic {:?}: {error}", self.topic));
-        let mut stream = stream.filter_map(|result| ready(result.inspect_err(record_failure).ok())).fuse().boxed();
-        while let Some((messages, permit)) = subscription.ingester.receive_batch(&mut stream).await {
-            let offsets = messages.iter().map(|message| (message.partition, message.offset + 1)).collect();
-            let batch_id = subscription.lock_offsets().add_batch(offsets);
-            tasks.spawn(subscription.clone().process_batch(batch_id, messages, permit));
-        }
-        drop(stream);
-        last_error.context(format!("cannot read topic {:?}", self.topic))
-    }
-}
-
-/// librdkafka skips a batch that it cannot decode, and reports an unreadable topic only once.
-fn needs_new_consumer(error: &KafkaError) -> bool {
-    use RDKafkaErrorCode::*;
-    let is_undecodable = |code| matches!(code, BadMessage | BadCompression | InvalidMessage | NotImplemented);
-    let is_unreadable = |code| matches!(code, UnknownTopicOrPartition | UnknownTopic | TopicAuthorizationFailed);
-    matches!(error, KafkaError::MessageConsumptionFatal(_))
-        || error.rdkafka_error_code().is_some_and(|code| is_undecodable(code) || is_unreadable(code))
 }
 
 impl Subscription {
-    fn lock_offsets(&self) -> MutexGuard<'_, OffsetTracker> {
-        self.offsets.lock().expect("a panic aborts the process")
+    /// Starts a task for each batch. Returns the first error after which a new consumer must resume from the committed offsets.
+    async fn receive_batches(self: &Arc<Self>, queues: &PartitionQueues, tasks: &TaskTracker) -> anyhow::Error {
+        let mut last_error = anyhow!("the consumer has ended");
+        let stream =
+            queues.merge_streams().scan((), |(), result| ready(result.map_err(|error| last_error = error).ok()));
+        let (mut stream, mut position_time) = (stream.fuse().boxed().peekable(), Instant::now());
+        loop {
+            if tokio::time::timeout(POSITION_INTERVAL, Pin::new(&mut stream).peek()).await.is_ok() {
+                let Some((messages, permit)) = self.reader.receive_batch(&mut stream).await else { break };
+                let mut offsets = self.offsets.lock_tracker();
+                messages.iter().for_each(|message| offsets.add_message(message.partition, message.offset));
+                tasks.spawn(self.clone().process_batch(messages, permit));
+            }
+            // At this point, the tracker has every message that the consumer has returned.
+            if position_time.elapsed() >= POSITION_INTERVAL {
+                position_time = Instant::now();
+                for (partition, offset) in queues.list_positions() {
+                    self.offsets.lock_tracker().skip_markers(partition, offset);
+                }
+            }
+        }
+        drop(stream);
+        last_error
     }
 
-    async fn process_batch(
-        self: Arc<Self>,
-        batch_id: u64,
-        mut messages: Vec<KafkaMessage>,
-        mut permit: OwnedSemaphorePermit,
-    ) {
-        let mut backoff = Backoff::default();
+    async fn process_batch(self: Arc<Self>, mut messages: Vec<KafkaMessage>, mut permit: OwnedSemaphorePermit) {
+        let (mut backoff, start_time) = (Backoff::default(), Instant::now());
         loop {
-            let AttemptResult { finished, unfinished } =
-                self.ingester.ingest_messages(messages, Some(&self.dead_letters)).await;
-            if unfinished.is_empty() {
-                return self.lock_offsets().finish_batch(batch_id);
-            }
-            drop(permit.split(finished.into_iter().map(|message| message.get_byte_count()).sum()));
-            messages = unfinished;
-            if self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
+            let mut result = self.reader.ingester.ingest_messages(messages, Some(&self.dead_letters)).await;
+            self.finish_messages(&mut result.finished, &mut permit);
+            self.reader.defer_messages(&mut result, self.reader.is_byte_window_short(), |_| start_time.elapsed()).await;
+            self.finish_messages(&mut result.finished, &mut permit);
+            messages = result.unfinished;
+            if messages.is_empty() || self.stop.run_until_cancelled(backoff.wait_for_retry()).await.is_none() {
                 return;
             }
         }
+    }
+
+    fn finish_messages(&self, messages: &mut Vec<KafkaMessage>, permit: &mut OwnedSemaphorePermit) {
+        drop(permit.split(messages.iter().map(QueueMessage::get_byte_count).sum()));
+        let mut offsets = self.offsets.lock_tracker();
+        messages.drain(..).for_each(|message| offsets.finish_message(message.partition, message.offset));
     }
 }

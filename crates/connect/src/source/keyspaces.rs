@@ -78,9 +78,14 @@ impl KeyspaceResolver<'_> {
         }
     }
 
+    /// Returns `key` in the last destination of its keyspace, if that has moved.
+    pub fn find_moved_key(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.find_destination(key).map(|destination| replace_keyspace(key, destination))
+    }
+
     /// Like `follow_moves`, for a key that may not be UTF-8.
     pub fn resolve_key(&self, key: &[u8]) -> Vec<u8> {
-        self.find_destination(key).map_or_else(|| key.to_vec(), |destination| replace_keyspace(key, destination))
+        self.find_moved_key(key).unwrap_or_else(|| key.to_vec())
     }
 
     pub fn find_keyspace(&self, key: &[u8]) -> Option<&Keyspace> {

@@ -2,14 +2,21 @@
 
 mod accepted_fills;
 mod dead_letters;
-mod fields;
 mod ingester;
 mod kafka;
+mod kafka_inspector;
+mod kafka_partitions;
 pub mod keyspaces;
+mod losses;
 mod mapping;
 mod nats;
+mod nats_audit;
+mod nats_streams;
 mod offset_committer;
 mod offsets;
+mod reader;
+mod route_breakers;
+mod sequence_record;
 mod shard_health;
 mod stages;
 mod unparsable_messages;
@@ -17,13 +24,18 @@ mod unparsable_messages;
 use std::sync::Arc;
 
 use anyhow::bail;
+use latchdb_template::UpdateConfig;
+use prometheus_client::metrics::gauge::Gauge;
 use serde::Deserialize;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use self::ingester::{Ingester, SourceMetrics};
 use self::kafka::{KafkaSource, KafkaSourceConfig};
-use self::mapping::{Mapping, UpdateConfig};
+use self::losses::LossReporter;
+use self::mapping::Mapping;
 use self::nats::{NatsSource, NatsSourceConfig};
+use self::reader::{QueueReader, QueueRole, RetryQueue};
 use crate::backoff::Backoff;
 use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor};
@@ -37,6 +49,9 @@ pub struct SourceConfig {
     /// Texts that are data, although they usually mark a missing value.
     #[serde(default)]
     literals: Vec<String>,
+    /// See `LossReporter`.
+    #[serde(default)]
+    accepted_loss_count: u64,
 }
 
 impl SourceConfig {
@@ -57,6 +72,10 @@ pub struct Source {
     mapping: Mapping,
     metrics: SourceMetrics,
     queue_health: Arc<Health>,
+    /// Of the source queue and of the retry queue.
+    lag_gauges: [Gauge; 2],
+    losses: Arc<LossReporter>,
+    retry_queue: Arc<RetryQueue>,
 }
 
 impl Source {
@@ -71,21 +90,40 @@ impl Source {
             mapping: Mapping::new(&config.updates, config.literals)?,
             metrics: SourceMetrics::new(name, monitor),
             queue_health: monitor.add_component(format!("sources.{name}.queue")),
+            lag_gauges: ["source", "retries"].map(|queue| monitor.add_lag_gauge(name, queue)),
+            losses: Arc::new(LossReporter::new(name, config.accepted_loss_count, monitor)),
+            retry_queue: Arc::new(RetryQueue::new(name, monitor)),
         })
     }
 
     /// Returns after `shutdown`.
     pub async fn consume_queue(self, cluster: Cluster, shutdown: CancellationToken) {
-        let (ingester, mut backoff) =
-            (Arc::new(Ingester::new(cluster, self.mapping, self.metrics)), Backoff::default());
+        let ingester = Arc::new(Ingester::new(cluster, self.mapping, self.metrics));
+        let (queue, [source_lag, retry_lag]) = (Arc::new(self.queue), self.lag_gauges);
+        let roles = [
+            (QueueRole::Source, self.queue_health.clone(), source_lag),
+            (QueueRole::Retries, self.queue_health.create_child(), retry_lag),
+        ];
+        let tasks = roles.map(|(role, health, lag)| {
+            let (ingester, losses, retry_queue) = (ingester.clone(), self.losses.clone(), self.retry_queue.clone());
+            let reader = Arc::new(QueueReader::new(role, ingester, health, lag, losses, retry_queue));
+            queue.clone().run_reader(reader, shutdown.clone())
+        });
+        JoinSet::from_iter(tasks).join_all().await;
+    }
+}
+
+impl Queue {
+    async fn run_reader(self: Arc<Self>, reader: Arc<QueueReader>, shutdown: CancellationToken) {
+        let mut backoff = Backoff::default();
         while !shutdown.is_cancelled() {
-            let result = match &self.queue {
-                Queue::Kafka(source) => source.consume_topic(&ingester, &self.queue_health, &shutdown).await,
-                Queue::Nats(source) => source.consume_stream(&ingester, &self.queue_health, &shutdown).await,
+            let result = match &*self {
+                Queue::Kafka(source) => source.consume_topic(&reader, &shutdown).await,
+                Queue::Nats(source) => source.consume_stream(&reader, &shutdown).await,
             };
             if let Err(error) = result {
-                self.queue_health.record_failure(&error);
-                backoff.wait_for_retry().await;
+                reader.health.record_failure(&error);
+                shutdown.run_until_cancelled(backoff.wait_for_retry()).await;
             }
         }
     }

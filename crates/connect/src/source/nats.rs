@@ -2,21 +2,25 @@
 
 use std::future::ready;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use async_nats::jetstream::consumer::{AckPolicy, PullConsumer, pull};
-use async_nats::jetstream::context::GetStreamByNameErrorKind;
 use async_nats::jetstream::{self, AckKind, Message, stream};
 use futures::StreamExt;
+use futures::future::{OptionFuture, join};
 use serde::Deserialize;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::ingester::{AttemptResult, Ingester, MAX_PENDING_BYTES, QueueMessage};
+use super::ingester::AttemptResult;
+use super::nats_audit::StreamAuditor;
+use super::nats_streams::{OwnStreams, RETRY_SUBJECT_PREFIX};
+use super::reader::{MAX_PENDING_BYTES, POSITION_HEADER, QueueMessage, QueueReader, QueueRole};
 use super::unparsable_messages::UnparsableMessageReader;
 use crate::backoff::Backoff;
 use crate::monitoring::Health;
@@ -63,8 +67,13 @@ impl QueueMessage for Message {
         None
     }
 
+    fn get_source_position(&self) -> Option<&str> {
+        let is_deferred = self.subject.starts_with(RETRY_SUBJECT_PREFIX);
+        Some(self.headers.as_ref().filter(|_| is_deferred)?.get(POSITION_HEADER)?.as_str())
+    }
+
     /// The time of publication distinguishes the messages of a stream that was deleted and created again.
-    fn format_position(&self) -> String {
+    fn format_queue_position(&self) -> String {
         self.info().map_or_else(
             |_| format!("unknown/{}", rand::random::<u128>()),
             |info| {
@@ -94,37 +103,54 @@ impl NatsSource {
         Ok(NatsSource { connector, stream, consumer, dead_letter_subject })
     }
 
-    pub async fn consume_stream(
-        &self,
-        ingester: &Arc<Ingester>,
-        health: &Arc<Health>,
-        shutdown: &CancellationToken,
-    ) -> anyhow::Result<()> {
-        let client = self.connector.open_connection().await?;
+    pub async fn consume_stream(&self, reader: &Arc<QueueReader>, shutdown: &CancellationToken) -> anyhow::Result<()> {
+        let (client, health) = (self.connector.open_connection().await?, &reader.health);
         let context = jetstream::new(client.clone());
         let source = context.get_stream(&self.stream).await;
         let source = source.with_context(|| format!("cannot open stream {:?}", self.stream))?;
+        let streams = OwnStreams {
+            context: context.clone(),
+            source: source.cached_info().config.clone(),
+            consumer: self.consumer.clone(),
+        };
+        let source = match reader.role {
+            QueueRole::Source => source,
+            QueueRole::Retries => match shutdown.run_until_cancelled(streams.provide_retry_stream()).await {
+                Some(result) => result?,
+                None => return Ok(()),
+            },
+        };
         let consumer = self.open_consumer(&source).await?;
+        let stop = shutdown.child_token();
+        // The retry stream has no limits, so it deletes no unacknowledged message.
+        let auditor = match reader.role {
+            QueueRole::Source => Some(StreamAuditor::spawn_task(streams.clone(), consumer.clone(), reader.clone())),
+            QueueRole::Retries => {
+                reader.retry_queue.set_publisher(streams.create_publisher(streams.format_retry_subject()));
+                reader.losses.report_loss(QueueRole::Retries, 0, "");
+                None
+            }
+        };
         let dead_letters = Arc::new(OnceLock::new());
-        let mut provision =
-            Box::pin(self.provide_dead_letters(&context, &source.cached_info().config, &dead_letters, health));
+        let mut provision = Box::pin(self.provide_dead_letters(&streams, &dead_letters, health));
+        let first_audit = OptionFuture::from(auditor.as_ref().map(|auditor| auditor.record_sequences(Vec::new())));
         // Only rejected messages wait longer than this.
-        _ = timeout(DEAD_LETTER_STREAM_WAIT, &mut provision).await;
+        _ = timeout(DEAD_LETTER_STREAM_WAIT, join(&mut provision, first_audit)).await;
         let max_batch = usize::try_from(consumer.cached_info().config.max_batch).ok().filter(|count| *count > 0);
         let prefetch_count = PREFETCH_COUNT.min(max_batch.unwrap_or(usize::MAX));
         let stream = consumer.stream().max_messages_per_batch(prefetch_count).messages().await?;
-        let (stop, (sender, receiver)) = (shutdown.child_token(), mpsc::unbounded_channel());
+        let (sender, receiver) = mpsc::unbounded_channel();
         let (unparsable_sender, mut unparsable_messages) = mpsc::channel(1);
-        let reader = UnparsableMessageReader {
+        let unparsable_reader = UnparsableMessageReader {
             context: context.clone(),
-            stream: self.stream.clone(),
+            stream: source.cached_info().config.name.clone(),
             consumer: self.consumer.clone(),
             sender: unparsable_sender,
             health: health.clone(),
         };
-        tokio::spawn(stop.clone().run_until_cancelled_owned(reader.scan_after_connections()));
+        tokio::spawn(stop.clone().run_until_cancelled_owned(unparsable_reader.scan_after_connections()));
         let redelivery_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
-        let retry_signal = Arc::new(Notify::new());
+        let (retry_signal, is_window_short) = (Arc::new(Notify::new()), Arc::new(AtomicBool::new(false)));
         let reception = async {
             let stream = stream.filter_map(|result| ready(result.inspect_err(|error| health.log_warning(error)).ok()));
             let mut stream = stream.boxed();
@@ -133,17 +159,24 @@ impl NatsSource {
                 _ => stream.poll_next_unpin(task),
             });
             let (sender, mut stream) = (sender, stream.take_until(stop.cancelled()).fuse().boxed());
-            while let Some((messages, permit)) = ingester.receive_batch(&mut stream).await {
+            while let Some((messages, permit)) = reader.receive_batch(&mut stream).await {
                 for (messages, permit) in separate_redeliveries(messages, permit, &redelivery_bytes) {
-                    let (ingester, dead_letters, sender) = (ingester.clone(), dead_letters.clone(), sender.clone());
-                    let retry_signal = retry_signal.clone();
+                    let (reader, dead_letters, sender) = (reader.clone(), dead_letters.clone(), sender.clone());
+                    let (retry_signal, is_window_short) = (retry_signal.clone(), is_window_short.clone());
                     tokio::spawn(async move {
-                        let result = match permit {
-                            Some(_) => ingester.ingest_messages(messages, dead_letters.get()).await,
+                        let mut result = match permit {
+                            Some(_) => reader.ingester.ingest_messages(messages, dead_letters.get()).await,
                             None => AttemptResult { finished: Vec::new(), unfinished: messages },
                         };
                         if !result.unfinished.is_empty() {
                             retry_signal.notify_one();
+                            reader
+                                .defer_messages(
+                                    &mut result,
+                                    is_window_short.load(Ordering::Relaxed),
+                                    estimate_failure_duration,
+                                )
+                                .await;
                         }
                         // If the receiver has failed, the server delivers the messages again.
                         _ = sender.send((result, permit));
@@ -153,7 +186,7 @@ impl NatsSource {
         };
         let acknowledgement = async {
             let _stop_guard = stop.drop_guard_ref();
-            acknowledge_batches(&consumer, receiver, health).await
+            acknowledge_batches(&consumer, receiver, reader, auditor.as_ref(), &is_window_short).await
         };
         let provision = stop.run_until_cancelled(async {
             if dead_letters.get().is_none() {
@@ -162,7 +195,7 @@ impl NatsSource {
             // The cause of a retry can be that the stream of the dead letters was deleted.
             loop {
                 retry_signal.notified().await;
-                if let Err(error) = self.provide_dead_letter_stream(&context, &source.cached_info().config).await {
+                if let Err(error) = streams.provide_dead_letter_stream(&self.dead_letter_subject).await {
                     health.log_warning(&error);
                 }
                 tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
@@ -193,64 +226,26 @@ impl NatsSource {
     }
 
     /// Sets `dead_letters` once their stream is ready. Until then, `health` fails.
-    async fn provide_dead_letters(
-        &self,
-        context: &jetstream::Context,
-        source: &stream::Config,
-        dead_letters: &OnceLock<Publisher>,
-        health: &Health,
-    ) {
+    async fn provide_dead_letters(&self, streams: &OwnStreams, dead_letters: &OnceLock<Publisher>, health: &Health) {
         let (_failure, mut backoff) = (health.begin_task_failure(), Backoff::default());
-        while let Err(error) = self.provide_dead_letter_stream(context, source).await {
+        while let Err(error) = streams.provide_dead_letter_stream(&self.dead_letter_subject).await {
             health.log_warning(&error);
             backoff.wait_for_retry().await;
         }
-        let subject = self.dead_letter_subject.clone();
-        dead_letters.get_or_init(|| Publisher::Nats { context: context.clone().into(), subject });
-    }
-
-    /// Creates or extends the connector's own stream for the dead letters, unless another has their subject. It has as
-    /// many replicas as `source`, which may delete a message once that is acknowledged.
-    async fn provide_dead_letter_stream(
-        &self,
-        context: &jetstream::Context,
-        source: &stream::Config,
-    ) -> anyhow::Result<()> {
-        let (subject, name) = (&self.dead_letter_subject, format!("{}_{}_DEAD_LETTERS", self.stream, self.consumer));
-        match context.stream_by_subject(subject).await {
-            Ok(other_name) if other_name != name => {
-                ensure!(
-                    other_name != self.stream,
-                    "dead_letter_subject {subject:?} is in the source stream {other_name:?}"
-                );
-                return Ok(());
-            }
-            Err(error) if error.kind() != GetStreamByNameErrorKind::NotFound => {
-                return Err(error).context("cannot find the stream of dead_letter_subject");
-            }
-            _ => {}
-        }
-        let (subjects, num_replicas, placement) =
-            (vec![subject.clone()], source.num_replicas, source.placement.clone());
-        let config = stream::Config { name: name.clone(), subjects, num_replicas, placement, ..Default::default() };
-        let stream = context.get_or_create_stream(config).await;
-        let stream = stream.with_context(|| format!("cannot create stream {name:?}"))?;
-        let mut config = stream.cached_info().config.clone();
-        config.num_replicas = config.num_replicas.max(num_replicas);
-        if context.stream_by_subject(subject).await.is_err() && !config.subjects.contains(subject) {
-            config.subjects.push(subject.clone());
-        }
-        if config != stream.cached_info().config {
-            context.update_stream(config).await.with_context(|| {
-                format!("cannot give stream {name:?} the subject {subject:?} and {num_replicas} replicas")
-            })?;
-        }
-        Ok(())
+        dead_letters.get_or_init(|| streams.create_publisher(self.dead_letter_subject.clone()));
     }
 }
 
 fn get_delivery_count(message: &Message) -> i64 {
     message.info().map_or(1, |info| info.delivered)
+}
+
+/// Returns the sum of the delays before the earlier deliveries of `message`, which is a lower bound.
+fn estimate_failure_duration(message: &Message) -> Duration {
+    let delay_count = (get_delivery_count(message) - 1).clamp(0, i32::MAX.into());
+    let growing_count = delay_count.min(MAX_DELAY_FACTOR);
+    let factor = growing_count * (growing_count + 1) / 2 + (delay_count - growing_count) * MAX_DELAY_FACTOR;
+    REDELIVERY_DELAY.mul_f64(factor as f64)
 }
 
 /// The server sends redeliveries first, so they must not wait for a permit in front of new messages. They have their own
@@ -272,7 +267,9 @@ fn separate_redeliveries(
 async fn acknowledge_batches(
     consumer: &PullConsumer,
     mut receiver: mpsc::UnboundedReceiver<(AttemptResult<Message>, Option<OwnedSemaphorePermit>)>,
-    health: &Health,
+    reader: &QueueReader,
+    auditor: Option<&StreamAuditor>,
+    is_window_short: &AtomicBool,
 ) -> anyhow::Result<()> {
     loop {
         let mut batches = Vec::new();
@@ -281,7 +278,15 @@ async fn acknowledge_batches(
         }
         let state = consumer.get_info().await.context("cannot read the state of the consumer")?;
         ensure!(state.created == consumer.cached_info().created, "consumer {:?} was created again", state.name);
-        health.record_success();
+        reader.health.record_success();
+        reader.lag.set(state.num_pending as i64 + state.num_ack_pending as i64);
+        let window_size = state.config.max_ack_pending;
+        is_window_short.store(window_size > 0 && state.num_ack_pending as i64 >= window_size / 2, Ordering::Relaxed);
+        let finished = batches.iter().flat_map(|(result, _)| &result.finished);
+        let sequences = Vec::from_iter(finished.filter_map(|message| Some(message.info().ok()?.stream_sequence)));
+        if let Some(auditor) = auditor {
+            auditor.record_sequences(sequences).await;
+        }
         for (result, _permit) in batches {
             acknowledge_messages(result).await;
         }

@@ -17,14 +17,9 @@ impl ShardFailures {
         self.0.entry(shard_index).or_insert_with(|| (health.begin_task_failure(), now)).1 = now;
     }
 
-    /// `shard_indexes` have settled an update. It is consumed only while some shard fails.
-    pub fn record_successes(&mut self, mut shard_indexes: impl Iterator<Item = usize>, now: Instant) {
-        self.0.retain(|_, (_, last_time)| now < *last_time + FAILURE_RETENTION);
-        while !self.0.is_empty()
-            && let Some(shard_index) = shard_indexes.next()
-        {
-            self.0.remove(&shard_index);
-        }
+    /// Call it when the shard at `shard_index` has settled an update.
+    pub fn record_success(&mut self, shard_index: usize, now: Instant) {
+        self.0.retain(|index, (_, last_time)| *index != shard_index && now < *last_time + FAILURE_RETENTION);
     }
 }
 
@@ -38,9 +33,9 @@ mod tests {
         let health = Monitor::default().add_component("source".to_owned());
         let (mut failures, now) = (ShardFailures::default(), Instant::now());
         [1, 2].into_iter().for_each(|shard_index| failures.record_failure(shard_index, &health, now));
-        failures.record_successes([0, 2].into_iter(), now);
+        [0, 2].into_iter().for_each(|shard_index| failures.record_success(shard_index, now));
         assert_eq!(Vec::from_iter(failures.0.keys()), [&1]);
-        failures.record_successes([0].into_iter(), now + FAILURE_RETENTION);
+        failures.record_success(0, now + FAILURE_RETENTION);
         assert!(failures.0.is_empty());
     }
 }
