@@ -585,6 +585,8 @@ impl Replica {
                 | PeerMessage::ReportDigest { .. }
                 | PeerMessage::QueryPartialDigest(_)
                 | PeerMessage::ReportPartialDigest(_)
+                | PeerMessage::QueryClock(_)
+                | PeerMessage::ReportClock { .. }
                 | PeerMessage::VerifySamples(_)
                 | PeerMessage::ReportSampleVerdicts { .. }
         ) {
@@ -594,6 +596,14 @@ impl Replica {
             PeerMessage::Catalog { previous_version, changes } => {
                 state.extend_catalog(previous_version, changes);
                 self.handle_catalog_changes();
+            }
+            PeerMessage::QueryClock(query) => outbox.send_message(
+                state,
+                source,
+                PeerMessage::ReportClock { query, wall_clock: state.read_wall_clock() },
+            ),
+            PeerMessage::ReportClock { query, wall_clock } => {
+                self.operations.handle_clock_report(state, source, query, wall_clock)
             }
             PeerMessage::RequestCatalog => send_catalog(state, outbox, source, header.catalog_version),
             PeerMessage::Replication(message) => state.handle_message(source, message),

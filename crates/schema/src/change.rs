@@ -6,6 +6,7 @@ use latchdb_lattice::Threshold;
 use serde::{Deserialize, Serialize};
 
 use crate::RuleDefinition;
+use crate::deadline::{format_duration, format_time};
 
 /// One step of schema evolution. Every replica applies the same changes in the same order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +120,16 @@ pub enum SchemaChange {
     RerunRules {
         loss_ids: Vec<u64>,
     },
+    /// Since wire version 8. See `Keyspace::closes_at`.
+    SetClosesAt {
+        keyspace: String,
+        closes_at: u64,
+    },
+    /// Since wire version 8. It follows the `AddKeyspace` or `BeginMove` that creates `keyspace`, in one catalog version.
+    SetSealAfter {
+        keyspace: String,
+        seal_after: u64,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -177,6 +188,12 @@ impl fmt::Display for SchemaChange {
             Self::AddRule { trigger, .. } => write!(formatter, "added the updates of trigger {trigger}"),
             Self::FinishRules { keyspace } => write!(formatter, "finished the rules that write to keyspace {keyspace}"),
             Self::RerunRules { .. } => write!(formatter, "restarted every rule at its first event"),
+            Self::SetClosesAt { keyspace, closes_at } => {
+                write!(formatter, "set closes_at = {} on keyspace {keyspace}", format_time(*closes_at))
+            }
+            Self::SetSealAfter { keyspace, seal_after } => {
+                write!(formatter, "set seal_after = {} on keyspace {keyspace}", format_duration(*seal_after))
+            }
             Self::FinishSeal { keyspace } => write!(formatter, "sealed keyspace {keyspace}"),
             Self::BeginRetirement { keyspace } | Self::BeginSeal { keyspace } => {
                 write!(formatter, "stopped updates to keyspace {keyspace}")

@@ -9,6 +9,7 @@ use latchdb_template::{UpdateConfig, UpdateEntry};
 use serde::Deserialize;
 use toml::Spanned;
 
+use crate::deadline::{deserialize_duration, deserialize_time, format_duration, format_time};
 use crate::string_literal::find_character_offset;
 use crate::survival::Survives;
 use crate::{
@@ -37,7 +38,11 @@ pub struct KeyspaceTable {
     lattice_type: Spanned<String>,
     pub sealable: Option<bool>,
     #[serde(default)]
-    pub requires_seal: bool,
+    requires_seal: bool,
+    #[serde(default, deserialize_with = "deserialize_time")]
+    pub closes_at: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_duration")]
+    pub seal_after: Option<u64>,
     #[serde(default)]
     pub derived: bool,
     pub max_amount: Option<u64>,
@@ -105,10 +110,14 @@ impl SchemaFile {
 }
 
 impl KeyspaceTable {
+    pub fn needs_seal_slot(&self) -> bool {
+        self.requires_seal || self.seal_after.is_some()
+    }
+
     pub fn build_definition(&self, home_region: Option<String>) -> KeyspaceDefinition {
         KeyspaceDefinition {
             lattice_type: self.lattice_type.get_ref().clone(),
-            is_sealable: self.sealable == Some(true) || self.derived,
+            is_sealable: self.sealable.unwrap_or(self.closes_at.is_some()) || self.derived,
             home_region,
             progress_cap: self.progress_cap,
         }
@@ -198,16 +207,19 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 11] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 13] {
         let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
+        let states_sealable = (self.is_sealable || self.closes_at.is_some()) && !is_slots && !self.is_derived;
         [
             ("type", Some(quote_string(&format_type(&self.get_declared_type())).to_string())),
             ("requires_seal", self.requires_seal.then(|| true.to_string())),
+            ("seal_after", self.seal_after.map(format_duration)),
+            ("closes_at", self.closes_at.map(format_time)),
             ("max_amount", self.max_amount.map(|amount| amount.to_string())),
             ("hash_tag", self.hash_tag.as_deref().map(|tag| quote_string(tag).to_string())),
             ("derived", self.is_derived.then(|| true.to_string())),
-            ("sealable", (self.is_sealable && !is_slots && !self.is_derived).then(|| true.to_string())),
+            ("sealable", states_sealable.then(|| self.is_sealable.to_string())),
             ("survives", self.is_spanning().then(|| quote_string("region").to_string())),
             ("home_region", home_region.map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),

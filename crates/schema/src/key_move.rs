@@ -4,6 +4,7 @@
 //! updates. `FinishMove` gives the trigger names to the destination, and retires the source. `CancelMove` retires the
 //! destination instead.
 
+use crate::file::KeyspaceTable;
 use crate::validate::resolve_keyspace;
 use crate::{Keyspace, KeyspaceDefinition, Schema, SchemaError, SealState, TriggerDefinition};
 
@@ -21,6 +22,22 @@ impl Keyspace {
         !self.is_retired && self.moved_from.is_some_and(|source| source.copy_timestamp == u64::MAX)
     }
 
+    /// Returns why this keyspace cannot move to `table`. Replicas of one catalog version can differ in `seal_state`, so only a
+    /// plan checks it.
+    pub(crate) fn find_seal_conflict(&self, table: &KeyspaceTable) -> Option<&'static str> {
+        if self.is_retired {
+            None
+        } else if self.seal_state != SealState::Open {
+            Some("it is sealed, and its keys would be open in the destination")
+        } else if self.closes_at.is_some() && table.closes_at.is_none() {
+            Some("it has closes_at, so the destination needs one too")
+        } else if self.seal_after.is_some() && table.seal_after.is_none() {
+            Some("it has seal_after, so the destination needs one too")
+        } else {
+            None
+        }
+    }
+
     pub(crate) fn check_modifiable(&self) -> Result<(), SchemaError> {
         self.check_not_retired()?;
         if self.is_receiving_keys() || self.moved_to.is_some() {
@@ -35,8 +52,6 @@ fn find_incompatibility(source: &Keyspace, destination: &Keyspace) -> Option<Str
     let (source_type, destination_type) = (&source.get_declared_type(), &destination.lattice_type);
     if source.is_retiring {
         Some("it is being retired".to_owned())
-    } else if source.seal_state != SealState::Open {
-        Some("it is sealed, and its keys would be open in the destination".to_owned())
     } else if source_type.has_counter() && destination.home_region.is_none() {
         Some(format!("type {source_type} has a counter, so the destination needs a home_region"))
     } else if !source_type.has_same_structure(destination_type) {

@@ -25,6 +25,7 @@
 
 mod amount_limit;
 mod change;
+mod deadline;
 mod error;
 mod file;
 mod hash_tag;

@@ -82,6 +82,9 @@ impl Schema {
         let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
         let regions = HomeRegions::new(regions);
         if !has_begun {
+            if let Some(reason) = self.require_keyspace(source)?.find_seal_conflict(&table) {
+                return reject(reason.to_owned());
+            }
             let inherits_trigger = !self.require_keyspace(source)?.trigger_indexes.is_empty();
             let home_region = regions.resolve_home_region(destination, &table, None, inherits_trigger)?;
             planner.add_change(SchemaChange::BeginMove {
@@ -182,7 +185,15 @@ impl Planner {
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
         (requested.max_amount, requested.progress_above) = (table.max_amount, table.progress_above);
         (requested.hash_tag, requested.is_derived) = (table.hash_tag.clone(), table.derived);
-        if table.requires_seal {
+        (requested.closes_at, requested.seal_after) = (table.closes_at, table.seal_after);
+        // A later `closes_at` cannot make a keyspace sealable: the watermarks do not cover its earlier updates.
+        if table.sealable.is_none() && table.closes_at.is_some() {
+            requested.is_sealable &= self.planned.find_keyspace(name.as_bytes()).is_none_or(|found| found.is_sealable);
+        }
+        if table.seal_after.is_some() && requested.get_slot_count().is_none() {
+            return reject(format!("seal_after does not apply to type {}: expected slots(n)", requested.lattice_type));
+        }
+        if table.needs_seal_slot() {
             requested.add_seal_slot()?;
         }
         if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
@@ -193,7 +204,7 @@ impl Planner {
         }
         if self.planned.find_keyspace(name.as_bytes()).is_none() {
             self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition })?;
-            if table.requires_seal {
+            if table.needs_seal_slot() {
                 self.add_change(SchemaChange::RequireSeal { keyspace: name.to_owned() })?;
             }
             if table.derived {
@@ -201,6 +212,7 @@ impl Planner {
             }
             self.plan_update_limits(name, table)?;
         }
+        self.plan_closes_at(name, table)?;
         self.plan_progress_settings(name, table)?;
         let existing = self.planned.require_keyspace(name)?;
         existing.check_not_retired()?;
@@ -213,7 +225,20 @@ impl Planner {
         Err(SchemaError::Redefined { kind: "keyspace", name: name.to_owned(), current, requested })
     }
 
+    fn plan_closes_at(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
+        match (self.planned.require_keyspace(name)?.closes_at, table.closes_at) {
+            (None, Some(closes_at)) => {
+                self.add_change(SchemaChange::SetClosesAt { keyspace: name.to_owned(), closes_at })
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn plan_update_limits(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
+        self.plan_closes_at(name, table)?;
+        if let Some(seal_after) = table.seal_after {
+            self.add_change(SchemaChange::SetSealAfter { keyspace: name.to_owned(), seal_after })?;
+        }
         if let Some(hash_tag) = table.hash_tag.clone() {
             self.add_change(SchemaChange::SetHashTag { keyspace: name.to_owned(), hash_tag })?;
         }

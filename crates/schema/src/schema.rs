@@ -45,6 +45,10 @@ pub struct Keyspace {
     /// Whether a round closes only once it is full and has a `SEAL`.
     pub requires_seal: bool,
     pub seal_state: SealState,
+    /// When the cluster seals the keyspace, in microseconds since the Unix epoch.
+    pub closes_at: Option<u64>,
+    /// How many microseconds after a round is full the cluster seals it. It requires `requires_seal`.
+    pub seal_after: Option<u64>,
     /// The largest amount of a tally event, except in an admin's import.
     pub max_amount: Option<u64>,
     /// The `{tag}` that every key must have.
@@ -212,6 +216,8 @@ impl Schema {
             SchemaChange::SetHashTag { keyspace, hash_tag } => self.set_hash_tag(keyspace, hash_tag),
             SchemaChange::LimitAmount { keyspace, max_amount } => self.limit_amount(keyspace, *max_amount),
             SchemaChange::FinishRekeying => Ok(()),
+            SchemaChange::SetClosesAt { keyspace, closes_at } => self.set_closes_at(keyspace, *closes_at),
+            SchemaChange::SetSealAfter { keyspace, seal_after } => self.set_seal_after(keyspace, *seal_after),
             SchemaChange::SetDerived { keyspace } => self.set_derived(keyspace),
             SchemaChange::AddRule { trigger, definition } => self.add_rule(trigger, definition),
             SchemaChange::FinishRules { keyspace } => self.finish_rules(keyspace),

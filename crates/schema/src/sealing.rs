@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Keyspace, Schema, SchemaError};
 
-/// The progress of `schema seal`. It only advances.
+/// The progress of `schema seal`. It only advances. It also depends on the frontier, so `Schema::apply_change` must not test it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SealState {
     Open,
@@ -64,6 +64,11 @@ impl Schema {
         keyspace.check_modifiable()?;
         let index = keyspace.index as usize;
         Ok(&mut self.keyspaces[index])
+    }
+
+    /// Records a seal that is no catalog change: the watermark has reached the close timestamp of the keyspace at `index`.
+    pub fn mark_sealed(&mut self, index: u32) {
+        self.keyspaces[index as usize].seal_state = SealState::Sealed;
     }
 
     pub(crate) fn advance_seal(&mut self, name: &str, state: SealState) -> Result<(), SchemaError> {

@@ -48,6 +48,8 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         max_amount: None,
         hash_tag: None,
         seal_state: SealState::Open,
+        closes_at: None,
+        seal_after: None,
         is_retiring: false,
         is_retired: false,
         moved_to: None,

@@ -40,6 +40,7 @@ pub use deduplication::writers::{StreamSuccession, UnappliedDots, WriterOwner};
 pub use feed::{Shard, find_redelivery_time};
 pub use finality::decision::{FinisherRanks, RankGroup, UnappliedIncrements};
 pub use finality::gate::{FinalityWatermarks, LossWatermarks};
+pub use finality::keyspace_close::format_close_key;
 pub use finality::outcome::RoundOutcome;
 pub use growth_history::GrowthHistory;
 pub use keyspace::{CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, find_unknown_name_error};

@@ -155,6 +155,7 @@ impl Store {
     pub(crate) fn assign_watermarks(&mut self) {
         self.gate.end_restore_if_final(self.get_release_timestamp());
         self.assign_watermarks_from(0);
+        self.refresh_keyspace_closes();
     }
 
     fn assign_watermarks_from(&mut self, first_index: usize) {
@@ -205,6 +206,8 @@ impl Store {
             SchemaChange::RequireSeal { keyspace }
             | SchemaChange::SetDerived { keyspace }
             | SchemaChange::FinishRules { keyspace }
+            | SchemaChange::SetClosesAt { keyspace, .. }
+            | SchemaChange::SetSealAfter { keyspace, .. }
             | SchemaChange::SetHashTag { keyspace, .. }
             | SchemaChange::LimitAmount { keyspace, .. }
             | SchemaChange::AddProgressCap { keyspace, .. }

@@ -1,4 +1,4 @@
-"""Advances the monotonic clocks of running replicas."""
+"""Advances the monotonic clocks of running replicas, and gives starting ones a wrong wall clock."""
 
 import struct
 import subprocess
@@ -22,3 +22,11 @@ def advance_clocks(cluster: Cluster, names: Sequence[str], offset_ms: int) -> No
         with (cluster.get_directory(name) / "faults.bin").open("r+b") as file:
             file.write(struct.pack("4q", 0, 0, 0, offset_ms))
     time.sleep(3)
+
+
+def restart_with_wall_clock_offset(cluster: Cluster, name: str, offset_seconds: int) -> None:
+    """A replica reads its wall clock only at its start."""
+    cluster.run_action("stop", name)
+    (cluster.get_directory(name) / "faults.bin").write_bytes(struct.pack("4q", 0, 0, offset_seconds, 0))
+    cluster.start_replicas(name)
+    cluster.require_readiness(name)

@@ -20,6 +20,7 @@ pub(crate) struct Keyspace {
     pub value_type: Type,
     pub is_sealable: bool,
     pub requires_seal: bool,
+    pub seal_after_us: Option<u64>,
     pub progress_cap: Option<i64>,
     pub progress_top: Option<usize>,
     /// The greater of the settings `progress_above` and `progress_top`.
@@ -74,6 +75,9 @@ struct KeyspaceTable {
     sealable: bool,
     #[serde(default)]
     requires_seal: bool,
+    seal_after: Option<String>,
+    /// The clock of a history has an arbitrary origin, so its recorder adds a `KeyspaceSeal` that begins at this time.
+    closes_at: Option<toml::Value>,
     progress_cap: Option<i64>,
     progress_top: Option<usize>,
     progress_above: Option<usize>,
@@ -176,12 +180,17 @@ impl Type {
     }
 }
 
-fn build_keyspace(name: &str, table: KeyspaceTable) -> Result<Keyspace, String> {
+fn build_keyspace(name: &str, mut table: KeyspaceTable) -> Result<Keyspace, String> {
+    table.requires_seal |= table.seal_after.is_some();
+    table.sealable |= table.closes_at.is_some();
+    let seal_after = table.seal_after.as_deref().map(humantime::parse_duration).transpose();
+    let seal_after = seal_after.map_err(|error| format!("cannot parse seal_after: {error}"))?;
     let text = &table.type_text;
     let value_type = parse_type(text, 0).ok_or_else(|| format!("cannot parse type {text:?}"))?;
     let triggers = table.triggers.into_iter().map(|(name, table)| build_trigger(name, table, &value_type));
     Ok(Keyspace {
         name: name.to_owned(),
+        seal_after_us: seal_after.map(|duration| duration.as_micros() as u64),
         triggers: triggers.collect::<Result<_, _>>()?,
         value_type,
         is_sealable: table.sealable,

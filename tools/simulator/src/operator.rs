@@ -16,6 +16,8 @@ use crate::workload::Clients;
 use crate::workload::keyspaces::{ADDED_FEED_GROUP, Keyspace, RIVAL_KEYSPACES};
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
+/// Several clocks can be wrong in a schedule, and this time has passed on all of them.
+const PAST_DEADLINE: &str = "closes_at = 2000-01-01T00:00:00Z\n";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OperationKind {
@@ -46,6 +48,8 @@ pub struct Task {
     new_keyspace: Option<&'static Keyspace>,
     /// The keyspace whose triggers get `ADDED_FEED_GROUP`.
     extended_keyspace: Option<&'static Keyspace>,
+    /// The keyspace that gets `PAST_DEADLINE`.
+    closed_keyspace: Option<&'static Keyspace>,
     /// The region whose replicas receive the request, as long as it has any.
     region: Option<usize>,
     attempt_count: u32,
@@ -53,11 +57,30 @@ pub struct Task {
 
 impl Task {
     fn new(request: AdminRequest) -> Task {
-        Task { request, new_keyspace: None, extended_keyspace: None, region: None, attempt_count: 0 }
+        Task {
+            request,
+            new_keyspace: None,
+            extended_keyspace: None,
+            closed_keyspace: None,
+            region: None,
+            attempt_count: 0,
+        }
     }
 
     /// Returns what the history records of one attempt.
     fn list_events(&self, invoke_us: Micros, complete_us: Micros, outcome: Outcome) -> Vec<Event> {
+        if let Some(keyspace) = self.closed_keyspace {
+            let outcome =
+                if outcome == Outcome::Acknowledged { Outcome::Unknown("closes_at".to_owned()) } else { outcome };
+            let keyspace = keyspace.name.to_owned();
+            return vec![Event::KeyspaceSeal(KeyspaceSeal { keyspace, invoke_us, complete_us, outcome })];
+        }
+        if let Some(keyspace) = self.closed_keyspace {
+            let outcome =
+                if outcome == Outcome::Acknowledged { Outcome::Unknown("closes_at".to_owned()) } else { outcome };
+            let keyspace = keyspace.name.to_owned();
+            return vec![Event::KeyspaceSeal(KeyspaceSeal { keyspace, invoke_us, complete_us, outcome })];
+        }
         match (&self.request, self.extended_keyspace) {
             (AdminRequest::RetireKeyspace { keyspace, discard_events }, _) => {
                 let (keyspace, preserves_events) = (keyspace.clone(), !discard_events);
@@ -166,6 +189,11 @@ impl Operator {
             }
             OperationKind::SealKeyspace => {
                 let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
+                if self.random.draw_percent(30) {
+                    let schema = keyspace.format_toml(cluster.get_home_region()) + PAST_DEADLINE;
+                    let request = AdminRequest::ApplySchema { schema, backfill: None };
+                    return vec![Task { closed_keyspace: Some(keyspace), ..Task::new(request) }];
+                }
                 AdminRequest::SealKeyspace { keyspace: keyspace.name.to_owned() }
             }
             OperationKind::RetireKeyspace if self.random.draw_percent(50) => {
@@ -280,6 +308,7 @@ impl Operator {
             AdminRequest::AddReplicas { .. } => "operator.replica_added",
             AdminRequest::RetireKeyspace { .. } => "operator.keyspace_retired",
             AdminRequest::SealKeyspace { .. } => "operator.keyspace_sealed",
+            _ if task.closed_keyspace.is_some() => "operator.deadline_added",
             AdminRequest::RemoveReplica { .. } => "operator.replica_removed",
             AdminRequest::DeclareDestroyed { .. } => "operator.declared_destroyed",
             _ => "operator.schema_applied",

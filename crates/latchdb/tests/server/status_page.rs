@@ -95,20 +95,20 @@ async fn follows_a_round_through_a_partition_to_its_conflict() {
 
 #[tokio::test]
 async fn follows_an_incomplete_round_through_the_seal_of_its_keyspace() {
-    let cluster = start_cluster(&["eu"]).await;
+    let cluster = start_cluster(&["eu", "us"]).await;
     let (client, mut browser) = (HttpClient::new(&cluster, "eu-1"), Browser::start());
     fill_slots(&RespConnection::open(&cluster, "eu-1").await, 0..3).await;
     browser.open_url(&format!("{}/#key=rounds:1", client.base_url));
     browser.wait_for_text("#key-report .badge", "Open").await;
-    cluster.stop_replicas(&["eu-3"]).await.unwrap();
-    wait_until("the seal waits for the stopped replica", async || {
+    cluster.stop_replicas(&["us-1", "us-2", "us-3"]).await.unwrap();
+    wait_until("the seal waits for the stopped region", async || {
         let (_, reply) = client.post_json("/v1/admin", json!({"request": "seal_keyspace", "keyspace": "rounds"}));
-        reply.to_string().contains("waits for these replicas: eu-3").then_some(()).ok_or(reply)
+        reply.to_string().contains("waits for these replicas: us-").then_some(()).ok_or(reply)
     })
     .await;
     browser.wait_for_text("#key-report", "Not final yet").await;
     browser.wait_for_text("#key-report", "3 of 64").await;
-    cluster.spawn_replicas(&["eu-3"]).await.unwrap();
+    cluster.spawn_replicas(&["us-1", "us-2", "us-3"]).await.unwrap();
     browser.wait_for_text("#key-report .badge", "No value").await;
     browser.wait_for_text("#key-report", "3 of 64").await;
     assert_no_errors(&mut browser, &client);

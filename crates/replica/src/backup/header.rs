@@ -75,10 +75,12 @@ impl HeaderVersion1 {
 impl BackupHeader {
     /// Describes a snapshot that starts in the same turn.
     pub(super) fn new(state: &ReplicatedState, genesis: &Genesis, omission: Option<String>) -> BackupHeader {
+        let seals = state.get_store().list_equivalent_seals();
         BackupHeader {
             genesis: genesis.clone(),
             catalog: (state.get_catalog().get_changes().iter())
                 .map(|change| resolve_deferred_seals(&change.decode(), state.get_store().get_schema()))
+                .chain((!seals.is_empty()).then_some(CatalogChange::Schema(seals)))
                 .collect(),
             max_timestamp: state.get_replicator().get_max_observed_timestamp(),
             watermarks: state.get_store().list_keyspace_watermarks(),
@@ -174,7 +176,11 @@ impl BackupHeader {
                 return false;
             };
             let mut planned = schema.clone();
-            schema.iter_triggers(source).flat_map(|trigger| schema.iter_groups(trigger)).all(|group| group.is_active)
+            source.seal_state == SealState::Open
+                && schema
+                    .iter_triggers(source)
+                    .flat_map(|trigger| schema.iter_groups(trigger))
+                    .all(|group| group.is_active)
                 && changes.iter().all(|change| planned.apply_change(change).is_ok())
         };
         self.catalog.extend(moves.iter().find(can_begin).cloned().map(CatalogChange::Schema));

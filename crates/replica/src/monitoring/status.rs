@@ -126,6 +126,7 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
         _ if keyspace.is_retired => None,
         _ if keyspace.is_receiving_keys() || keyspace.moved_to.is_some() => Some("moving"),
         _ if keyspace.is_retiring => Some("retiring"),
+        _ if state.get_store().find_awaited_close_timestamp(keyspace).is_some() => Some("sealing"),
         _ if keyspace.is_sealing() || state.get_store().get_requested_seals().contains(&keyspace.name) => {
             Some("sealing")
         }
@@ -252,7 +253,8 @@ pub(crate) fn explain_key(
 ) -> Result<Explanation, CommandError> {
     latchdb_command::limits::validate_key(&key)?;
     let report = state.get_store().describe_key(&key)?;
-    let is_held = matches!(report.state, KeyState::Closed { close_timestamp, home_region }
+    let is_held = matches!(report.state,
+        KeyState::Closed { close_timestamp, home_region } | KeyState::KeyspaceClosed { close_timestamp, home_region, .. }
         if state.get_store().get_suspension_release_key().is_some()
             || !state.list_blocking_losses(close_timestamp, home_region).is_empty());
     let (key_state, missing_slots, waiting_for) = match report.state {
@@ -260,6 +262,9 @@ pub(crate) fn explain_key(
         KeyState::Open { missing_slots } => ("open", missing_slots, Vec::new()),
         KeyState::Closed { close_timestamp, home_region } => {
             ("closed", Vec::new(), list_seal_blockers(state, arrivals, close_timestamp, home_region))
+        }
+        KeyState::KeyspaceClosed { close_timestamp, home_region, missing_slots } => {
+            ("closed", missing_slots, list_seal_blockers(state, arrivals, close_timestamp, home_region))
         }
         KeyState::Sealing { missing_slots } => ("sealing", missing_slots, Vec::new()),
         KeyState::Incomplete { missing_slots } => ("final", missing_slots, Vec::new()),

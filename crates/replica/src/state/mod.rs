@@ -217,6 +217,11 @@ impl ReplicatedState {
         self.store.set_requested_seals(names);
     }
 
+    /// See `Store::dequeue_sealed_rounds`.
+    pub fn dequeue_sealed_rounds(&mut self, schema_index: u32) {
+        self.store.dequeue_sealed_rounds(schema_index);
+    }
+
     /// Whether the counter columns match the table's frontier.
     pub fn can_take_snapshot(&self) -> bool {
         !self.is_installing && self.bulk.is_empty()

@@ -14,6 +14,7 @@ use latchdb_stream::{Batch, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
+use crate::catalog::operations::ClockQuery;
 use crate::membership::fences::Fence;
 use crate::membership::leaver_poll::LeaverReport;
 use crate::membership::tie_pledges::{HeldTiePledge, TiePledgeRequest};
@@ -273,6 +274,12 @@ pub(crate) enum PeerMessage {
     },
     QueryMinorityBaseline,
     ReportMinorityBaseline(Option<u64>),
+    /// Sent only if the schema has `closes_at` or `seal_after`, which need wire version 8.
+    QueryClock(ClockQuery),
+    ReportClock {
+        query: ClockQuery,
+        wall_clock: Timestamp,
+    },
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

@@ -163,6 +163,12 @@ impl Schema {
             target.name,
             source.name
         );
+        ensure!(
+            target.closes_at.is_none(),
+            "keyspace {:?} has closes_at, which would cut off these updates: set it on {:?}, and make the target derived",
+            target.name,
+            source.name
+        );
         let is_finished = target.is_derived && target.rule_writes == RuleWrites::Finished;
         ensure!(
             !target.is_retiring && !is_finished,

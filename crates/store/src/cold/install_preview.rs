@@ -40,10 +40,13 @@ impl Store {
     }
 
     pub(super) fn is_sealed_in_snapshot(&self, keyspace: &Keyspace) -> bool {
-        self.cold
-            .installation
-            .get_preview()
-            .is_some_and(|preview| preview.sealed_keyspaces.contains(&keyspace.definition.name))
+        let Some(preview) = self.cold.installation.get_preview() else { return false };
+        let is_close_final = |timestamp| {
+            let watermark = self.gate.preview_watermark(keyspace, &preview.watermarks, self.get_release_timestamp());
+            watermark >= Some(timestamp)
+        };
+        preview.sealed_keyspaces.contains(&keyspace.definition.name)
+            || keyspace.close.timestamp.is_some_and(is_close_final)
     }
 
     pub(super) fn is_final_in_snapshot(&self, keyspace: &Keyspace, cell: &Cell) -> bool {

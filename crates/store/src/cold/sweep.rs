@@ -105,7 +105,7 @@ impl Keyspace {
 
     /// Returns the number of keys in memory that may fire an event once finality reaches them.
     fn count_unfired_keys(&self) -> u64 {
-        match self.definition.is_sealing() {
+        match self.get_seal_state() == SealState::Sealing {
             _ if self.triggers.is_empty() || self.is_retired() => 0,
             true => self.table.get_key_count(),
             false => self.closed_keys.len() as u64,

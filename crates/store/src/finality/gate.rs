@@ -222,7 +222,9 @@ impl FinalityGate {
         let restore = self.restore.as_ref();
         let phase = restore.map(|restore| restore.get_phase(release_timestamp, self.watermarks.global));
         keyspace.index != CATALOG_INDEX
-            && restore.is_none_or(|restore| !cell.is_final(restore.get_backup_watermark(&keyspace.definition)))
+            && restore.is_none_or(|restore| {
+                !keyspace.has_key_closed_by(cell, restore.get_backup_watermark(&keyspace.definition))
+            })
             && (phase == Some(SuspensionPhase::Replaying) || self.is_reopened_by_loss(keyspace, cell))
     }
 
@@ -273,7 +275,7 @@ impl FinalityGate {
             SealState::Sealing => !watermarks.may_finish_seals,
             SealState::Sealed => false,
         };
-        is_open && watermark.is_some_and(|limit| !cell.is_final(limit))
+        is_open && watermark.is_some_and(|limit| !keyspace.has_key_closed_by(cell, limit))
     }
 
     fn find_loss_watermark(&self, keyspace: &Keyspace) -> Option<Timestamp> {

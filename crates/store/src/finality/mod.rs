@@ -2,6 +2,8 @@
 //! three.
 
 pub(crate) mod decision;
+pub(crate) mod full_rounds;
 pub(crate) mod gate;
+pub(crate) mod keyspace_close;
 pub(crate) mod outcome;
 pub(crate) mod suspension;

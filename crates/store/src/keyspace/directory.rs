@@ -103,6 +103,8 @@ impl Keyspaces {
             max_amount: None,
             hash_tag: None,
             seal_state: SealState::Open,
+            closes_at: None,
+            seal_after: None,
             is_retiring: false,
             is_retired: false,
             moved_to: None,

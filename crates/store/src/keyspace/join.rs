@@ -378,6 +378,7 @@ impl Keyspace {
         if close_timestamp != old_close_timestamp {
             self.update_closed_keys(id, old_close_timestamp, close_timestamp);
         }
+        self.track_full_round(target.key.name, cell_index);
         self.track_cold_change(target.key, cell_index, (previous_epoch, growth), raise_cell);
         self.count_change(observers);
         self.notify_with_cell(&target.key, &self.cells[cell_index], self.cold.get_residency(cell_index), observers);

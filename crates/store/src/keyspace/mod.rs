@@ -23,6 +23,8 @@ pub use residency::{Requirement, Residency, Summary};
 
 use crate::Epoch;
 use crate::feed::Feeds;
+use crate::finality::full_rounds::FullRounds;
+use crate::finality::keyspace_close::KeyspaceClose;
 use crate::finality::outcome::can_fire_for_round;
 use crate::keyspace::cell::Cell;
 pub use crate::table::Target;
@@ -78,6 +80,8 @@ pub struct Keyspace {
     pub lacks_keys: bool,
     /// See `Store::set_requested_seals`.
     pub is_seal_requested: bool,
+    pub close: KeyspaceClose,
+    pub full_rounds: FullRounds,
     /// Scans that started in this epoch or earlier still read the keys of a retired keyspace.
     pub retirement_epoch: Option<Epoch>,
     pub layout: Layout,
@@ -131,6 +135,8 @@ impl Keyspace {
             is_moving: false,
             lacks_keys: false,
             is_seal_requested: false,
+            close: KeyspaceClose::default(),
+            full_rounds: FullRounds::default(),
             retirement_epoch: None,
             layout,
             table: KeyTable::default(),
@@ -227,6 +233,7 @@ impl Keyspace {
             + self.cells.get_memory_bytes()
             + self.checksums.get_memory_bytes()
             + self.heap_bytes
+            + self.full_rounds.get_memory_bytes()
             + self.cold.get_memory_bytes()
     }
 }

@@ -147,6 +147,7 @@ impl Keyspace {
             return self.remember_absent_name(key.name);
         }
         self.replace_cell(id, cell, residency);
+        self.track_full_round(key.name, get_cell_index(self.table.get_entry(id)));
         self.restore_acknowledgements(key, group_indexes, observers);
         self.notify_observers(&key, id, observers);
     }

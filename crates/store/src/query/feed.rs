@@ -102,7 +102,7 @@ impl Store {
                 && !self.maintenance.is_backfilling(trigger.index)
                 && !keyspace.has_unevaluated_keys()
                 && (!trigger.condition.is_outcome() || keyspace.closed_keys.is_empty())
-                && keyspace.definition.seal_state != SealState::Sealing
+                && keyspace.get_seal_state() != SealState::Sealing
                 && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_none()
         };
         keyspace.triggers.iter().all(is_complete).then(|| self.list_keyspace_backlogs(schema_index))

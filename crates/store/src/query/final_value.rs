@@ -142,7 +142,7 @@ impl<'a> Evaluation<'a> {
     fn find_final_cell(&mut self, key: &[u8], target: Target<'_>) -> Result<Option<Cow<'a, Cell>>, CommandError> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let is_seal_begun = keyspace.is_seal_requested || keyspace.definition.seal_state != SealState::Open;
-        if !keyspace.definition.is_sealable && !is_seal_begun {
+        if !keyspace.definition.is_sealable && !is_seal_begun && keyspace.definition.closes_at.is_none() {
             let problem = format!(
                 "is not in a sealable keyspace, so only `schema seal` makes it final: {}",
                 suggest_query(keyspace)

@@ -9,6 +9,7 @@ use latchdb_schema::{SealState, Trigger};
 use super::cold::build_loading_error;
 use crate::Store;
 use crate::feed::EventState;
+use crate::finality::keyspace_close::CLOSE_KEY_PREFIX;
 use crate::finality::outcome::{get_slots, iter_disputed_indexes};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, SPANNING_CATALOG_PREFIX};
@@ -28,6 +29,12 @@ pub enum KeyState {
     Closed {
         close_timestamp: Timestamp,
         home_region: Option<RegionId>,
+    },
+    /// The keyspace is closed by its close key, and the key has no earlier close timestamp.
+    KeyspaceClosed {
+        close_timestamp: Timestamp,
+        home_region: Option<RegionId>,
+        missing_slots: Vec<u32>,
     },
     Sealing {
         missing_slots: Vec<u32>,
@@ -49,10 +56,13 @@ pub struct KeyReport {
 impl Keyspace {
     /// Returns the close timestamp of the first key that waits for the watermark of this keyspace.
     fn find_oldest_close_timestamp(&self) -> Option<Timestamp> {
-        let &(timestamp, _) = self.closed_keys.iter().find(|&&(_, id)| {
-            self.index != CATALOG_INDEX
-                || !self.format_key(self.table.get_entry(id).name).starts_with(SPANNING_CATALOG_PREFIX.as_bytes())
-        })?;
+        let has_other_watermark = |id| {
+            let key = self.format_key(self.table.get_entry(id).name);
+            [SPANNING_CATALOG_PREFIX, CLOSE_KEY_PREFIX].iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+        };
+        let first_key =
+            self.closed_keys.iter().find(|&&(_, id)| self.index != CATALOG_INDEX || !has_other_watermark(id));
+        let timestamp = first_key.map(|key| key.0).into_iter().chain(self.find_awaited_close_timestamp()).min()?;
         (timestamp > self.watermark).then_some(timestamp)
     }
 }
@@ -109,6 +119,11 @@ impl Store {
             _ if keyspace.is_final(&cell) => KeyState::Final,
             None if keyspace.definition.seal_state == SealState::Sealing || keyspace.is_seal_requested => {
                 KeyState::Sealing { missing_slots }
+            }
+            own if let Some(close_timestamp) = keyspace.find_awaited_close_timestamp()
+                && own.is_none_or(|timestamp| timestamp > close_timestamp) =>
+            {
+                KeyState::KeyspaceClosed { close_timestamp, home_region: keyspace.home_region, missing_slots }
             }
             _ if !keyspace.definition.is_sealable => KeyState::NotSealable,
             Some(close_timestamp) => KeyState::Closed { close_timestamp, home_region: keyspace.home_region },

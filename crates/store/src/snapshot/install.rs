@@ -79,7 +79,10 @@ impl Store {
             visit_record_groups(chunk, &mut scratch.names, is_deferred, deferred, |records, names| {
                 store.install_records(records, names, adopted, &mut buffer)
             })
-        })
+        })?;
+        // The keys of a closed keyspace can then leave memory during the installation.
+        self.refresh_keyspace_closes();
+        Ok(())
     }
 
     /// Call it after the last chunk of a snapshot, in the step that adopts its stream positions.

@@ -95,7 +95,7 @@ impl Preparation<'_> {
             self.check_home_region(keyspace)?;
         }
         let cell = keyspace.read_key(target);
-        let is_closed = cell.get_close_timestamp().is_some() || keyspace.definition.seal_state != SealState::Open;
+        let is_closed = cell.get_close_timestamp().is_some() || keyspace.get_seal_state() != SealState::Open;
         if keyspace.is_final(&cell) || (is_closed && !self.store.accepts_replayed_updates(keyspace, &cell)) {
             return Err(reject_update(
                 ErrorCode::Sealed,

@@ -88,7 +88,7 @@ impl Preparation<'_> {
         }
         check_keyspace_writable(self.store, update, keyspace)?;
         // The seal can wait for hours, and a whole keyspace's updates must not be deferred meanwhile.
-        if keyspace.definition.seal_state == SealState::Sealing
+        if keyspace.get_seal_state() == SealState::Sealing
             && !(context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
         {
             return Err(refuse_update(ReasonCode::KeyspaceUnavailable, "key is in a keyspace that is being sealed"));

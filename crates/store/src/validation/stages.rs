@@ -8,6 +8,7 @@ use super::Preparation;
 use super::outcome::{ValidationOutcome, refuse_update, reject_update};
 use super::seals::check_redundant_seal;
 use crate::deduplication::writers::compute_fingerprint;
+use crate::finality::keyspace_close::CLOSE_KEY_PREFIX;
 use crate::keyspace::{Keyspace, Layout, SPANNING_CATALOG_PREFIX, Target, get_inline_number};
 use crate::store::convert_type_error;
 
@@ -19,6 +20,7 @@ enum ConvertedOperation<'a> {
     RedundantSeal,
     Rule(Ruling<'a>),
     SpanningCatalogFill(&'a [u8]),
+    KeyspaceClose,
     FeedAck {
         trigger: &'a str,
         group: &'a str,
@@ -65,6 +67,7 @@ impl<'a> Preparation<'a> {
             ConvertedOperation::SpanningCatalogFill(value) => {
                 return self.prepare_spanning_catalog_fill(update, value, keyspace, target);
             }
+            ConvertedOperation::KeyspaceClose => return self.prepare_keyspace_close(update, keyspace, target),
             ConvertedOperation::FeedAck { trigger, group } => {
                 return self.prepare_acknowledgement(update, target, trigger, group);
             }
@@ -165,6 +168,11 @@ impl<'a> Preparation<'a> {
                 if self.context.is_privileged && update.key.starts_with(SPANNING_CATALOG_PREFIX.as_bytes()) =>
             {
                 return Ok(ConvertedOperation::SpanningCatalogFill(value));
+            }
+            Operation::Fill { .. }
+                if self.context.is_privileged && update.key.starts_with(CLOSE_KEY_PREFIX.as_bytes()) =>
+            {
+                return Ok(ConvertedOperation::KeyspaceClose);
             }
             Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
                 let fill = lattice::Update::Fill { index, value, timestamp: 0 };

@@ -4,6 +4,7 @@
 //! partitions. The few *shared* events (compound queries, feed pages, markers) contribute claims to several keys, and
 //! their own checks run last, on what the keys' checks found.
 
+mod appeal_windows;
 mod backfill;
 mod compound;
 mod convergence;
@@ -86,7 +87,9 @@ impl<'a> Checker<'a> {
         let mut findings = Findings::default();
         findings.report.event_count = records.len() as u64;
         findings.update_intervals = convergence::merge_update_intervals(&records);
+        let implied_seals = appeal_windows::list_implied_seals(self.schema, &records);
         let mut collector = ClaimCollector { schema: self.schema, claims: shared_claims, report: &mut findings.report };
+        implied_seals.iter().for_each(|(event, fill)| collector.add_record(Record { event, ..*fill }));
         for record in records {
             collector.add_record(record);
             self.retirements.check_record(record, collector.report);

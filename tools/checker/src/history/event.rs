@@ -85,7 +85,7 @@ pub struct Retirement {
     pub outcome: Outcome,
 }
 
-/// A request to seal every key of a keyspace.
+/// A request to seal every key of a keyspace. For `closes_at`, it begins at that time, and its outcome is unknown.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyspaceSeal {

@@ -18,6 +18,10 @@ triggers.round_disputed = { outcome = "conflict", groups = ["referee"] }
 type = "slots(2)"
 requires_seal = true
 
+[keyspaces.appeals]
+type = "slots(1)"
+seal_after = "1s"
+
 [keyspaces.laps]
 type = "tally"
 triggers.race = { at_least = 1, first = 2, groups = ["payer"] }

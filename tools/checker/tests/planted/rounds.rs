@@ -39,6 +39,16 @@ fn add_race_page(history: &History, events: &[(&str, u32)]) -> History {
 }
 
 #[test]
+fn rejects_outcome_during_the_appeal_window() {
+    let full_round = History::default().add_acknowledged("appeals:a", build_fill(0, "x"));
+    let mut history = full_round.add_final("appeals:a", build_list(&["x"]));
+    history.assert_violates(Check::PendingUntilClosed);
+    let Some(Event::Query(query)) = history.events.last_mut() else { unreachable!("a query was added") };
+    query.complete_us += 1_000_000;
+    history.assert_valid();
+}
+
+#[test]
 fn rejects_outcome_of_full_round_that_lacks_its_required_seal() {
     let answer = build_list(&["x", "y"]);
     add_outcome(&build_full_round().add_unknown(KEY, Operation::Seal), answer.clone()).assert_valid();

@@ -39,7 +39,10 @@ struct State {
 enum Action {
     AdvanceTime,
     FillRound,
-    ReadClock { clock: usize, time: u8 },
+    ReadClock {
+        clock: usize,
+        time: u8,
+    },
     /// The origin loses its readings and the start of the window.
     Restart,
 }
@@ -94,7 +97,8 @@ impl Model for Clocks {
         ];
         for clock in 0..CLOCK_COUNT {
             let times = if clock == self.wrong_clock { 0..=MAX_TIME + SEAL_AFTER } else { state.time..=state.time };
-            transitions.extend(times.map(|time| (Action::ReadClock { clock, time }, self.read_clock(state, clock, time))));
+            transitions
+                .extend(times.map(|time| (Action::ReadClock { clock, time }, self.read_clock(state, clock, time))));
         }
         transitions
     }

@@ -89,7 +89,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = vec![
         Scenario::expect_safety("two_streams", build_cluster(Variant::Correct, 2, 6), Search::Exhaustive),
         Scenario::expect_safety("joining_stream", build_cluster(Variant::Correct, 3, 4), Search::Exhaustive),
-        Scenario::expect_safety("random", Cluster { max_clock_skew: 2, ..build_cluster(Variant::Correct, 3, 14) }, random),
+        Scenario::expect_safety(
+            "random",
+            Cluster { max_clock_skew: 2, ..build_cluster(Variant::Correct, 3, 14) },
+            random,
+        ),
     ];
     let mutants = [
         Variant::UpdateNeedsNoAdmission,
@@ -97,6 +101,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         Variant::ClosedKeyspaceAcceptsUpdates,
         Variant::FinalOnceClosed,
     ];
-    scenarios.extend(mutants.map(|variant| Scenario::expect_random_violation(variant, build_cluster(variant, 3, 14), 60)));
+    scenarios
+        .extend(mutants.map(|variant| Scenario::expect_random_violation(variant, build_cluster(variant, 3, 14), 60)));
     scenarios
 }

@@ -218,7 +218,8 @@ impl Model for Season {
                         add_transition(Action::Append { shard: index, origin, payload }, index, next);
                     }
                 }
-                for stream in (0..MAX_ORIGIN_COUNT).filter(|&at| shard.frontiers[origin][at] < shard.streams[at].len()) {
+                for stream in (0..MAX_ORIGIN_COUNT).filter(|&at| shard.frontiers[origin][at] < shard.streams[at].len())
+                {
                     let mut next = shard.clone();
                     next.frontiers[origin][stream] += 1;
                     add_transition(Action::Apply { shard: index, origin, stream }, index, next);
@@ -236,7 +237,8 @@ impl Model for Season {
 
     fn find_violation(&self, state: &Vec<Shard>) -> Option<Violation> {
         (0..state.len()).find_map(|index| {
-            (0..self.count_live_origins(state, index)).find_map(|origin| self.find_shard_violation(state, index, origin))
+            (0..self.count_live_origins(state, index))
+                .find_map(|origin| self.find_shard_violation(state, index, origin))
         })
     }
 

@@ -15,7 +15,7 @@ use crate::violation::{Violation, ensure, violation};
 use crate::workload::keyspaces::{Keyspace, Leaf};
 
 /// The reasons for which a move may be rejected: a limit of the scenario, or a change by another operator.
-const EXPECTED_REJECTIONS: [&str; 3] = ["memory_limit_bytes", "is not active yet", "sealed"];
+const EXPECTED_REJECTIONS: [&str; 4] = ["memory_limit_bytes", "is not active yet", "sealed", "closes_at"];
 
 impl Simulation {
     fn find_definition(&self, name: &str) -> Option<&Definition> {

@@ -3,6 +3,7 @@
 use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_command::admin::Status;
 use latchdb_replica::Replica;
+use latchdb_schema::SealState;
 
 use super::deadline::Deadline;
 use super::{POLL_INTERVAL, Simulation};
@@ -26,6 +27,8 @@ fn has_incomplete_schema_change(replica: &Replica, status: &Status) -> bool {
     let schema = replica.get_schema();
     !schema.list_inactive_groups().is_empty()
         || schema.get_keyspaces().iter().any(|keyspace| keyspace.is_retiring || keyspace.is_sealing())
+        || (schema.get_keyspaces().iter().filter(|keyspace| !keyspace.is_retired))
+            .any(|keyspace| keyspace.closes_at.is_some() && keyspace.seal_state != SealState::Sealed)
         // A requested seal is not in the schema before its `BeginSeal`.
         || status.refusing_keyspaces.values().any(|reason| reason == "sealing")
 }

@@ -33,6 +33,8 @@ pub struct Keyspace {
     pub leaves: &'static [(&'static [&'static str], Leaf)],
     /// Whether `SEAL` closes its keys.
     pub is_sealable: bool,
+    /// Whether the definition has a short `seal_after`. Several clocks can be wrong in a schedule, so a long one could end early.
+    pub has_appeal_window: bool,
     pub has_home_region: bool,
     /// Whether the definition has a `progress_cap` that no value reaches, so that `PROGRESS` reads exact values.
     pub has_progress_cap: bool,
@@ -52,6 +54,7 @@ const fn define_keyspace(
         type_text,
         leaves,
         is_sealable: false,
+        has_appeal_window: false,
         has_home_region: false,
         has_progress_cap: false,
         has_standings: false,
@@ -167,6 +170,15 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
         },
         1,
     ),
+    (
+        &Keyspace {
+            is_sealable: true,
+            has_appeal_window: true,
+            triggers: &[("appeal_decided", "outcome = \"decided\"")],
+            ..define_keyspace("appeals", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
+        },
+        2,
+    ),
 ];
 
 /// Every schema has this keyspace. The liveness checks use it to time seals.
@@ -210,6 +222,9 @@ impl Keyspace {
             text += "survives = \"region\"\n";
         } else if self.has_home_region {
             text += &format!("home_region = \"{home_region}\"\n");
+        }
+        if self.has_appeal_window {
+            text += "seal_after = \"1ms\"\n";
         }
         if self.has_progress_cap {
             text += "progress_cap = 1000000000\n";

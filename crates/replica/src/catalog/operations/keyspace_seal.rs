@@ -1,6 +1,6 @@
-//! Seals every key of a keyspace, written or not.
+//! Seals every key of a keyspace, written or not. A sealable one usually needs only `keyspace_close`.
 //!
-//! A request is recorded, and proposes `BeginSeal`, under which no origin accepts a change to the keyspace. The member that runs
+//! For any other, a request is recorded, and proposes `BeginSeal`, under which no origin accepts a change to the keyspace. The member that runs
 //! `Completion` then waits on a barrier and for checkpoints, and proposes `FinishSeal` with its own frontier. Each replica applies that
 //! change once it has reached the frontier, so a session token covers it. See `journal/keyspace-seal.md`.
 
@@ -11,8 +11,11 @@ use latchdb_command::{CommandError, ErrorCode};
 use latchdb_schema::{Schema, SchemaChange, SealState};
 
 use super::completion::Completion;
+use super::keyspace_close::{
+    CLOSE_KEY_WIRE_VERSION, build_finality_frontier, can_close_by_timestamp, is_keyspace_held, plan_close,
+};
 use super::loss_acceptance::plan_fills;
-use super::seal_requests::find_unfilled_request_key;
+use super::seal_requests::{find_unfilled_request_key, is_seal_requested};
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
@@ -40,7 +43,11 @@ impl CatalogOperation {
         let schema = state.get_store().get_schema();
         match schema.find_keyspace(keyspace.as_bytes()).map(|definition| (definition.seal_state, definition.is_retired))
         {
-            Some((SealState::Sealed, _)) => return Ok(Step::Done),
+            Some((SealState::Sealed, _)) => {
+                let sealable = schema.find_keyspace(keyspace.as_bytes()).filter(|definition| definition.is_sealable);
+                self.confirmed_frontier = sealable.map(|definition| build_finality_frontier(state, definition));
+                return Ok(Step::Done);
+            }
             // `FinishSeal` is deferred, so it may have taken effect at other replicas before the retirement.
             Some((SealState::Sealing, true)) if !self.awaited_changes.is_empty() => {
                 let message = format!("keyspace {keyspace:?} was retired during its seal");
@@ -52,14 +59,23 @@ impl CatalogOperation {
         let code = if self.awaited_changes.is_empty() { ErrorCode::Malformed } else { ErrorCode::Unknown };
         let seal_state =
             schema.find_seal_state(&keyspace).map_err(|error| CommandError::new(code, error.to_string()))?;
-        if is_finality_held(state) {
-            let code = if seal_state == SealState::Open { code } else { ErrorCode::Unknown };
+        let definition = schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace has a seal state");
+        let is_closed = state.get_store().find_awaited_close_timestamp(definition).is_some();
+        let uses_close_key = is_closed
+            || seal_state == SealState::Open
+                && state.get_wire_version() >= CLOSE_KEY_WIRE_VERSION
+                && can_close_by_timestamp(state, definition)
+                && !is_seal_requested(state, &keyspace);
+        let is_held = if uses_close_key { is_keyspace_held(state, definition) } else { is_finality_held(state) };
+        if is_held {
+            let code = if seal_state == SealState::Open && !is_closed { code } else { ErrorCode::Unknown };
             let message =
                 format!("keyspace {keyspace:?} cannot become final until `replica accept-loss`: run that first");
             return Err(CommandError::new(code, message));
         }
         self.awaited_changes = vec![SchemaChange::FinishSeal { keyspace: keyspace.clone() }];
         Ok(match seal_state {
+            _ if uses_close_key => plan_close(state, definition)?,
             SealState::Open if let Some(key) = find_unfilled_request_key(state, &keyspace) => {
                 plan_fills([key], keyspace.as_bytes())?
             }

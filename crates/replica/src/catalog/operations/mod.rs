@@ -5,8 +5,11 @@
 mod barrier;
 mod bulk_pacer;
 mod checkpoint_barrier;
+mod clock_poll;
 mod completion;
+mod deadline_sealer;
 mod key_move;
+mod keyspace_close;
 mod keyspace_seal;
 mod loss_acceptance;
 mod members;
@@ -21,13 +24,15 @@ mod upgrade;
 use std::collections::BTreeMap;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Timestamp};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::MoveCursor;
 use rand_chacha::ChaCha8Rng;
 
+pub(crate) use self::clock_poll::ClockQuery;
 use self::completion::Completion;
+use self::deadline_sealer::DeadlineSealer;
 use self::key_move::{KeyMover, plan_move_cancellation, plan_named_cancellation};
 use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
@@ -83,6 +88,8 @@ struct CatalogOperation {
     awaited_race_keyspaces: Vec<String>,
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
     collector: Option<ReportCollector>,
+    /// Set if the change is no catalog version. A peer confirms it with these positions, and an unreachable one is not awaited.
+    confirmed_frontier: Option<Frontier>,
     move_cursor: MoveCursor,
     /// What the search of `move_cursor` has found and passed.
     inconvertible_key: Option<Vec<u8>>,
@@ -99,6 +106,7 @@ pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
     key_mover: KeyMover,
+    deadline_sealer: DeadlineSealer,
     seal_requests: SealRequestReader,
     /// The search of the last `DrainRegion`, which its repetition resumes, with its expiry. A cursor keeps cold files open.
     saved_dispute_cursors: Option<(Micros, DisputeCursors)>,
@@ -113,6 +121,7 @@ impl Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
+            deadline_sealer: DeadlineSealer::new(random.clone()),
             seal_requests: SealRequestReader::default(),
             saved_dispute_cursors: None,
             relay: RequestRelay::default(),
@@ -158,6 +167,7 @@ impl Operations {
             awaited_changes: Vec::new(),
             awaited_race_keyspaces: Vec::new(),
             collector: None,
+            confirmed_frontier: None,
             move_cursor: MoveCursor::default(),
             inconvertible_key: None,
             dispute_cursors: saved_cursors.map(|(_, cursors)| cursors).unwrap_or_default(),
@@ -169,7 +179,10 @@ impl Operations {
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
-        for collector in self.running.iter_mut().filter_map(|operation| operation.collector.as_mut()) {
+        let has_frontier = |frontier: &Frontier| report.frontier.as_ref().is_some_and(|own| own.dominates(frontier));
+        let confirmed =
+            self.running.iter_mut().filter(|operation| operation.confirmed_frontier.iter().all(has_frontier));
+        for collector in confirmed.filter_map(|operation| operation.collector.as_mut()) {
             collector.handle_report(source, collector_id, report);
         }
         for activation in self.running.iter_mut().filter_map(|operation| operation.version_activation.as_mut()) {
@@ -177,11 +190,22 @@ impl Operations {
         }
     }
 
+    pub fn handle_clock_report(
+        &mut self,
+        state: &ReplicatedState,
+        source: ReplicaId,
+        query: ClockQuery,
+        wall_clock: Timestamp,
+    ) {
+        self.deadline_sealer.handle_reading(state, source, query, wall_clock);
+    }
+
     fn iter_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
-        self.running
-            .iter_mut()
-            .map(|operation| &mut operation.task)
-            .chain([&mut self.completion_task, &mut self.key_mover.task])
+        self.running.iter_mut().map(|operation| &mut operation.task).chain([
+            &mut self.completion_task,
+            &mut self.key_mover.task,
+            &mut self.deadline_sealer.task,
+        ])
     }
 
     pub fn handle_stream_request(
@@ -223,6 +247,9 @@ impl Operations {
         }
         if let Err(error) = self.key_mover.run_step(state, outbox, updates) {
             tracing::error!(%error, "cannot move a keyspace");
+        }
+        if let Err(error) = self.deadline_sealer.run_step(state, outbox, updates) {
+            tracing::error!(%error, "cannot log the seals that are due");
         }
         self.key_mover.task.yield_to_task(&self.completion_task);
         self.completion_task.yield_to_task(&self.key_mover.task);
@@ -347,7 +374,10 @@ impl CatalogOperation {
         if missing_peers.is_empty() {
             return true;
         }
-        if state.get_time() < self.deadline {
+        let is_awaited = |&peer: &ReplicaId| {
+            self.confirmed_frontier.is_none() || state.get_replicator().is_reported_reachable(peer) != Some(false)
+        };
+        if state.get_time() < self.deadline && missing_peers.iter().any(is_awaited) {
             collector.send_requests(state, outbox);
             return false;
         }

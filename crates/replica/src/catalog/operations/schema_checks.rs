@@ -13,6 +13,8 @@ fn find_new_setting(change: &SchemaChange) -> Option<&'static str> {
     match change {
         SchemaChange::SetDerived { .. } => Some("derived"),
         SchemaChange::AddRule { .. } => Some("updates"),
+        SchemaChange::SetClosesAt { .. } => Some("closes_at"),
+        SchemaChange::SetSealAfter { .. } => Some("seal_after"),
         _ => None,
     }
 }

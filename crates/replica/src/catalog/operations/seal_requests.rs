@@ -43,7 +43,10 @@ pub(super) fn find_unfilled_request_key(state: &ReplicatedState, keyspace: &str)
 impl ReplicatedState {
     /// Returns the schema file with every request, also one that waits for `accept-loss` and is not passed to the store.
     pub(crate) fn format_schema(&self) -> String {
-        let requested_seals = Vec::from_iter(iter_open_keyspaces(self, 0).flatten());
+        let keyspaces = self.get_store().get_schema().get_keyspaces().iter();
+        let closed = keyspaces.filter(|keyspace| self.get_store().find_awaited_close_timestamp(keyspace).is_some());
+        let requested_seals =
+            Vec::from_iter(iter_open_keyspaces(self, 0).flatten().chain(closed.map(|keyspace| keyspace.name.clone())));
         self.get_store().get_schema().format_toml_with_seal_requests(&requested_seals)
     }
 }
