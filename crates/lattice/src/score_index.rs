@@ -149,18 +149,24 @@ fn visit_nodes(
 /// A search that pauses before it reads each node, so that the node can be prefetched.
 pub(crate) struct IndexDescent<'a> {
     node: &'a Node,
-    member: &'a [u8],
+    member: Member,
+    /// The child to enter next. The list of children is an allocation of its own.
+    child: Option<&'a Arc<Node>>,
 }
 
 impl IndexDescent<'_> {
-    /// Reads the current node, and calls `visit_range` with the next one. Returns `false` if there is none.
+    /// Calls `visit_range` with the next node, or with the reference to it. Returns `false` after the leaf.
     #[inline(never)]
     pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
-        if self.node.children.is_empty() {
+        if let Some(child) = self.child.take() {
+            self.node = child;
+            visit_range(get_address_range(std::slice::from_ref(self.node)));
+        } else if self.node.children.is_empty() {
             return false;
+        } else {
+            let child = self.child.insert(&self.node.children[self.node.find_child_index(&self.member)]);
+            visit_range(get_address_range(std::slice::from_ref(*child)));
         }
-        self.node = &self.node.children[self.node.find_child_index(&self.member.into())];
-        visit_range(get_address_range(std::slice::from_ref(self.node)));
         true
     }
 }
@@ -225,8 +231,7 @@ impl ScoreIndex {
             self.node_count += 2;
         }
         if let Some(all_scores) = &mut self.all_scores {
-            old_score.inspect(|&old_score| all_scores.remove_score(old_score));
-            all_scores.insert_score(score);
+            all_scores.replace_score(old_score, score);
         }
         if old_score.is_none() && self.top_scores.0.len() < self.limits.top_count as usize {
             self.top_scores.0.push([i64::MIN; 2]);
@@ -266,8 +271,8 @@ impl ScoreIndex {
         }
     }
 
-    pub fn begin_descent<'a>(&'a self, member: &'a [u8]) -> IndexDescent<'a> {
-        IndexDescent { node: &self.root, member }
+    pub fn begin_descent(&self, member: &[u8]) -> IndexDescent<'_> {
+        IndexDescent { node: &self.root, member: member.into(), child: None }
     }
 
     /// Frees one node. Returns `false` if only the root is left. The index may only be dropped afterwards.

@@ -3,20 +3,26 @@
 use std::ops::Range;
 
 use crate::Value;
+use crate::lattice::get_address_range;
 use crate::score_index::IndexDescent;
 use crate::trie::Descent;
 use crate::types::map::MapEntry;
 use crate::types::set::Presence;
+use crate::types::tally::{EventDescent, Events};
 
 /// Lists the memory of an access without reading it. A caller with many accesses advances each in turn and prefetches
 /// what it reports, so that the cache misses of one level overlap.
 pub struct AccessPlan<'a>(Stage<'a>);
 
 enum Stage<'a> {
-    /// The one allocation of a small tally or slot array.
+    /// The one allocation of a small tally or slot array, or the header of a large tally.
     Flat(Range<*const u8>),
+    /// The levels of a large tally, with the hash of an event.
+    EventsHeader(&'a Events, u64),
+    EventsRoot(&'a Events, u64),
+    Events(EventDescent<'a>),
     Map(Descent<'a, MapEntry<Value>>),
-    IndexedMap(Descent<'a, MapEntry<Value>>, IndexDescent<'a>),
+    IndexedMap(Option<Descent<'a, MapEntry<Value>>>, IndexDescent<'a>),
     Set(Descent<'a, MapEntry<Presence>>),
 }
 
@@ -29,13 +35,32 @@ impl Value {
         Some(AccessPlan(match self {
             Value::Tally(tally) => plan_flat_access(tally.get_search_range())?,
             Value::Slots(slots) => plan_flat_access(slots.get_search_range())?,
-            Value::Map(map) => match map.get_score_index() {
-                None => Stage::Map(map.begin_descent(member?)),
-                Some(index) => Stage::IndexedMap(map.begin_descent(member?), index.begin_descent(member?)),
-            },
+            Value::Map(map) => Stage::Map(map.begin_descent(member?)),
             Value::Set(set) => Stage::Set(set.begin_descent(member?)),
             _ => return None,
         }))
+    }
+
+    /// Like `plan_access`, for a change to `member`, which also changes the standings of a map.
+    #[inline]
+    pub fn plan_member_update<'a>(&'a self, member: &'a [u8]) -> Option<AccessPlan<'a>> {
+        if let Value::Map(map) = self
+            && let Some(index) = map.get_score_index()
+        {
+            return Some(AccessPlan(Stage::IndexedMap(Some(map.begin_descent(member)), index.begin_descent(member))));
+        }
+        self.plan_access(Some(member))
+    }
+
+    /// Like `plan_access`, for the event `event_hash` of a tally.
+    #[inline]
+    pub fn plan_event_access(&self, event_hash: u64) -> Option<AccessPlan<'_>> {
+        if let Value::Tally(tally) = self
+            && let Some(events) = tally.get_large_events()
+        {
+            return Some(AccessPlan(Stage::EventsHeader(events, event_hash)));
+        }
+        self.plan_access(None)
     }
 }
 
@@ -46,9 +71,22 @@ impl AccessPlan<'_> {
     pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
         match &mut self.0 {
             Stage::Flat(range) => visit_range(range.clone()),
+            &mut Stage::EventsHeader(events, hash) => {
+                visit_range(get_address_range(std::slice::from_ref(events)));
+                self.0 = Stage::EventsRoot(events, hash);
+                return true;
+            }
+            &mut Stage::EventsRoot(events, hash) => {
+                let mut descent = events.begin_descent(hash);
+                let has_next_level = descent.advance_level(visit_range);
+                self.0 = Stage::Events(descent);
+                return has_next_level;
+            }
+            Stage::Events(descent) => return descent.advance_level(visit_range),
             Stage::Map(descent) => return descent.advance_level(visit_range),
             Stage::IndexedMap(descent, index_descent) => {
-                return descent.advance_level(&mut visit_range) | index_descent.advance_level(visit_range);
+                descent.take_if(|descent| !descent.advance_level(&mut visit_range));
+                return descent.is_some() | index_descent.advance_level(visit_range);
             }
             Stage::Set(descent) => return descent.advance_level(visit_range),
         }

@@ -172,6 +172,11 @@ impl<E: Entry> Descent<'_, E> {
                 visit_range(get_address_range(std::slice::from_ref(self.node)));
                 true
             }
+            // The search verifies the parity, which covers every entry.
+            Node::Leaf(entries) if E::NEEDS_LEAF_PARITY => {
+                visit_range(get_address_range(entries));
+                false
+            }
             Node::Leaf(entries) => {
                 visit_range(entries.get_header_range());
                 visit_range(get_leaf_search_range(entries, self.depth_bits, self.hash));
@@ -365,21 +370,31 @@ impl<E: Entry> Trie<E> {
             }
             Err(index) => index,
         };
-        let Some(entry) = update_entry(None) else { return false };
+        update_entry(None).map(|entry| self.insert_at(index, hash, key, entry)).is_some()
+    }
+
+    /// Inserts the entry from `create_entry` unless one is present, in which case it stamps and copies no node. Returns
+    /// whether it did.
+    #[inline]
+    pub fn insert_with(&mut self, hash: u64, key: &[u8], create_entry: impl FnOnce() -> E) -> bool {
+        let (entries, depth_bits) = self.find_leaf(hash, key);
+        let Err(index) = search_leaf(entries, depth_bits, hash, key) else { return false };
+        self.insert_at(index, hash, key, create_entry());
+        true
+    }
+
+    /// `index` is the result of `search_leaf` for `hash` and `key`.
+    #[inline]
+    fn insert_at(&mut self, index: usize, hash: u64, key: &[u8], entry: E) {
         self.entry_count += 1;
         self.checksum ^= entry.get_checksum();
         self.heap_size += size_of::<E>() + entry.get_heap_size();
+        let (leaf, depth_bits) = self.root.find_leaf_mut(hash, key);
+        let entries = leaf.get_leaf_mut(key);
         entries.insert_entry(index, entry);
         if entries.len() > E::LEAF_CAPACITY {
             self.heap_size += leaf.split_leaf(depth_bits, key);
         }
-        true
-    }
-
-    /// Inserts the entry from `create_entry` unless one is present. Returns whether it did.
-    #[inline]
-    pub fn insert_with(&mut self, hash: u64, key: &[u8], create_entry: impl FnOnce() -> E) -> bool {
-        self.upsert(hash, key, |entry| entry.is_none().then(create_entry))
     }
 
     pub fn remove(&mut self, hash: u64, key: &[u8]) -> Option<E> {

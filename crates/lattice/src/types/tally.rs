@@ -12,7 +12,7 @@ use crate::checksum::combine_words;
 use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::lattice::{Stamp, get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
-use crate::trie::{Entry, Trie};
+use crate::trie::{Descent, Entry, Trie};
 use crate::{Lattice, MAX_TOTAL};
 
 const UNIT_EVENTS_TAG: u8 = 0;
@@ -44,7 +44,7 @@ enum State {
 
 /// An event is in at most one of the two tries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Events {
+pub(crate) struct Events {
     total: u64,
     unit: Trie<UnitEvent>,
     weighted: Trie<WeightedEvent>,
@@ -83,7 +83,33 @@ impl Entry for WeightedEvent {
     }
 }
 
+/// The [`Descent`] of each trie of `Events` that has not reached its leaf.
+pub(crate) struct EventDescent<'a>(Option<Descent<'a, UnitEvent>>, Option<Descent<'a, WeightedEvent>>);
+
+impl EventDescent<'_> {
+    /// See [`Descent::advance_level`].
+    #[inline]
+    pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
+        self.0.take_if(|descent| !descent.advance_level(&mut visit_range));
+        self.1.take_if(|descent| !descent.advance_level(&mut visit_range));
+        self.0.is_some() || self.1.is_some()
+    }
+}
+
 impl Events {
+    #[inline]
+    pub(crate) fn begin_descent(&self, hash: u64) -> EventDescent<'_> {
+        EventDescent(Some(self.unit.begin_descent(hash)), Some(self.weighted.begin_descent(hash)))
+    }
+
+    /// Adds an event with amount 1 after one search. Returns whether it was absent.
+    #[inline]
+    fn insert_unit_event(&mut self, hash: u64) -> bool {
+        let is_new = self.weighted.get(hash, &[]).is_none() && self.unit.insert_with(hash, &[], || UnitEvent(hash));
+        self.total = add_amount(self.total, is_new.into());
+        is_new
+    }
+
     fn get_amount(&self, hash: u64) -> u64 {
         match self.weighted.get(hash, &[]) {
             Some(event) => event.amount,
@@ -159,6 +185,12 @@ impl Tally {
                 return true;
             }
         }
+        if let State::Large(events) = &mut self.0
+            && amount == 1
+            && events.total + 1 < cap
+        {
+            return Arc::make_mut(events).insert_unit_event(event_hash);
+        }
         self.add_beyond_list(event_hash, amount, cap)
     }
 
@@ -228,10 +260,19 @@ impl Tally {
         list.iter_events_from(0).map(hash_event).reduce(u128::wrapping_add)
     }
 
-    /// Returns the memory of the events of a small tally.
+    /// Returns the memory that `compute_checksum` reads: the events of a small tally, or the header of a large one.
     #[inline]
     pub(crate) fn get_search_range(&self) -> Range<*const u8> {
-        get_address_range(if let State::Small(list) = &self.0 { list.get_heap_words() } else { &[] })
+        match &self.0 {
+            State::Small(list) => get_address_range(list.get_heap_words()),
+            State::Large(events) => get_address_range(std::slice::from_ref::<Events>(events)),
+            State::Capped(_) | State::Frozen(_) => get_address_range::<u64>(&[]),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_large_events(&self) -> Option<&Events> {
+        if let State::Large(events) = &self.0 { Some(events) } else { None }
     }
 
     /// Calls [`Trie::release_leaf`], and returns whether there was a leaf.
@@ -420,6 +461,18 @@ impl Lattice for Tally {
 mod tests {
     use super::*;
     use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn repeated_event_of_a_large_tally_stamps_no_leaf() {
+        let mut tally = Tally::default();
+        for (numbers, stamp) in [(0..1000, 1), (1000..2000, 2), (0..2000, 3)] {
+            for number in numbers {
+                tally.set_stamp(stamp);
+                assert_eq!(tally.add(combine_words([number]), 1, MAX_TOTAL), stamp < 3);
+            }
+        }
+        assert_eq!(tally.get_large_events().unwrap().iter_from_hash(0, 3).count(), 0);
+    }
 
     #[test]
     fn flipped_bit_in_an_event_of_a_large_tally_is_detected() {

@@ -38,6 +38,7 @@ fn reject_payload() -> DecodeError {
 fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
     let root_access = match record.change {
         Change::Update(Update::Add { member }) => Access::Member(member),
+        Change::Update(Update::Tally { event_hash, .. }) => Access::Event(event_hash),
         Change::Update(_) | Change::Join { .. } => Access::Content,
         Change::Seal { .. }
         | Change::Proposal(_)
@@ -45,7 +46,7 @@ fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
         | Change::Mark { .. }
         | Change::Registration(_) => Access::Summary,
     };
-    Access::from_path(record.path, root_access)
+    record.path.iter().next().map_or(root_access, Access::MemberUpdate)
 }
 
 impl Store {

@@ -18,6 +18,10 @@ pub enum Access<'a> {
     Content,
     /// One member of a map or set.
     Member(&'a [u8]),
+    /// One member, and its entry in the standings.
+    MemberUpdate(&'a [u8]),
+    /// The event of a tally that has this hash.
+    Event(u64),
 }
 
 impl<'a> Access<'a> {
@@ -89,6 +93,8 @@ pub fn prefetch_cells<'a, 'k>(
             // The checksum of a small tally or slot array covers its content.
             Access::Summary | Access::Content => cell.value.plan_access(None),
             Access::Member(member) => cell.value.plan_access(Some(member)),
+            Access::MemberUpdate(member) => cell.value.plan_member_update(member),
+            Access::Event(event_hash) => cell.value.plan_event_access(event_hash),
         };
         if let Some(mut plan) = plan
             && plan.advance_level(|range| queue.push_range(range))
