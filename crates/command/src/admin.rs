@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::explanation::Explanation;
+use crate::rule_status::{RuleReport, RuleStatus};
 use crate::shards::{ShardAssignment, ShardListing};
 use crate::{CommandError, ErrorCode};
 
@@ -119,6 +120,10 @@ pub enum AdminRequest {
     /// Commits packed updates that were prepared for the `ConfirmedSchema` with `group_count`. They fail with
     /// `IMPORT_SCHEMA_CHANGED` if one of their keyspaces has a later group at their origin. Returns `Imported`.
     ImportWithSchema { updates: Binary, mode: ImportMode, group_count: u32 },
+    /// Commits the packed updates of a rule in another shard. Only a replica may send it. Returns `Imported`.
+    ApplyRuleUpdates { updates: Binary },
+    /// Returns `RuleReport`.
+    GetRuleReport,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +203,7 @@ pub enum AdminResponse {
     Imported {
         failures: Vec<(u32, CommandError)>,
     },
+    RuleReport(RuleReport),
 }
 
 /// Bytes, which are base64 in JSON.
@@ -323,6 +329,8 @@ pub struct Status {
     pub spanning: Option<SpanningStatus>,
     pub members: Vec<MemberStatus>,
     pub feed_backlogs: Vec<FeedStatus>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rules: Vec<RuleStatus>,
     pub alarms: Vec<String>,
     pub counters: Counters,
     /// The updates and query requests that this process has refused, by reason.
@@ -424,4 +432,9 @@ pub struct Counters {
     pub state_deltas: u64,
     pub state_delta_bytes: u64,
     pub digest_mismatches: u64,
+    /// The updates of rules that this replica has had acknowledged, and those that a final key has rejected.
+    #[serde(default)]
+    pub rule_updates: u64,
+    #[serde(default)]
+    pub rejected_rule_updates: u64,
 }

@@ -22,6 +22,11 @@ pub struct Explanation {
     /// For a `closed` or `sealing` key, the unreachable regions that it waits for.
     #[serde(default)]
     pub unreachable_regions: Vec<String>,
+    /// A sentence for each rule that can still write to the keyspace, or that has pending events of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting_rules: Vec<String>,
+    #[serde(default)]
+    pub is_derived: bool,
     #[serde(flatten)]
     pub summary: KeySummary,
 }

@@ -14,6 +14,7 @@ mod packed;
 mod query_codec;
 mod refusal;
 mod request;
+pub mod rule_status;
 mod ruling;
 mod sharded_token;
 pub mod shards;

@@ -45,6 +45,9 @@ fn format_explanation(explanation: &Explanation) -> String {
     } = explanation;
     let mut description = match (state.as_str(), slot_count) {
         ("not_sealable", _) => "is not sealable: it becomes final only through `latchdb schema seal`.".to_owned(),
+        ("open", _) if explanation.is_derived && missing_slots.is_empty() => {
+            "is pending: its keyspace is derived, and seals once its rules have finished in every shard.".to_owned()
+        }
         ("open", Some(slot_count)) if !missing_slots.is_empty() => format!(
             "is pending: this replica has no value for {} of its {slot_count} slots.\nMissing slots: {}",
             missing_slots.len(),
@@ -71,6 +74,7 @@ fn format_explanation(explanation: &Explanation) -> String {
     if !unreachable_members.is_empty() {
         description += &format!("\nUnreachable members: {}", unreachable_members.join(", "));
     }
+    description.extend(explanation.waiting_rules.iter().map(|sentence| format!("\n{sentence}")));
     format!("{} {description}{}", format_bytes(key), format_summary(summary))
 }
 

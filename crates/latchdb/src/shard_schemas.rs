@@ -183,6 +183,7 @@ fn describe_definition(change: &SchemaChange) -> String {
             Some(definition.condition.to_string()),
             (!definition.path.is_empty()).then(|| format!("at = {:?}", definition.path)),
         ],
+        SchemaChange::AddRule { definition, .. } => vec![Some(definition.to_string())],
         _ => Vec::new(),
     };
     Vec::from_iter(std::iter::once(change.to_string()).chain(settings.into_iter().flatten())).join(", ")

@@ -106,6 +106,11 @@ pub enum Input {
     UnknownPeerCatalog {
         message: Bytes,
     },
+    /// The result of an `Output::ShardRequest`.
+    ShardResponse {
+        id: u64,
+        response: Box<Result<AdminResponse, CommandError>>,
+    },
     Disk(DiskEvent),
     /// Hand over all streams that a peer can take, then output `ShutdownReady`.
     BeginShutdown,
@@ -129,6 +134,12 @@ pub enum Output {
         destinations: Vec<ReplicaId>,
         lane: Lane,
         message: Bytes,
+    },
+    /// For any replica of another shard. It may be lost, and so may its `Input::ShardResponse`.
+    ShardRequest {
+        id: u64,
+        shard: usize,
+        request: Box<AdminRequest>,
     },
     /// For the `LogWorker`, in order.
     Log(LogCommand),

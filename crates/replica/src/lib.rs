@@ -9,6 +9,7 @@
 //! | `state` | The stream table, the store and the catalog, which change only together |
 //! | `updates`, `queries` | Takes a client's request from its arrival to its response |
 //! | `catalog` | The schema and the members, and the operations that change them |
+//! | `rules` | Sends the updates of triggers, and seals derived keyspaces |
 //! | `membership` | Starts regions, and removes replicas and regions |
 //! | `persistence` | Loads and writes the data directory |
 //! | `recovery` | Detects lost, damaged and divergent data, and drives its repair |
@@ -28,6 +29,7 @@ mod persistence;
 mod queries;
 mod recovery;
 mod replica;
+mod rules;
 mod settings;
 mod state;
 mod timing;

@@ -52,6 +52,7 @@ use crate::recovery::quarantine_cleaner::QuarantineCleaner;
 use crate::recovery::removed_updates::{has_unaccepted_update, list_last_updates};
 use crate::recovery::sample_check::SampleChecker;
 use crate::recovery::state_transfer_host::RepairHost;
+use crate::rules::{Rules, parse_rule_updates};
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::Requester;
@@ -81,6 +82,7 @@ pub struct Replica {
     updates: UpdatePipeline,
     queries: QueryPipeline,
     operations: Operations,
+    rules: Rules,
     unknown_explanations: UnknownExplanations,
     schema_confirmations: SchemaConfirmations,
     sync_checks: SyncChecks,
@@ -156,6 +158,7 @@ impl Replica {
                 ChaCha8Rng::from_rng(&mut random),
             ),
             remote_log: RemoteLog::replay(directory.clone(), &mut state, options.settings.memory_limit_bytes)?,
+            rules: Rules::default(),
             sync_checks: SyncChecks::default(),
             loss_reporter: LossReporter::default(),
             arrivals: ArrivalTimes::default(),
@@ -305,6 +308,7 @@ impl Replica {
             is_repairing: self.deltas.is_receiving() || self.state.get_replicator().is_repairing(),
             memory_limit_bytes: self.settings.memory_limit_bytes,
             alarms: self.alarms.list_descriptions(),
+            rules: self.rules.list_statuses(&self.state),
             counters: self.collect_counters(),
             refusals: self.outbox.list_refusal_counts().collect(),
             ..build_status(&self.state, &self.arrivals, &self.removals.loss_tracker, digest)
@@ -315,7 +319,10 @@ impl Replica {
         let (updates, deltas) = (self.updates.open.get_counters(), self.deltas.get_counters());
         let replication = self.state.get_replicator().get_counters();
         let cold = self.state.get_store().get_cold_statistics();
+        let [rule_updates, rejected_rule_updates] = self.rules.get_update_counts();
         Counters {
+            rule_updates,
+            rejected_rule_updates,
             acknowledged_updates: updates.acknowledged_updates,
             refused_updates: updates.refused_updates,
             unknown_updates: updates.unknown_updates,
@@ -344,7 +351,8 @@ impl Replica {
             input,
             Input::Message { .. }
                 | Input::RoutedMessage { .. }
-                | Input::Admin { request: AdminRequest::GetStatus { .. }, .. }
+                | Input::ShardResponse { .. }
+                | Input::Admin { request: AdminRequest::GetStatus { .. } | AdminRequest::GetRuleReport, .. }
         ) {
             state.record_activity();
         }
@@ -400,6 +408,7 @@ impl Replica {
                     self.handle_catalog_changes();
                 }
             }
+            Input::ShardResponse { id, response } => self.rules.handle_shard_response(now, id, *response),
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;
@@ -432,7 +441,7 @@ impl Replica {
                     None => self.digest_checker.request_digest(state, id),
                 };
             }
-            AdminRequest::Explain { key } => match explain_key(state, &self.arrivals, key) {
+            AdminRequest::Explain { key } => match explain_key(state, &self.arrivals, &self.rules, key) {
                 Err(error) if find_unknown_name_error(&error).is_some() => {
                     return self.unknown_explanations.insert_request(state, id, error);
                 }
@@ -488,6 +497,11 @@ impl Replica {
                 Ok(updates) => return self.updates.submit_import(state, outbox, id, updates, mode, group_count),
                 Err(error) => Err(error),
             },
+            AdminRequest::ApplyRuleUpdates { updates } => match parse_rule_updates(state, updates.0) {
+                Ok(updates) => return self.updates.submit_request(state, outbox, Requester::RemoteRule(id), updates),
+                Err(error) => Err(error),
+            },
+            AdminRequest::GetRuleReport => Ok(AdminResponse::RuleReport(self.rules.build_report(state))),
             AdminRequest::CheckPeerSyncs => return self.sync_checks.begin_check(state, outbox, id),
             AdminRequest::CheckAdditions { replicas } => Operations::check_additions(state, &replicas),
             AdminRequest::CheckAddresses { replicas } => Operations::check_addresses(state, &replicas),
@@ -805,6 +819,7 @@ impl Replica {
         let Replica { state, outbox, .. } = self;
         self.deltas.run_turn(&mut RepairHost { state, outbox, remote_log: &mut self.remote_log });
         self.has_store_maintenance = state.run_maintenance();
+        self.rules.run_turn(state, outbox, &mut self.updates, !self.is_shutting_down);
         self.updates.run_turn(state, outbox);
         state.record_update_queue_delay(self.updates.get_queue_delay(state.get_time()));
         self.queries.run_turn(state, outbox);
@@ -829,6 +844,8 @@ impl Replica {
         self.updates.expire_sub_requests(state, outbox);
         self.queries.check_lagging_requests(state, outbox);
         self.operations.run_timers(state, outbox, &mut self.updates);
+        let rule_step = self.rules.run_timers(state, outbox);
+        self.operations.run_rule_step(state, outbox, &mut self.updates, rule_step);
         self.unknown_explanations.run_timers(state, outbox);
         self.schema_confirmations.run_timers(state, outbox);
         self.sync_checks.run_timers(state, outbox);
@@ -912,6 +929,7 @@ impl Replica {
             Some(self.state.get_replicator().get_next_deadline()),
             self.updates.get_deadline(&self.state),
             self.queries.get_deadline(),
+            self.rules.get_deadline(&self.state, &self.updates),
             self.checkpointer.get_deadline(),
             self.backups.get_deadline(),
             self.deltas.get_deadline(),

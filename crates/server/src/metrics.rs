@@ -196,6 +196,16 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
     }
     registry.register("feed_backlog", "Events that have fired and are not acknowledged", backlogs);
     registry.register("feed_oldest_event_age_seconds", "Age of the oldest unacknowledged event", ages);
+    let rules = Family::<[(&str, String); 2], Gauge>::default();
+    for rule in &status.rules {
+        rules
+            .get_or_create(&[("trigger", rule.trigger.clone()), ("state", <&str>::from(rule.state).to_owned())])
+            .set(1);
+    }
+    if status.rules.is_empty() {
+        rules.get_or_create(&[("trigger", String::new()), ("state", "none".to_owned())]).set(0);
+    }
+    registry.register("rule_state", "1 for each rule, with what it waits for in this shard", rules);
     register_reasons(&mut registry, status, gateway);
     for (name, value) in list_counters(status) {
         let help = format!("Total of {} since the process started", name.replace('_', " "));

@@ -45,7 +45,7 @@ pub use finality::outcome::RoundOutcome;
 pub use growth_history::GrowthHistory;
 pub use keyspace::{CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, find_unknown_name_error};
 pub use query::watch::WatchId;
-pub use query::{FeedWait, KeyReport, KeyState, PartialPage, QueryBudget};
+pub use query::{FeedWait, KeyReport, KeyState, PartialPage, QueryBudget, RenderError};
 pub use snapshot::column_merge::ColumnMerge;
 pub use snapshot::export::StoredKey;
 pub use snapshot::key_move::MoveCursor;

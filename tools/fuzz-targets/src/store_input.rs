@@ -51,6 +51,7 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
         denied_creators: &[],
         is_baseline: false,
         is_import: false,
+        is_rule: false,
         is_state_durable: true,
     };
     let mut builder = PayloadBuilder::default();

@@ -98,9 +98,15 @@ impl CatalogChange {
         let deletes_keys = |change: &SchemaChange| {
             matches!(change, SchemaChange::FinishMove { .. } | SchemaChange::RetireKeyspace { .. })
         };
+        // Its decision must show that the updates of the rules have reached a surviving replica.
+        let finishes_ordinary_target = |change: &SchemaChange| {
+            matches!(change, SchemaChange::FinishRules { keyspace }
+                if schema.find_keyspace(keyspace.as_bytes()).is_some_and(|target| !target.is_spanning()))
+        };
         match self {
             CatalogChange::Schema(changes) => {
-                changes.iter().any(deletes_keys) || iter_ordinary_race_keyspaces(changes, schema).next().is_some()
+                changes.iter().any(|change| deletes_keys(change) || finishes_ordinary_target(change))
+                    || iter_ordinary_race_keyspaces(changes, schema).next().is_some()
             }
             CatalogChange::Void
             | CatalogChange::Activate { .. }

@@ -18,6 +18,7 @@ use crate::membership::region_departure::is_destroyed_home;
 use crate::recovery::disk_losses::DiskLossTracker;
 use crate::recovery::loss_alarm::{list_lost_streams, list_origin_names};
 use crate::recovery::loss_ids::list_loss_ids;
+use crate::rules::Rules;
 use crate::state::ReplicatedState;
 
 /// A healthy stream lags by a network delay or two, and is not reported.
@@ -249,6 +250,7 @@ pub(crate) fn build_status(
 pub(crate) fn explain_key(
     state: &ReplicatedState,
     arrivals: &ArrivalTimes,
+    rules: &Rules,
     key: Vec<u8>,
 ) -> Result<Explanation, CommandError> {
     latchdb_command::limits::validate_key(&key)?;
@@ -276,7 +278,10 @@ pub(crate) fn explain_key(
             |origin| &state.get_catalog().get_regions()[usize::from(state.get_membership().get_site(origin).0)];
         key_state == "sealing" || origins.any(|origin| get_site(origin) == region)
     };
+    let keyspace = state.get_store().get_schema().find_keyspace(latchdb_command::get_keyspace(&key));
     Ok(Explanation {
+        waiting_rules: keyspace.map(|keyspace| rules.explain_keyspace(state, keyspace)).unwrap_or_default(),
+        is_derived: keyspace.is_some_and(|keyspace| keyspace.is_derived),
         unreachable_regions: list_unreachable_regions(state).into_iter().filter(is_awaited).collect(),
         key,
         state: key_state.to_owned(),

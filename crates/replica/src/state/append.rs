@@ -46,6 +46,7 @@ pub(crate) struct UpdatePermissions<'a> {
     pub is_privileged: bool,
     pub is_baseline: bool,
     pub is_import: bool,
+    pub is_rule: bool,
     /// See `SubRequest::has_confirmed_copies`.
     pub has_confirmed_copies: bool,
     /// See `UpdateContext::denied_creators`.
@@ -154,6 +155,7 @@ impl OpenBatch<'_> {
             is_privileged,
             is_baseline,
             is_import,
+            is_rule,
             has_confirmed_copies,
             denied_creators,
         } = permissions;
@@ -164,6 +166,7 @@ impl OpenBatch<'_> {
             is_privileged,
             is_baseline,
             is_import,
+            is_rule,
             is_state_durable,
             denied_creators,
             ..self.context
@@ -269,6 +272,7 @@ impl ReplicatedState {
             denied_creators: &[],
             is_baseline: false,
             is_import: false,
+            is_rule: false,
             is_state_durable: !self.is_in_replay_period()
                 && self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };

@@ -67,13 +67,17 @@ fn format_catalog_release_key(stream: StreamId) -> Vec<u8> {
 impl ReplicatedState {
     /// Returns the closed streams whose loss still holds finality back.
     pub fn list_unaccepted_losses(&self) -> impl Iterator<Item = Descriptor> {
+        self.list_losses().filter(|descriptor| !self.store.is_loss_accepted(descriptor.stream))
+    }
+
+    /// Returns the closed streams that may have lost acknowledged updates.
+    pub fn list_losses(&self) -> impl Iterator<Item = Descriptor> {
         let needs_acceptance = |close: &&Close| match close.loss {
             // Another region has checkpointed every update of a drained one.
             Some(Loss::Destroyed) => !self.catalog.is_drained(close.descriptor.stream.get_origin()),
             loss => loss.is_some_and(Loss::needs_acceptance),
         };
-        let descriptors = self.get_table().list_lossy_closes().filter(needs_acceptance).map(|close| close.descriptor);
-        descriptors.filter(|descriptor| !self.store.is_loss_accepted(descriptor.stream))
+        self.get_table().list_lossy_closes().filter(needs_acceptance).map(|close| close.descriptor)
     }
 
     /// Returns the open streams whose logs are lost, according to this replica or to a peer.

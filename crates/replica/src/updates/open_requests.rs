@@ -44,6 +44,10 @@ pub(crate) enum Requester {
     Baseline(RequestId),
     /// An `ImportUpdates` request.
     Import(RequestId),
+    /// A rule that runs at this replica.
+    Rule(u64),
+    /// An `ApplyRuleUpdates` request.
+    RemoteRule(RequestId),
 }
 
 /// What a request may do. A learner passes it on to the origin.
@@ -57,6 +61,8 @@ pub(crate) enum RequestKind {
     Overdue,
     /// Like `Ordinary`, but an update to a closed key fails at once: see `late_forwards`. Since wire version 7.
     WithoutFinalityWait,
+    /// See `OriginContext::is_rule`. Since wire version 8.
+    Rule,
 }
 
 impl Requester {
@@ -68,6 +74,7 @@ impl Requester {
             Requester::Operation(_) => RequestKind::Operation,
             Requester::Baseline(_) => RequestKind::Baseline,
             Requester::Import(_) => RequestKind::Import,
+            Requester::Rule(_) | Requester::RemoteRule(_) => RequestKind::Rule,
         }
     }
 }
@@ -293,6 +300,8 @@ pub(crate) struct OpenRequests {
     unblocked_sub_requests: Vec<SubRequest>,
     /// The results of `Requester::Operation` requests.
     operation_results: Vec<(RequestId, Result<(), CommandError>)>,
+    /// The failures of each `Requester::Rule` request.
+    rule_results: Vec<(u64, Vec<(u32, CommandError)>)>,
     counters: UpdateCounters,
 }
 
@@ -307,6 +316,14 @@ impl OpenRequests {
 
     pub fn take_operation_results(&mut self) -> Vec<(RequestId, Result<(), CommandError>)> {
         std::mem::take(&mut self.operation_results)
+    }
+
+    pub fn has_rule_results(&self) -> bool {
+        !self.rule_results.is_empty()
+    }
+
+    pub fn take_rule_results(&mut self) -> Vec<(u64, Vec<(u32, CommandError)>)> {
+        std::mem::take(&mut self.rule_results)
     }
 
     /// Registers a request, and returns its only sub-request.
@@ -656,7 +673,8 @@ impl OpenRequests {
                 abbreviate_repeated_errors(&mut failures);
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
-            Requester::Baseline(id) | Requester::Import(id) => {
+            Requester::Rule(id) => self.rule_results.push((id, failures)),
+            Requester::Baseline(id) | Requester::Import(id) | Requester::RemoteRule(id) => {
                 outbox.send_admin_response(id, Ok(AdminResponse::Imported { failures }))
             }
             Requester::Operation(id) => {

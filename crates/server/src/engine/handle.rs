@@ -18,6 +18,7 @@ use super::mailbox::Mailbox;
 use super::trigger_index::TriggerIndex;
 use crate::budget::{ByteBudget, Reservation};
 use crate::memory::UsableMemory;
+use crate::shards::ShardRequest;
 
 /// The bytes of unanswered requests of each `RequestKind`, and their divisor for `UsableMemory::fit_limit`. Waiting queries
 /// cannot starve updates or operators.
@@ -133,6 +134,8 @@ pub(crate) struct EngineHandle {
     /// Bounds the large responses, and the large input and output buffers, of all client connections together.
     pub client_buffers: Arc<ByteBudget>,
     next_request_id: AtomicU64,
+    /// By shard index, in a deployment with several.
+    pub shard_requests: OnceLock<Vec<mpsc::UnboundedSender<ShardRequest>>>,
     pub triggers: RwLock<Arc<TriggerIndex>>,
     /// A recent result of `Replicator::get_commit_deadline`.
     pub(super) commit_deadline: AtomicU64,
@@ -153,6 +156,7 @@ impl EngineHandle {
             budgets: REQUEST_BUDGETS.map(|(max_bytes, divisor)| ByteBudget::new(memory.fit_limit(max_bytes, divisor))),
             client_buffers: Arc::new(ByteBudget::new(memory.fit_limit(MAX_CLIENT_BUFFER_BYTES, CLIENT_BUFFER_DIVISOR))),
             next_request_id: AtomicU64::new(1),
+            shard_requests: OnceLock::new(),
             triggers: RwLock::default(),
             commit_deadline: AtomicU64::new(0),
             shutdown_ready: CancellationToken::new(),

@@ -140,6 +140,9 @@ impl Rights {
                     _ => self.authorize_update(&update),
                 })
             }
+            AdminRequest::ApplyRuleUpdates { .. } => {
+                Err(CommandError::new(ErrorCode::NoPerm, "only a replica can send the updates of a rule"))
+            }
             AdminRequest::InShard { inner, .. } => self.authorize_admin(inner),
             AdminRequest::RetireKeyspace { keyspace, .. }
             | AdminRequest::SealKeyspace { keyspace }

@@ -2,20 +2,22 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, OnceLock, RwLock};
 
 use latchdb_command::shards::{ShardAssignment, ShardListing, ShardReplica};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 use super::address_book::{AddressBook, Member};
+use crate::engine::EngineHandle;
 use crate::{ServerError, Topology};
 
 /// How many replicas of each shard a replica monitors, whatever the size of its region.
 pub(super) const MONITORS_PER_SHARD: usize = 5;
 /// This many of them stay with the first candidates. While one of those is ready, all replicas select the same master.
 pub(super) const FIXED_MONITORS_PER_SHARD: usize = 3;
-/// The accepted connections beyond one for each member of the region at the start.
+/// The accepted connections beyond two for each member of the region at the start.
 const SPARE_CONNECTION_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub(crate) struct ShardDirectory {
     /// By replica name, for the members in the topology file. Reports carry no failure groups.
     failure_groups: HashMap<String, String>,
     pub(super) connection_permits: Arc<Semaphore>,
+    /// It handles the requests of the rules of other shards.
+    pub(super) engine: OnceLock<Arc<EngineHandle>>,
 }
 
 impl ShardDirectory {
@@ -61,13 +65,16 @@ impl ShardDirectory {
             book: RwLock::new(book),
             monitored: RwLock::default(),
             failure_groups,
-            connection_permits: Arc::new(Semaphore::new(regional_count + SPARE_CONNECTION_COUNT)),
+            engine: OnceLock::new(),
+            connection_permits: Arc::new(Semaphore::new(2 * regional_count + SPARE_CONNECTION_COUNT)),
         })
     }
 
     /// Returns the most descriptors that exchanges use. Call it before any is accepted.
     pub fn count_descriptors(&self) -> usize {
-        self.connection_permits.available_permits() + MONITORS_PER_SHARD * self.assignment.map.get_shard_count() + 1
+        self.connection_permits.available_permits()
+            + (MONITORS_PER_SHARD + 1) * self.assignment.map.get_shard_count()
+            + 1
     }
 
     /// Returns the members of `shard` in this region, in order of name.
@@ -86,7 +93,7 @@ impl ShardDirectory {
     }
 
     /// Returns `None` if `name` is not monitored.
-    fn find_health(&self, name: &str) -> Option<Health> {
+    pub(super) fn find_health(&self, name: &str) -> Option<Health> {
         if name == self.local.name {
             return Some(*self.local_health.borrow());
         }
@@ -110,6 +117,15 @@ impl ShardDirectory {
         let mut targets = self.list_targets(shard);
         let healthiest_count = targets.partition_point(|target| target.1 == targets[0].1);
         Some(targets.swap_remove(rank.checked_rem(healthiest_count)?))
+    }
+
+    /// Like `select_balanced_target`, but selects a random member in any region if none in this one serves.
+    pub(super) fn select_rule_target(&self, shard: usize) -> Option<Arc<Member>> {
+        let regional = self.select_balanced_target(shard).filter(|target| target.1 >= Health::Serving);
+        regional.map(|target| target.0).or_else(|| {
+            let book = self.book.read().unwrap();
+            book.iter_members().filter(|member| member.shard == shard).choose(&mut rand::rng()).cloned()
+        })
     }
 
     pub fn build_listing(&self) -> ShardListing {

@@ -17,19 +17,28 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::address_book::{Digest, Member};
+use super::rule_link::serve_rule_requests;
 use super::{Health, ShardDirectory};
 use crate::peer::Transport;
 use crate::security::PeerCertificate;
 use crate::socket::Stream;
 
 /// Its first byte differs from that of a peer connection. The dialer's IDs have the same offsets as there.
-const PREAMBLE_PREFIX: &[u8; 6] = b"SHRD\x01\x00";
+const PREAMBLE_PREFIX: &[u8; 4] = b"SHRD";
 const PREAMBLE_BYTES: usize = 24;
 const MAX_REPORT_BYTES: u32 = 4 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that is silent for this long is unreachable.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_millis(2_500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a connection is for. It follows `PREAMBLE_PREFIX`.
+#[derive(Clone, Copy)]
+#[repr(u16)]
+pub(super) enum Service {
+    Addresses = 1,
+    Rules = 2,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Report {
@@ -48,7 +57,7 @@ pub(super) struct Exchange {
     dialer_identity: Option<DialerIdentity>,
 }
 
-struct DialerIdentity {
+pub(super) struct DialerIdentity {
     certificate: PeerCertificate,
     transport: Arc<Transport>,
 }
@@ -56,7 +65,7 @@ struct DialerIdentity {
 impl DialerIdentity {
     /// Fails unless the certificate belongs to `name`, and that is removed neither in the address book nor in the catalog.
     /// A replica that was just added is in neither until its first report.
-    fn verify_name(&self, name: &str, directory: &ShardDirectory) -> io::Result<()> {
+    pub fn verify_name(&self, name: &str, directory: &ShardDirectory) -> io::Result<()> {
         self.certificate.verify_name(name).map_err(build_error)?;
         let is_removed = directory.book.read().unwrap().is_removed(name)
             || self.transport.list_peer_addresses().contains(&(name.to_owned(), None));
@@ -64,8 +73,30 @@ impl DialerIdentity {
     }
 }
 
-fn build_error(reason: impl ToString) -> io::Error {
+pub(super) fn build_error(reason: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
+}
+
+/// Connects to the replica `name` of any shard. The caller sets the timeout.
+pub(super) async fn connect_stream(
+    transport: &Transport,
+    directory: &ShardDirectory,
+    dialer: &Dialer,
+    name: &str,
+    service: Service,
+) -> io::Result<Stream> {
+    let mut socket = dialer.connect_socket(dialer.resolve_addresses().await?).await?;
+    socket.set_nodelay(true)?;
+    let mut preamble = PREAMBLE_PREFIX.to_vec();
+    preamble.put_u16_le(service as u16);
+    preamble.put_u16_le(transport.local_id.0);
+    preamble.put_u64_le(0);
+    preamble.put_u64_le(directory.assignment.get_definition().cluster_id.0);
+    socket.write_all(&preamble).await?;
+    Ok(match &transport.security.get_credentials().peer_tls {
+        Some(tls) => Box::new(tls.connect_peer(socket, name).await?),
+        None => Box::new(socket),
+    })
 }
 
 impl Exchange {
@@ -76,17 +107,7 @@ impl Exchange {
         dialer: &Dialer,
         name: &str,
     ) -> io::Result<Exchange> {
-        let mut socket = dialer.connect_socket(dialer.resolve_addresses().await?).await?;
-        socket.set_nodelay(true)?;
-        let mut preamble = PREAMBLE_PREFIX.to_vec();
-        preamble.put_u16_le(transport.local_id.0);
-        preamble.put_u64_le(0);
-        preamble.put_u64_le(directory.assignment.get_definition().cluster_id.0);
-        socket.write_all(&preamble).await?;
-        let stream: Stream = match &transport.security.get_credentials().peer_tls {
-            Some(tls) => Box::new(tls.connect_peer(socket, name).await?),
-            None => Box::new(socket),
-        };
+        let stream = connect_stream(transport, &directory, dialer, name, Service::Addresses).await?;
         Ok(Exchange { stream: BufReader::new(stream), directory, received_digest: None, dialer_identity: None })
     }
 
@@ -169,6 +190,10 @@ pub(crate) async fn accept_exchange(
     if !preamble.starts_with(PREAMBLE_PREFIX) || directory.assignment.map.find_cluster(cluster_id).is_none() {
         return Err(build_error("the dialer belongs to no shard of this cluster"));
     }
+    let service = [Service::Addresses, Service::Rules]
+        .into_iter()
+        .find(|&service| preamble[PREAMBLE_PREFIX.len()..].starts_with(&(service as u16).to_le_bytes()))
+        .ok_or_else(|| build_error("the dialer asks for an unknown service"))?;
     let (stream, dialer_identity): (Stream, _) = match &transport.security.get_credentials().peer_tls {
         Some(tls) => {
             let (stream, certificate) = tls.accept_peer(socket).await?;
@@ -181,9 +206,14 @@ pub(crate) async fn accept_exchange(
         .map_err(|_| build_error("the limit of connections from other shards is reached"))?;
     tokio::spawn(async move {
         let _permit = permit;
-        Exchange { stream: BufReader::new(stream), directory, received_digest: None, dialer_identity }
-            .serve_requests()
-            .await
+        match service {
+            Service::Addresses => {
+                Exchange { stream: BufReader::new(stream), directory, received_digest: None, dialer_identity }
+                    .serve_requests()
+                    .await
+            }
+            Service::Rules => serve_rule_requests(stream, dialer_identity, directory).await,
+        }
     });
     Ok(())
 }

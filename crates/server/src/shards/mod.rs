@@ -2,6 +2,7 @@
 //!
 //! `ownership` is the only safety rule, and depends only on the genesis. The other modules find the addresses for
 //! redirects, which may be outdated or wrong without harm: the replica that a client reaches checks every key again.
+//! `rule_link` carries the updates of rules, whose receiver checks that they are for its shard.
 
 mod address_book;
 mod directory;
@@ -9,6 +10,7 @@ mod exchange;
 mod monitor;
 mod ownership;
 mod removal_file;
+mod rule_link;
 
 pub(crate) use address_book::Member;
 pub(crate) use directory::{Health, ShardDirectory};
@@ -16,3 +18,4 @@ pub(crate) use exchange::{accept_exchange, is_exchange};
 pub(crate) use monitor::start_monitors;
 pub(crate) use ownership::OwnershipCheck;
 pub(crate) use removal_file::RemovalFile;
+pub(crate) use rule_link::ShardRequest;

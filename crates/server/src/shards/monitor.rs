@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::directory::{FIXED_MONITORS_PER_SHARD, MONITORS_PER_SHARD};
 use super::exchange::{Exchange, REPORT_TIMEOUT};
+use super::rule_link::start_rule_links;
 use super::{Health, Member, ShardDirectory};
 use crate::gateway::Gateway;
 use crate::peer::Transport;
@@ -39,6 +40,7 @@ struct Monitors {
 
 pub(crate) fn start_monitors(runtime: &Handle, gateway: &Arc<Gateway>, transport: &Arc<Transport>) {
     let Some(directory) = &gateway.shards else { return };
+    start_rule_links(runtime, &gateway.engine, transport);
     runtime.spawn(publish_local_health(directory.clone(), gateway.clone()));
     let monitors =
         Arc::new(Monitors { directory: directory.clone(), transport: transport.clone(), dialers: Mutex::default() });

@@ -144,6 +144,7 @@ fn prepare_payload(
         denied_creators: &[],
         is_baseline: false,
         is_import: false,
+        is_rule: false,
         is_state_durable: true,
     };
     let mut exceptions = Vec::new();

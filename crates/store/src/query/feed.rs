@@ -31,19 +31,13 @@ impl Evaluation<'_> {
         // Counting the merge of partitions as output bounds the work of a request with many short pages.
         self.reply_bytes += PARTITION_COUNT.min(feed.get_pending_count() as usize) * size_of::<u64>();
         let (mut cursor, mut events) = (Cursor::parse(cursor, feed, shard)?, Vec::new());
-        let id_prefix = match store.has_trigger_event_ids {
-            true => format!("{trigger}/"),
-            false => format!("{trigger}/{}:", store.schema.get_original_name(&keyspace.definition)),
-        };
         let limit = MAX_PAGE_EVENTS.min(count as usize);
         for name in cursor.read_page(limit, store.wall_clock) {
             let key = keyspace.format_key(name);
-            // A trigger's name has no slash, so no two events have the same input.
-            let hash = xxh3_128_with_seed(&[id_prefix.as_bytes(), name].concat(), store.event_seed);
             self.reply_bytes += key.len() + 2 * ELEMENT_BYTES;
             let trigger = &store.schema.get_triggers()[group.trigger_index as usize];
             let position = store.observers.decisions.find_position(trigger, name);
-            events.push(FeedEvent { key, event_id: format!("{hash:032x}"), position });
+            events.push(FeedEvent { key, event_id: store.format_event_id(trigger, keyspace, name), position });
         }
         // A consumer that reads until an empty page must not stop early, and a session must see the events of its updates.
         let is_incomplete = events.len() < limit
@@ -66,6 +60,16 @@ impl Evaluation<'_> {
 }
 
 impl Store {
+    pub(super) fn format_event_id(&self, trigger: &Trigger, keyspace: &Keyspace, name: &[u8]) -> String {
+        let (keyspace_name, separator) = match self.has_trigger_event_ids {
+            true => ("", ""),
+            false => (self.schema.get_original_name(&keyspace.definition), ":"),
+        };
+        // A trigger's name has no slash, so no two events have the same input.
+        let input = [trigger.name.as_bytes(), b"/", keyspace_name.as_bytes(), separator.as_bytes(), name].concat();
+        format!("{:032x}", xxh3_128_with_seed(&input, self.event_seed))
+    }
+
     fn iter_backlogs<'a>(&'a self, keyspace: &'a Keyspace) -> impl Iterator<Item = FeedBacklog> {
         keyspace.triggers.iter().flat_map(move |trigger| {
             self.schema.iter_groups(trigger).filter(|group| group.is_active).map(move |group| FeedBacklog {

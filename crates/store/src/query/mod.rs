@@ -9,6 +9,7 @@ mod partial_page;
 mod rankings;
 mod report;
 mod rounds;
+mod rules;
 mod standings;
 pub(crate) mod watch;
 
@@ -18,6 +19,7 @@ use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries,
 pub use partial_page::PartialPage;
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
+pub use rules::RenderError;
 pub use standings::UnindexedKeys;
 
 use self::final_value::MapOrder;

@@ -6,7 +6,8 @@ use latchdb_lattice::Slots;
 use super::final_value::{MapOrder, convert_page};
 use super::{ELEMENT_BYTES, Evaluation, get_watch};
 use crate::finality::outcome::{RoundOutcome, build_incomplete_round_error, get_slots, iter_disputed_indexes};
-use crate::keyspace::Target;
+use crate::keyspace::cell::Cell;
+use crate::keyspace::{Keyspace, Target};
 use crate::store::build_key_error;
 
 /// What a query answers for a round that is final in conflict.
@@ -14,6 +15,20 @@ use crate::store::build_key_error;
 pub(super) enum OnConflict {
     Fail,
     ApplyRuling,
+}
+
+/// Returns the index and the value of each slot of the full round `cell`. `ruling` is required if it has a conflict.
+pub(super) fn list_final_slots<'a>(
+    keyspace: &Keyspace,
+    cell: &'a Cell,
+    ruling: Option<Ruling<'a>>,
+) -> Vec<(u32, &'a [u8])> {
+    let mut slots = Vec::from_iter(get_slots(cell).into_iter().flat_map(Slots::iter_slot_values));
+    slots.pop_if(|(index, _)| Some(*index) == keyspace.definition.get_slot_count());
+    for (index, value) in ruling.into_iter().flat_map(Ruling::iter) {
+        slots.get_mut(index as usize).into_iter().for_each(|slot| slot.1 = value);
+    }
+    slots
 }
 
 impl Evaluation<'_> {
@@ -59,11 +74,7 @@ impl Evaluation<'_> {
             }
         };
         self.check_reply_size()?;
-        let mut slots = Vec::from_iter(get_slots(&cell).into_iter().flat_map(Slots::iter_slot_values));
-        slots.pop_if(|(index, _)| Some(*index) == keyspace.definition.get_slot_count());
-        for (index, value) in ruling.into_iter().flat_map(Ruling::iter) {
-            slots.get_mut(index as usize).into_iter().for_each(|slot| slot.1 = value);
-        }
+        let slots = list_final_slots(keyspace, &cell, ruling);
         self.reply_bytes += slots.len() * ELEMENT_BYTES;
         let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
         let items = slots.iter().skip(start).map(|&(_, value)| (value, None, None));

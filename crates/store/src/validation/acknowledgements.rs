@@ -30,6 +30,9 @@ impl Preparation<'_> {
             let problem = format!("is not in keyspace {:?} of trigger {trigger_name:?}", keyspace.definition.name);
             return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
         }
+        if group.is_built_in() && !self.context.is_rule {
+            self.check_event_invalid(update, target, trigger, group.index)?;
+        }
         if self.is_acknowledged_at_home(keyspace) {
             self.check_home_region(keyspace)?;
         }

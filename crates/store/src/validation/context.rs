@@ -49,6 +49,8 @@ pub struct OriginContext<'a> {
     pub is_baseline: bool,
     /// Whether the request is an admin's import, to which `max_amount` does not apply.
     pub is_import: bool,
+    /// Whether a rule has sent the request: it may change derived keyspaces, and acknowledge for built-in groups.
+    pub is_rule: bool,
     /// Whether all that the state contains of these updates is on two disks. Otherwise such an update enters the batch
     /// again, unless it is an increment.
     pub is_state_durable: bool,

@@ -13,6 +13,7 @@ mod moves;
 mod outcome;
 mod replayed_positions;
 mod request_order;
+mod rules;
 mod rulings;
 mod seals;
 mod settled_updates;

@@ -9,7 +9,7 @@
 
 use hashbrown::HashMap;
 use latchdb_command::{Operation, Path, Timestamp, Update};
-use latchdb_schema::Trigger;
+use latchdb_schema::{RuleWrites, Trigger};
 
 use super::{Preparation, ValidationOutcome};
 use crate::Store;
@@ -129,10 +129,13 @@ impl Preparation<'_> {
             return Ok(false);
         };
         let (decisions, name) = (&self.store.observers.decisions, target.key.name);
+        // A rule repeats the updates of a replayed result only after the acceptance, which is too late for this claim.
+        let may_have_finished = keyspace.definition.rule_writes == RuleWrites::Possible
+            || keyspace.find_entry(target).is_some()
+                && keyspace.meets_condition(trigger, name, &keyspace.read_key(target), decisions);
         if decisions.find_position(trigger, name).is_some()
             || decisions.has_lost_race(trigger, name)
-            || keyspace.find_entry(target).is_none()
-            || !keyspace.meets_condition(trigger, name, &keyspace.read_key(target), decisions)
+            || !may_have_finished
         {
             return Ok(false);
         }

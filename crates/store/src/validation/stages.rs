@@ -40,6 +40,7 @@ impl<'a> Preparation<'a> {
     /// The first stage that fails determines the reply. The stages have this order:
     ///
     /// 1. **Move.** A copy is exempt from all later rules, and any other update is refused even if it is contained.
+    ///    So is a client's update of a derived keyspace.
     /// 2. **Baseline memory** precedes conversion, which separates the acknowledgements from their rows. An acknowledgement
     ///    that is accepted without its row would suppress an event that a later update fires.
     /// 3. **Conversion.** An operation that is not a lattice update continues in its own function.
@@ -58,6 +59,7 @@ impl<'a> Preparation<'a> {
         if self.is_closed_by_move(keyspace) {
             return self.prepare_copy(update, keyspace, target);
         }
+        self.check_rule_permissions(update, keyspace)?;
         self.check_baseline_memory(keyspace)?;
         let mut lattice_update = match self.convert_operation(update, keyspace)? {
             ConvertedOperation::Lattice(lattice_update) => lattice_update,
@@ -112,6 +114,7 @@ impl<'a> Preparation<'a> {
         if is_contained {
             self.admit_repetition(keyspace)?;
         } else {
+            self.check_rule_inputs(update, keyspace)?;
             self.admit_new_update(update, &lattice_update, keyspace, target)?;
             if self.context.may_lack_race.is_some_and(|test| test(self.update_index, &keyspace.definition.name)) {
                 let message = "key may finish a new race, and this replica is behind the session token: retry, or try another replica";

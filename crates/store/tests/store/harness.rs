@@ -148,6 +148,7 @@ impl Replica {
             denied_creators: &[],
             is_baseline: false,
             is_import: false,
+            is_rule: false,
             is_state_durable: true,
         };
         let mut replica = Replica { store: Store::new(ClusterId(11), 22), context, cold_jobs: Vec::new() };

@@ -42,7 +42,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn deliver_input(&mut self, node: NodeIndex, input: Input) {
+    pub(crate) fn deliver_input(&mut self, node: NodeIndex, input: Input) {
         let now = self.now;
         let process = self.get_process(node);
         if let Some(inputs) = &mut process.paused_inputs {
@@ -210,6 +210,9 @@ impl Cluster {
             Output::AdminResponse { id, response } => self.deliver_reply(node, id, Reply::Admin(response))?,
             Output::Send { destinations, lane, message } => self.send_message(node, &destinations, lane, &message),
             Output::RacesResolved { .. } => {}
+            Output::ShardRequest { id, shard, request } => {
+                self.get_process(node).shard_requests.push((id, shard, *request))
+            }
             Output::Log(command) => self.get_process(node).log_queue.push(command),
             Output::Checkpoint(command) => self.get_process(node).checkpoint_queue.push_back(command),
             Output::Members(members) => self.get_process(node).members = members,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use latchdb_command::admin::MemberDefinition;
+use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::{CheckpointCommand, CheckpointWorker, ColdJob, Input, LogCommand, LogWorker, Replica, RequestId};
 
@@ -74,6 +74,8 @@ pub struct Process {
     pub checkpoint_worker: CheckpointWorker,
     pub checkpoint_queue: VecDeque<CheckpointCommand>,
     pub is_checkpoint_busy: bool,
+    /// The ID, the shard and the content of each `Output::ShardRequest` that no script has taken.
+    pub shard_requests: Vec<(u64, usize, AdminRequest)>,
     /// Each has one scheduled event, which executes any of them.
     pub cold_jobs: Vec<ColdJob>,
 
@@ -102,6 +104,7 @@ impl Process {
             checkpoint_worker,
             checkpoint_queue: VecDeque::new(),
             is_checkpoint_busy: false,
+            shard_requests: Vec::new(),
             cold_jobs: Vec::new(),
             request_deadlines: BTreeMap::new(),
             usage: ProcessorUsage::default(),

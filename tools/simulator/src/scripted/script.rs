@@ -42,9 +42,16 @@ pub fn run_scripts(region_sizes: &[usize], settings: &Settings, test: impl Fn(&m
 
 impl Script {
     pub fn new(seed: u64, members: Vec<MemberDefinition>, schema: String, settings: &Settings) -> Script {
+        Script::from_genesis(
+            seed,
+            Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema, shard: None },
+            settings,
+        )
+    }
+
+    pub fn from_genesis(seed: u64, genesis: Genesis, settings: &Settings) -> Script {
         let settings =
             Settings { log_segment_bytes: MAX_SEGMENT_BYTES.min(settings.log_segment_bytes), ..settings.clone() };
-        let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema, shard: None };
         let is_old_release = settings.wire_versions.newest < WireVersions::SUPPORTED.newest;
         let mut cluster = Cluster::new(Random::new(seed), genesis, settings, false);
         if is_old_release {

@@ -14,6 +14,7 @@ mod keyspace_seal;
 mod loss_acceptance;
 mod members;
 mod report_requests;
+mod rule_steps;
 mod schema_checks;
 mod seal_requests;
 mod task;
@@ -38,6 +39,7 @@ use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
+use self::rule_steps::plan_rule_wait;
 use self::schema_checks::check_schema_changes;
 use self::seal_requests::SealRequestReader;
 use self::task::Task;
@@ -105,6 +107,8 @@ struct CatalogOperation {
 pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
+    /// The proposal of `run_rule_step`, with its deadline.
+    rule_task: Option<(Task, Micros)>,
     key_mover: KeyMover,
     deadline_sealer: DeadlineSealer,
     seal_requests: SealRequestReader,
@@ -120,6 +124,7 @@ impl Operations {
         Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
+            rule_task: None,
             key_mover: KeyMover::new(&mut random),
             deadline_sealer: DeadlineSealer::new(random.clone()),
             seal_requests: SealRequestReader::default(),
@@ -201,11 +206,11 @@ impl Operations {
     }
 
     fn iter_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
-        self.running.iter_mut().map(|operation| &mut operation.task).chain([
-            &mut self.completion_task,
-            &mut self.key_mover.task,
-            &mut self.deadline_sealer.task,
-        ])
+        self.running
+            .iter_mut()
+            .map(|operation| &mut operation.task)
+            .chain([&mut self.completion_task, &mut self.key_mover.task, &mut self.deadline_sealer.task])
+            .chain(self.rule_task.as_mut().map(|(task, _)| task))
     }
 
     pub fn handle_stream_request(
@@ -388,6 +393,9 @@ impl CatalogOperation {
     }
 
     fn plan_step(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Result<Step, CommandError> {
+        if let Some(step) = plan_rule_wait(state, &self.request)? {
+            return Ok(step);
+        }
         match &self.request {
             AdminRequest::AddReplicas { replicas } => {
                 plan_additions(state, replicas).map_err(CommandError::new_malformed)

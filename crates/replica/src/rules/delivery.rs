@@ -1,0 +1,261 @@
+//! Sends the updates of a page of events to their shards, and then acknowledges each event whose updates have all succeeded.
+//!
+//! An event that has failed simply stays pending, and its reader returns to it.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::admin::{AdminRequest, Binary};
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, Update, UpdatePacker, get_keyspace};
+use latchdb_replication::{Micros, SECOND};
+use latchdb_schema::Trigger;
+use latchdb_store::RenderError;
+
+use super::reader::{GroupReader, Page, PageResult};
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::updates::UpdatePipeline;
+use crate::updates::open_requests::Requester;
+
+/// It exceeds the timeout of the receiver, and of the link to it.
+pub(super) const SHARD_TIMEOUT: Micros = 10 * SECOND;
+/// Beyond this many requests to one other shard, its updates fail at once, so that it cannot fill the window of a reader.
+const MAX_SHARD_REQUEST_COUNT: usize = 48;
+const ERROR_LIFETIME: Micros = 15 * SECOND;
+const NO_REPLY: CommandError = CommandError::new_static(ErrorCode::Unknown, "the shard has not replied");
+
+struct OpenPage {
+    page: Page,
+    trigger_index: u32,
+    /// By index in `page.keys`.
+    is_failed: Vec<bool>,
+    has_failed_update: bool,
+    open_request_count: usize,
+    is_acknowledging: bool,
+}
+
+struct OpenRequest {
+    page_id: u64,
+    /// For each update, the index of its event in the page.
+    event_indexes: Vec<u32>,
+    /// The other shard to which it was sent, and when it times out.
+    remote: Option<(usize, Micros)>,
+}
+
+/// The updates of one page for one shard.
+#[derive(Default)]
+struct RequestBuilder {
+    packer: UpdatePacker,
+    event_indexes: Vec<u32>,
+    full_requests: Vec<(PackedUpdates, Vec<u32>)>,
+}
+
+impl RequestBuilder {
+    fn push_update(&mut self, update: &Update<'_>, event_index: usize) {
+        self.packer.push(update).expect("the update is valid, and the packer is not full");
+        self.event_indexes.push(event_index as u32);
+        if self.packer.is_full() {
+            self.full_requests.push((self.packer.finish(), std::mem::take(&mut self.event_indexes)));
+        }
+    }
+
+    fn finish_requests(mut self) -> impl Iterator<Item = (PackedUpdates, Vec<u32>)> {
+        let last_request = (!self.event_indexes.is_empty()).then(|| (self.packer.finish(), self.event_indexes));
+        self.full_requests.into_iter().chain(last_request)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Deliveries {
+    last_id: u64,
+    pages: BTreeMap<u64, OpenPage>,
+    requests: BTreeMap<u64, OpenRequest>,
+    /// The pages without an open request.
+    finished_page_ids: Vec<u64>,
+    /// By trigger index, with its time.
+    last_errors: BTreeMap<u32, (Micros, String)>,
+    pub acknowledged_count: u64,
+    pub rejected_count: u64,
+}
+
+impl Deliveries {
+    /// Returns an even number. The IDs of `ShardReports` are odd.
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id += 2;
+        self.last_id
+    }
+
+    pub fn deliver_page(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        page: Page,
+    ) {
+        let (store, schema, assignment) =
+            (state.get_store(), state.get_store().get_schema(), state.get_catalog().get_shard());
+        let trigger = &schema.get_triggers()[schema.get_groups()[page.group_index as usize].trigger_index as usize];
+        let (mut builders, mut is_failed) =
+            (BTreeMap::<Option<usize>, RequestBuilder>::new(), vec![false; page.keys.len()]);
+        // A later group has every event of an earlier one, which therefore only needs its acknowledgements.
+        let is_current = schema.find_rule_group(trigger).is_some_and(|group| group.index == page.group_index);
+        for (event_index, key) in page.keys.iter().enumerate().filter(|_| is_current) {
+            let result = store.render_rule_event(trigger, &key[get_keyspace(key).len() + 1..], |update| {
+                let shard = assignment
+                    .map(|own| own.map.find_shard(update.key))
+                    .filter(|&shard| Some(shard) != assignment.map(|own| own.index));
+                // Two results for one slot should make a dispute, and not depend on their order in the page.
+                let operation = match update.operation {
+                    Operation::Fill { index, value } => Operation::ConcurrentFill { index, value },
+                    other => other,
+                };
+                builders.entry(shard).or_default().push_update(&Update { operation, ..*update }, event_index);
+            });
+            is_failed[event_index] = result.is_err();
+            if let Err(RenderError::Invalid(reason)) = result {
+                self.last_errors.insert(trigger.index, (state.get_time(), reason));
+            }
+        }
+        let (page_id, trigger_index) = (self.allocate_id(), trigger.index);
+        let open_page = OpenPage {
+            page,
+            trigger_index,
+            is_failed,
+            has_failed_update: false,
+            open_request_count: 0,
+            is_acknowledging: false,
+        };
+        self.pages.insert(page_id, open_page);
+        self.send_requests(state, outbox, updates, page_id, builders);
+    }
+
+    /// The key `None` of `builders` is this replica's shard.
+    fn send_requests(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        page_id: u64,
+        builders: impl IntoIterator<Item = (Option<usize>, RequestBuilder)>,
+    ) {
+        let requests = builders
+            .into_iter()
+            .flat_map(|(shard, builder)| builder.finish_requests().map(move |request| (shard, request)));
+        let requests = Vec::from_iter(requests);
+        self.pages.get_mut(&page_id).expect("the page is open").open_request_count = requests.len();
+        if requests.is_empty() {
+            self.finished_page_ids.push(page_id);
+        }
+        for (shard, (packed, event_indexes)) in requests {
+            let (id, remote) = (self.allocate_id(), shard.map(|shard| (shard, state.get_time() + SHARD_TIMEOUT)));
+            self.requests.insert(id, OpenRequest { page_id, event_indexes, remote });
+            match shard {
+                None => updates.submit_request(state, outbox, Requester::Rule(id), packed),
+                Some(shard) if self.count_shard_requests(shard) > MAX_SHARD_REQUEST_COUNT => {
+                    self.handle_result(state.get_time(), id, Err(NO_REPLY))
+                }
+                Some(shard) => {
+                    let request = AdminRequest::ApplyRuleUpdates { updates: Binary(packed.as_bytes().clone()) };
+                    outbox.send_shard_request(id, shard, request)
+                }
+            }
+        }
+    }
+
+    fn count_shard_requests(&self, shard: usize) -> usize {
+        self.requests.values().filter(|request| request.remote.is_some_and(|remote| remote.0 == shard)).count()
+    }
+
+    /// `result` has the updates that are not acknowledged, or the error of all.
+    pub fn handle_result(&mut self, now: Micros, id: u64, result: Result<Vec<(u32, CommandError)>, CommandError>) {
+        let Some(OpenRequest { page_id, event_indexes, remote }) = self.requests.remove(&id) else { return };
+        let page = self.pages.get_mut(&page_id).expect("a page outlives its requests");
+        let update_count = event_indexes.len();
+        let failures =
+            result.unwrap_or_else(|error| (0..update_count as u32).map(|index| (index, error.clone())).collect());
+        let (mut rejection, mut transient_error) = (None, None);
+        for (index, error) in &failures {
+            // No retry can change a final key. A derived keyspace becomes final only after its rules, so this is a slot of a
+            // full round, or follows a restore.
+            if matches!(error.code, ErrorCode::Sealed | ErrorCode::Retired) && !page.is_acknowledging {
+                self.rejected_count += 1;
+                rejection = Some((*index, error));
+            } else if let Some(&event_index) = event_indexes.get(*index as usize) {
+                (page.is_failed[event_index as usize], page.has_failed_update) = (true, true);
+                transient_error = Some(error);
+            }
+        }
+        if let Some((index, error)) = rejection {
+            let key = event_indexes.get(index as usize).map(|&event_index| &page.page.keys[event_index as usize]);
+            let source_key = key.map(|key| latchdb_command::quote_bytes(key));
+            tracing::warn!(source_key, error = %error.message, "a final key has rejected the update of a rule");
+        }
+        if let Some(error) = transient_error {
+            let prefix = remote.map(|(shard, _)| format!("shard {shard}: ")).unwrap_or_default();
+            self.last_errors.insert(page.trigger_index, (now, format!("{prefix}{}", error.message)));
+        }
+        if !page.is_acknowledging {
+            self.acknowledged_count += update_count.saturating_sub(failures.len()) as u64;
+        }
+        page.open_request_count -= 1;
+        if page.open_request_count == 0 {
+            self.finished_page_ids.push(page_id);
+        }
+    }
+
+    pub fn has_finished_pages(&self) -> bool {
+        !self.finished_page_ids.is_empty()
+    }
+
+    /// Acknowledges the events of each page whose updates have their results, and ends each page whose acknowledgements have.
+    pub fn send_acknowledgements(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        readers: &mut BTreeMap<u32, GroupReader>,
+    ) {
+        while let Some(page_id) = self.finished_page_ids.pop() {
+            let open_page = self.pages.get_mut(&page_id).expect("a finished page is open");
+            let OpenPage { page, is_failed, has_failed_update, .. } = &*open_page;
+            if open_page.is_acknowledging {
+                let failed_count = is_failed.iter().filter(|&&is_failed| is_failed).count();
+                let result = PageResult {
+                    kind: page.kind,
+                    event_count: page.keys.len(),
+                    failed_count,
+                    has_failed_update: *has_failed_update,
+                };
+                readers.entry(page.group_index).and_modify(|reader| reader.handle_result(state.get_time(), &result));
+                self.pages.remove(&page_id);
+                continue;
+            }
+            // It names the group that was read. A later one follows a loss, which may have undone these updates.
+            let schema = state.get_store().get_schema();
+            let operation = Operation::FeedAck {
+                trigger: &schema.get_triggers()[open_page.trigger_index as usize].name,
+                group: &schema.get_groups()[page.group_index as usize].name,
+            };
+            let mut builder = RequestBuilder::default();
+            for (event_index, key) in page.keys.iter().enumerate().filter(|(index, _)| !is_failed[*index]) {
+                builder.push_update(&Update { key, path: Path::ROOT, operation }, event_index);
+            }
+            open_page.is_acknowledging = true;
+            self.send_requests(state, outbox, updates, page_id, [(None, builder)]);
+        }
+    }
+
+    pub fn expire_requests(&mut self, now: Micros) {
+        let expired = self.requests.iter().filter(|(_, request)| request.remote.is_some_and(|remote| remote.1 <= now));
+        for id in Vec::from_iter(expired.map(|(&id, _)| id)) {
+            self.handle_result(now, id, Err(NO_REPLY));
+        }
+    }
+
+    /// Returns `None` once the rule has no pending event.
+    pub fn find_recent_error(&self, state: &ReplicatedState, trigger: &Trigger) -> Option<&str> {
+        let (time, error) = self.last_errors.get(&trigger.index)?;
+        let group = state.get_store().get_schema().find_rule_group(trigger)?;
+        (state.get_time() < time + ERROR_LIFETIME && state.get_store().count_pending_events(group.index) > 0)
+            .then_some(error)
+    }
+}
