@@ -194,6 +194,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="LatchdbFeedStalled", region="eu"}', value: 1 }
 
+  - name: a rule alerts when it stalls, waits for a ruling or is rejected, and not while it only runs
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="eu", trigger="a", group="$rule"}', values: 0+60x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="us", trigger="a", group="$rule-3"}', values: 1x10 }
+      - { series: 'latchdb_rule_state{region="eu", trigger="a", state="open"}', values: 1x10 }
+      - { series: 'latchdb_rule_state{region="eu", trigger="b", state="disputed"}', values: 1x10 }
+      - { series: 'latchdb_rejected_rule_updates_total{region="us"}', values: 0x4 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="LatchdbRuleStalled", region="eu"}', value: 1 }
+          - { labels: '{alertname="LatchdbRuleAwaitsRuling"}', value: 1 }
+          - { labels: '{alertname="LatchdbRuleUpdatesRejected", region="us"}', value: 1 }
+
   - name: each lasting reason has its own alert, and a failover has none
     interval: 1m
     input_series:

@@ -79,7 +79,7 @@ groups:
       # The median ignores replicas that have restarted, or are cut off from the acknowledgements.
       - alert: LatchdbFeedStalled
         expr: >-
-          quantile by (shard, region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds) > 300
+          quantile by (shard, region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds{group!~"[$]rule.*"}) > 300
           unless on (region)
           label_replace(ALERTS{alertname="LatchdbRegionUnreachable"}, "region", "$1", "peer_region", "(.*)")
         labels: { severity: critical }
@@ -87,6 +87,32 @@ groups:
           summary: >-
             Group {{ $labels.group }} has not acknowledged an event of {{ $labels.trigger }} for
             {{ $value | humanizeDuration }}, as seen in {{ $labels.region }}. Check its consumers.
+
+      - alert: LatchdbRuleStalled
+        expr: >-
+          quantile by (shard, region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds{group=~"[$]rule.*"}) > 60
+          unless on (region)
+          label_replace(ALERTS{alertname="LatchdbRegionUnreachable"}, "region", "$1", "peer_region", "(.*)")
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The updates of {{ $labels.trigger }} have been pending for {{ $value | humanizeDuration }} in
+            {{ $labels.region }}. `latchdb explain` on a key of its keyspace has the error.
+
+      - alert: LatchdbRuleAwaitsRuling
+        expr: max by (shard, trigger) (latchdb_rule_state{state="disputed"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            The targets of {{ $labels.trigger }} cannot seal before a referee rules on a dispute.
+            `latchdb explain` on one of their keys names it.
+
+      - alert: LatchdbRuleUpdatesRejected
+        expr: sum by (shard, region) (increase(latchdb_rejected_rule_updates_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A final key has rejected the update of a rule in {{ $labels.region }}. The replica's log names it."
 
       - alert: LatchdbUpdatesFailing
         expr: >-

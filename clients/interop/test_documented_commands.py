@@ -277,13 +277,17 @@ def test_recipe_counts_a_quest_win_on_its_own_day(regional_clients: list[latchdb
     assert list_event_keys(regional_clients[0], "quest_2027_01") == [b"quests_2027_01:08/a/b"]
 
 
-def test_recipe_counts_each_win_of_a_clan_once(regional_clients: list[latchdb.Client]) -> None:
-    for client in regional_clients:
-        recipe = load_recipe(find_code_block("docs/data-modelling.md", "def record_clan_win"), client)
-        for player, match_id in [("a", "1"), ("2/a", "1"), ("a", "1/2")]:
-            recipe["record_clan_win"](player, "owls", match_id)
-    regional_clients[0].join_session(regional_clients[1].export_session())
-    assert regional_clients[0].get_progress("clan_wins:owls") == 3
+def test_rule_example_counts_the_documented_result(tmp_path: Path) -> None:
+    (tmp_path / "schema.toml").write_text(find_code_block("docs/rules.md", "count_result"))
+    with (
+        start_cluster(tmp_path / "schema.toml", ["eu"]) as cluster,
+        latchdb.Client(cluster.list_addresses("eu")) as client,
+    ):
+        client.fill_slot("results:m17", 0, '{"winner":"ada","round":"r3","match":5}')
+        client.seal_key("results:m17")
+        cluster.run_command("schema", "seal", "results", "--yes", f"--address={cluster.list_addresses('eu')[0]}")
+        assert client.get_final("wins:ada", wait_seconds=WAIT_SECONDS) == latchdb.Sealed(1)
+        assert client.get_filled_slots("rounds:r3") == [5]
 
 
 def test_recipe_fires_once_for_two_conditions_that_are_met_across_a_partition(
@@ -293,9 +297,8 @@ def test_recipe_fires_once_for_two_conditions_that_are_met_across_a_partition(
     with partition_regions(recipe_cluster):
         eu.submit_updates(latchdb.Tally("wins:x:y", str(number)) for number in range(100))
         us.submit_updates(latchdb.Min(f"laps:{player}", 79_000) for player in ["x:y", "x"])
-        for client, trigger in [(eu, "veteran"), (us, "fast_lap")]:
-            recipe = load_recipe(find_code_block("docs/data-modelling.md", "def relay_events"), client)
-            recipe["relay_events"](trigger, client.create_feed_consumer(trigger, "relay"))
+        for client, member in [(eu, "veteran"), (us, "fast_lap")]:
+            assert client.check_contains("conditions:x:y", member, wait_seconds=WAIT_SECONDS) == latchdb.YES
     assert [list_event_keys(client, "grand_prize") for client in regional_clients] == [[b"conditions:x:y"]] * 2
 
 

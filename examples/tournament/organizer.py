@@ -1,7 +1,8 @@
-"""Runs brackets. It acts only on decided rounds, and each of its updates is safe to repeat."""
+"""Runs brackets. It reports only results, from which a rule derives the wins. Each of its updates is safe to repeat."""
 
 from __future__ import annotations
 
+import json
 from typing import TypeVar
 
 from matches import Round
@@ -21,6 +22,10 @@ def require_type(answer: object, expected_type: type[_Answer], key: str) -> _Ans
     return answer
 
 
+def format_result(winner: str | None) -> str:
+    return json.dumps({"winner": winner})
+
+
 class Organizer:
     def __init__(self, client: latchdb.Client, game_servers: list[latchdb.Client]) -> None:
         """`game_servers` are clients in different regions, which report the matches in turn."""
@@ -36,35 +41,27 @@ class Organizer:
                 key = f"rounds:{current_round.get_name()}/{first_index}"
                 self._report_matches(key, matches[first_index : first_index + SLOT_COUNT])
                 winners += self._decide_matches(key, matches[first_index : first_index + SLOT_COUNT])
-            self._tally_wins(current_round, winners)
             current_round = current_round.build_next_round(winners)
         return current_round.players[0]
 
     def _report_matches(self, key: str, matches: list[list[str]]) -> None:
-        # A key closes only when every slot has a value, so an unused slot gets an empty one.
-        values = [winner for winner, _ in matches] + [""] * (SLOT_COUNT - len(matches))
+        # A key closes only when every slot has a value, so an unused slot gets one without a winner.
+        values = [format_result(winner) for winner, _ in matches] + [format_result(None)] * (SLOT_COUNT - len(matches))
         fills = [latchdb.Fill(key, index, value) for index, value in enumerate(values)]
         for server_index, game_server in enumerate(self._game_servers):
             game_server.submit_updates(fills[server_index :: len(self._game_servers)])
+        # A queue that delivers at least once may repeat the results, even in another region.
+        self._game_servers[-1].submit_updates(fills)
         if len(matches) == 2:
             # After the last result, a faulty game server reports the loser of the first match.
-            self._game_servers[-1].fill_slot(key, 0, matches[0][1])
+            self._game_servers[-1].fill_slot(key, 0, format_result(matches[0][1]))
 
     def _decide_matches(self, key: str, matches: list[list[str]]) -> list[str]:
         """Returns the winners. The referee reviews `matches` only for the disputed slots."""
         self._client.seal_key(key)
         if slots := require_type(self._client.get_conflicts(key, wait_seconds=WAIT_SECONDS), list, key):
-            ruling = {slot.index: matches[slot.index][0] for slot in slots}
+            ruling = {slot.index: format_result(matches[slot.index][0]) for slot in slots}
             print(f"{key} is disputed, and the referee rules {ruling}")
             self._client.submit_ruling(key, ruling)
         outcome = require_type(self._client.get_outcome(key, wait_seconds=WAIT_SECONDS), latchdb.Sealed, key)
-        return [value.decode() for value in outcome.get_list()[: len(matches)]]
-
-    def _tally_wins(self, current_round: Round, winners: list[str]) -> None:
-        updates = []
-        for index, winner in enumerate(winners):
-            match_id = f"{current_round.get_name()}/{index}"
-            updates += [latchdb.Tally(f"wins:{winner}", match_id), latchdb.Tally(LEADERBOARD_KEY, match_id, at=winner)]
-        self._client.submit_updates(updates)
-        # A queue that delivers at least once may repeat the round, even in another region.
-        self._game_servers[-1].submit_updates(updates)
+        return [json.loads(value)["winner"] for value in outcome.get_list()[: len(matches)]]

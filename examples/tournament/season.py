@@ -53,14 +53,17 @@ def play_season(
         organizer = Organizer(client, game_servers)
         for tournament_number in range(1, TOURNAMENT_COUNT + 1):
             champion = organizer.run_tournament(draw_first_round(seed, tournament_number, players))
-            print(f"{champion} wins cup-{tournament_number}; top scores: {client.get_top_scores(LEADERBOARD_KEY, 3)}")
+            print(
+                f"{champion} wins cup-{tournament_number}; top scores so far: {client.get_top_scores(LEADERBOARD_KEY, 3)}"
+            )
             if tournament_number == 1:
                 cluster.run_action("kill", "eu-1")
                 print("replica eu-1 is killed, and its clients fail over")
         cluster.run_action("restart", "eu-1")  # The seal of a keyspace needs every replica.
         address = cluster.list_addresses("eu-2")[0]
-        for keyspace in ["wins", "leaderboard"]:
-            cluster.run_command("schema", "seal", keyspace, "--yes", f"--address={address}", "--timeout-seconds=120")
+        cluster.run_command("schema", "seal", "rounds", "--yes", f"--address={address}", "--timeout-seconds=120")
+        # The derived keyspaces follow by themselves. Once any key of `wins` is final, the session includes every win.
+        require_type(client.get_final("wins:anyone", wait_seconds=WAIT_SECONDS), latchdb.Sealed, "wins:anyone")
         for event in client.create_feed_consumer("race", "announcer").receive_events(wait_seconds=5):
             print(f"{event.key.decode()} was the first to earn the prize")
         wait_until_paid(client, supervisors)

@@ -78,7 +78,10 @@ def test_small_season_counts_every_match(tmp_path: Path, player_count: int) -> N
 
 def test_payer_pays_players_whose_names_are_not_utf8(tmp_path: Path) -> None:
     ledger_path = tmp_path / "ledger.sqlite"
-    with start_cluster(DIRECTORY / "schema.toml", REGIONS) as cluster:
+    # JSON has no such names, so the wins are tallied directly.
+    schema_file = tmp_path / "schema.toml"
+    schema_file.write_text('[keyspaces.wins]\ntype = "tally(3)"\ntriggers.prize = { at_least = 3, groups = ["payer"] }')
+    with start_cluster(schema_file, REGIONS) as cluster:
         addresses = cluster.list_addresses("eu")
         command = [sys.executable, str(DIRECTORY / "payer.py"), "--name", "payer", "--ledger", str(ledger_path)]
         with latchdb.Client(addresses) as client, subprocess.Popen([*command, *addresses]) as payer:

@@ -93,7 +93,9 @@ impl Tournament {
         let deliveries = (1..=99).flat_map(|match_number| [(match_number, 0), (match_number, 1)]);
         try_join_all(deliveries.map(|(match_number, offset)| self.record_win(match_number, match_number + offset)))
             .await?;
-        self.cluster.wait_until_converged(WAIT_TIMEOUT).await?;
+        self.narrator.print_step("A rule turns each result into a win, once no other report can dispute it.");
+        let check_wins = async |client: &Client| client.check_at_least(PLAYER_KEY, 99, ANSWER_WAIT).await;
+        self.check_replicas("ATLEAST wins:ada 99", check_wins, Verdict::Yes, "yes").await?;
         let get_progress = async |client: &Client| client.get_progress(PLAYER_KEY).await;
         self.check_replicas("PROGRESS wins:ada", get_progress, Progress::AtLeast(99), "99 wins from 198 deliveries")
             .await?;
@@ -202,9 +204,7 @@ impl Tournament {
     }
 
     async fn record_win(&self, match_number: u32, region_index: u32) -> anyhow::Result<()> {
-        let outcome =
-            self.get_game_server(region_index).tally_event(PLAYER_KEY, format!("match-{match_number}"), 1).await;
-        outcome.into_result().with_context(|| format!("cannot record match {match_number}"))
+        self.record_result(&format!("results:match-{match_number}"), 0, "ada", region_index).await
     }
 
     async fn record_result(&self, key: &str, slot_index: u32, winner: &str, region_index: u32) -> anyhow::Result<()> {

@@ -1,0 +1,52 @@
+# Rules and derived keyspaces
+
+## The problem
+
+No key could feed another, so every application wrote a relay. The obvious one, which fills a result and tallies its win in one request, gives
+both players the win when the result is disputed. A careful relay, which tallies only from `OUTCOME`, can still be behind when `wins` is sealed. A
+player with 100 wins then reads `NEVER`.
+
+## The design
+
+A rule is a consumer group that the replicas run. Its inputs are final and its updates idempotent, so a second execution costs only time. There is
+no leader, lease or stored cursor. The only new protocol ends the writes to a target:
+
+1. A rule has *finished* in a shard once its source is sealed, has no dispute without a ruling, and has no pending event. That only ever becomes true, so an old
+   report from any replica of another shard suffices.
+2. Each shard then records `FinishRules` for its own part of the target, and seals it if it is derived.
+3. After a loss or a restore of any shard, every shard gives each rule a new group with `RerunRules`. A shard accepts only those reports that name all its own losses.
+
+`tools/models/src/derived_seal.rs` has two shards, two losses and a restore from backups of different moments. Its 139,000 states have no violation, and each of its ten
+mutants has one.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Derive during the join | A round has winners in many shards, and every replica would have to reach them. |
+| A task in the server that acts as a client | The simulator could not run it, and each value would be copied into an answer. |
+| One elected origin for each rule | An election saves only duplicates that are harmless anyway, and one engine would do all the work. |
+| After a loss, scan the source and send every update, without a new group | The scanning replica can lack an event that another has already acknowledged, whose update is lost. No later step would find it. |
+| Drop the acknowledgements while a backup is restored | That covers no loss of logs, so the second mechanism is needed anyway. |
+| `--no-backfill` for a rule | A rerun cannot tell a skipped event from an applied one, and would count old wins a second time. |
+| Import into a derived keyspace | An imported total has another event ID than the rule's updates, so both would count. |
+| Keep an event pending when a full round rejects its fill | One wrong report would hold the end of the season, and no ruling can change that round. It is counted and alerts instead. |
+
+## What the model added
+
+The first design finished a target as soon as the reports allowed it. A seal could then outlive an update that only a lost region had, and a closed keyspace cannot wait
+for a rerun, since the catalog does not change before `accept-loss`. So the decision of `FinishRules` needs the finality of the target's own scope, which shows that
+the deciding replica has every update. The model assumes that this replica's data survives whatever the seal survives.
+
+A race in a target needed one change. After a restore, the payer repeats its acknowledgements to keep the positions that it has paid, but the replayed results count only after
+`accept-loss`. In a target, such an acknowledgement therefore holds a position before its key has met the condition again.
+
+## Measurements
+
+MEASUREMENTS
+
+## Costs
+
+- Each result causes a second commit for its updates, and a third for its acknowledgement.
+- The origin parses a value once to validate it, and once more to render it.
+- Updates to other shards use a connection of their own, in JSON with base64. That is a third more bytes, within a region.
