@@ -1,7 +1,8 @@
 //! Checks history files without holding all their events in memory.
 //!
 //! The first pass parses every line, keeps the shared events, and assigns the position of each other line to a
-//! partition by the hash of its key. The second pass reads and checks the partitions in parallel.
+//! partition by the hash of its key. The second pass reads and checks the partitions in parallel. A rule joins keys of
+//! different partitions, so a history with one is checked in memory.
 
 use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -14,10 +15,11 @@ use latchdb_encoding::locate_json_error;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 
-use crate::checks::Checker;
+use crate::checks::{Checker, check_records};
 use crate::claim::get_single_key;
 use crate::history::{Event, FORMAT_VERSION, Header};
 use crate::record::{Record, Source};
+use crate::rules::has_rules;
 use crate::{CheckError, Report, Schema};
 
 /// The average size of a partition's lines.
@@ -52,6 +54,12 @@ pub fn check_files_with_progress(
     }
 
     let shared_records: Vec<_> = index.shared_events.iter().map(|(line, event)| line.build_record(event)).collect();
+    if has_rules(&schema) {
+        let (lines, mut buffer) = (index.partitions.concat(), Vec::new());
+        let events = lines.iter().map(|line| line.read_event(&mut buffer)).collect::<Result<Vec<_>, _>>()?;
+        let records = lines.iter().zip(&events).map(|(line, event)| line.build_record(event));
+        return check_records(&schema, &Vec::from_iter(records.chain(shared_records)));
+    }
     let checker = Checker::new(&schema, &shared_records);
     let mut report = Report::default();
     let mut shared_claims = vec![Vec::new(); partition_count];

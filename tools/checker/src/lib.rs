@@ -34,6 +34,7 @@ pub mod history;
 mod model;
 mod record;
 mod report;
+mod rules;
 mod schema;
 
 pub use checks::{CONVERGENCE_LIMIT_US, check_events};

@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 use crate::CheckError;
 use crate::history::Threshold;
+use crate::rules::UpdateTemplate;
 
 const MAX_TYPE_DEPTH: usize = 32;
 
@@ -26,6 +27,7 @@ pub(crate) struct Keyspace {
     /// The greater of the settings `progress_above` and `progress_top`.
     pub progress_above: Option<usize>,
     pub triggers: Vec<Trigger>,
+    pub is_derived: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,6 +50,7 @@ pub(crate) struct Trigger {
     pub condition: TriggerCondition,
     pub winner_count: Option<u32>,
     pub groups: Vec<String>,
+    pub updates: Vec<UpdateTemplate>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -95,6 +98,8 @@ struct KeyspaceTable {
     _hash_tag: Option<String>,
     #[serde(default)]
     triggers: BTreeMap<String, TriggerTable>,
+    #[serde(default)]
+    derived: bool,
 }
 
 #[derive(Deserialize)]
@@ -111,6 +116,11 @@ struct TriggerTable {
     first: Option<u32>,
     #[serde(default)]
     groups: Vec<String>,
+    #[serde(default)]
+    updates: Vec<UpdateTemplate>,
+    /// It changes only which updates are rejected.
+    #[serde(default, rename = "literals")]
+    _literals: Vec<String>,
 }
 
 impl Schema {
@@ -135,6 +145,10 @@ impl Schema {
             self.keyspaces.insert(name, keyspace);
         }
         Ok(())
+    }
+
+    pub(crate) fn iter_keyspaces(&self) -> impl Iterator<Item = &Keyspace> {
+        self.keyspaces.values()
     }
 
     pub(crate) fn find_keyspace_of(&self, key: &str) -> Option<&Keyspace> {
@@ -193,7 +207,8 @@ fn build_keyspace(name: &str, mut table: KeyspaceTable) -> Result<Keyspace, Stri
         seal_after_us: seal_after.map(|duration| duration.as_micros() as u64),
         triggers: triggers.collect::<Result<_, _>>()?,
         value_type,
-        is_sealable: table.sealable,
+        is_sealable: table.sealable || table.derived,
+        is_derived: table.derived,
         requires_seal: table.requires_seal,
         progress_cap: table.progress_cap,
         progress_top: table.progress_top,
@@ -215,7 +230,15 @@ fn build_trigger(name: String, table: TriggerTable, value_type: &Type) -> Result
     if value_type.resolve_path(&table.path).is_none() {
         return Err(format!("trigger {name:?} has path {:?}, which the type does not contain", table.path));
     }
-    Ok(Trigger { name, path: table.path, condition, winner_count: table.first, groups: table.groups })
+    table.updates.iter().try_for_each(UpdateTemplate::check_fields)?;
+    Ok(Trigger {
+        name,
+        path: table.path,
+        condition,
+        winner_count: table.first,
+        groups: table.groups,
+        updates: table.updates,
+    })
 }
 
 fn parse_type(text: &str, depth: usize) -> Option<Type> {

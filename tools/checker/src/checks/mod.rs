@@ -23,7 +23,7 @@ pub use convergence::CONVERGENCE_LIMIT_US;
 use crate::claim::{ClaimCollector, KeyClaim, get_single_key};
 use crate::history::Event;
 use crate::record::{Record, Source};
-use crate::{CheckError, Report, Schema};
+use crate::{CheckError, Report, Schema, rules};
 use backfill::AddedGroups;
 use compound::CompoundQueries;
 use feeds::{Feeds, Firing};
@@ -35,14 +35,22 @@ pub fn check_events(schema: &Schema, events: &[Event]) -> Result<Report, CheckEr
     let source = Source { location_prefix: "event ".to_owned(), clock_uncertainty_us: 0 };
     let records = (0..).zip(events).map(|(position, event)| Record { event, source: &source, position });
     records.clone().try_for_each(|record| record.validate())?;
+    check_records(schema, &Vec::from_iter(records))
+}
+
+/// Checks a whole history as one partition, with the events that its rules imply.
+pub(crate) fn check_records(schema: &Schema, records: &[Record<'_>]) -> Result<Report, CheckError> {
+    let implied_events = rules::list_implied_events(schema, records)?;
+    let implied_records = implied_events.iter().map(|(event, cause)| Record { event, ..records[*cause] });
     let (keyed_records, shared_records): (Vec<_>, Vec<_>) =
-        records.partition(|record| get_single_key(record.event).is_some());
+        records.iter().copied().chain(implied_records).partition(|record| get_single_key(record.event).is_some());
 
     let mut report = Report::default();
+    rules::check_derived_keyspaces(schema, records, &mut report);
     let checker = Checker::new(schema, &shared_records);
     let claims = checker.collect_shared_claims(&mut report);
     let findings = checker.check_partition(keyed_records, claims);
-    Ok(checker.finish_report(report, vec![findings]))
+    Ok(Report { event_count: records.len() as u64, ..checker.finish_report(report, vec![findings]) })
 }
 
 /// The result of checking some keys.

@@ -7,6 +7,7 @@ mod feeds;
 mod files;
 mod outcomes;
 mod rounds;
+mod rules;
 mod sessions;
 mod standings;
 mod thresholds;
