@@ -257,6 +257,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Moving keys to another keyspace](keyspace-move.md)
 - [Sealing a keyspace](keyspace-seal.md)
+- [Rules and derived keyspaces](rules.md)
 - [The catalog's home](catalog-home.md)
 
 <details><summary>Bugs</summary>

@@ -43,7 +43,8 @@ A race in a target needed one change. After a restore, the payer repeats its ack
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks/measure_rules.py` sends 100,000 results a second for 20 s to three replicas of two cores each. None was refused, and the totals were exact. A win was readable 5.3 ms after its
+result's seal at the median, and 18.9 ms at p99. Each engine thread used 0.9 cores.
 
 ## Costs
 

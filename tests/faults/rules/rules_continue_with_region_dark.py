@@ -1,9 +1,9 @@
 """With spanning members, rules need no dark region.
 
 Steps: in three regions, play a third of a season. Report the next third, and cut off eu at once. Play the rest in the
-other regions. Heal, and seal the results.
+other regions. Kill one more replica, and seal the results.
 Promises: G1, G6.
-Expected: every win counts while eu is dark. The final state is exact.
+Expected: while eu is dark, every win counts, and the derived keyspaces become final and exact.
 
 Tags: wrong, no_control
 """
@@ -24,7 +24,7 @@ def check_season(cluster: Cluster) -> Verdict:
     season.rule_disputes(range(160, 320))
     season.play_matches(range(320, 480))
     progress = season.check_progress(range(480))
-    cluster.run_action("heal")
+    cluster.kill_replicas("ap-3")
     season.seal_results()
     return combine_verdicts(progress, season.check_final_state())
 

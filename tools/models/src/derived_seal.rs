@@ -244,7 +244,8 @@ impl Model for DerivedSeal {
     }
 
     fn find_violation(&self, state: &State) -> Option<Violation> {
-        let is_missing = |shard: usize| state.sources[shard].result != ResultState::Empty && !state.target.has_update[shard];
+        let is_missing =
+            |shard: usize| state.sources[shard].result != ResultState::Empty && !state.target.has_update[shard];
         (state.target.is_final && (0..SHARD_COUNT).any(is_missing)).then_some("a final derived value lacks a result")
     }
 
