@@ -14,7 +14,7 @@ pub fn check_no_replay_is_pending(shards: &Shards<'_>, text: &str) -> anyhow::Re
     // The change itself reports an invalid file and an unreachable shard.
     let Ok(requested) = Schema::parse_formatted(text) else { return Ok(()) };
     for current in list_schemas(shards, |status| status.is_restore_unaccepted)? {
-        for group in requested.get_groups() {
+        for group in requested.get_groups().iter().filter(|group| !group.is_built_in()) {
             let trigger = &requested.get_triggers()[group.trigger_index as usize];
             let keyspace = &requested.get_keyspaces()[trigger.keyspace_index as usize];
             ensure!(

@@ -52,7 +52,7 @@ use crate::recovery::quarantine_cleaner::QuarantineCleaner;
 use crate::recovery::removed_updates::{has_unaccepted_update, list_last_updates};
 use crate::recovery::sample_check::SampleChecker;
 use crate::recovery::state_transfer_host::RepairHost;
-use crate::rules::{Rules, parse_rule_updates};
+use crate::rules::Rules;
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::Requester;
@@ -158,7 +158,7 @@ impl Replica {
                 ChaCha8Rng::from_rng(&mut random),
             ),
             remote_log: RemoteLog::replay(directory.clone(), &mut state, options.settings.memory_limit_bytes)?,
-            rules: Rules::default(),
+            rules: Rules::new(options.settings.memory_limit_bytes),
             sync_checks: SyncChecks::default(),
             loss_reporter: LossReporter::default(),
             arrivals: ArrivalTimes::default(),
@@ -497,7 +497,7 @@ impl Replica {
                 Ok(updates) => return self.updates.submit_import(state, outbox, id, updates, mode, group_count),
                 Err(error) => Err(error),
             },
-            AdminRequest::ApplyRuleUpdates { updates } => match parse_rule_updates(state, updates.0) {
+            AdminRequest::ApplyRuleUpdates { updates } => match self.rules.admit_remote_updates(state, updates.0) {
                 Ok(updates) => return self.updates.submit_request(state, outbox, Requester::RemoteRule(id), updates),
                 Err(error) => Err(error),
             },

@@ -29,6 +29,9 @@ pub struct SchemaFile {
     /// For the positions of errors.
     #[serde(skip)]
     pub text: String,
+    /// See `Schema::parse_formatted`.
+    #[serde(skip)]
+    pub skips_invalid_rules: bool,
 }
 
 #[derive(Deserialize)]

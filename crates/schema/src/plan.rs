@@ -23,8 +23,11 @@ impl Schema {
     }
 
     /// Parses the output of `format_toml`, whose home regions are known to be valid. Indexes are not preserved.
+    ///
+    /// It also parses a file that adds to some schema. A rule is omitted if its validity depends on that schema or its cluster.
     pub fn parse_formatted(text: &str) -> Result<Schema, SchemaError> {
-        Schema::build_accepted_plan(text, false).map(|planner| planner.planned)
+        let file = SchemaFile { skips_invalid_rules: true, ..SchemaFile::parse_accepted(text)? };
+        Schema::build_accepted_plan(&file, false).map(|planner| planner.planned)
     }
 
     /// Returns the changes that add the definitions in the TOML `text` to this schema. A definition that the schema
@@ -47,14 +50,14 @@ impl Schema {
     /// `plan_changes` rejects: a home region that a restored cluster lacks, or a trigger with `first` and no group.
     /// `has_spanning_default` is whether the cluster for which `text` was written had spanning members from the start.
     pub fn plan_genesis(text: &str, has_spanning_default: bool) -> Result<Vec<SchemaChange>, SchemaError> {
-        Schema::build_accepted_plan(text, has_spanning_default).map(|planner| planner.changes)
+        Schema::build_accepted_plan(&SchemaFile::parse_accepted(text)?, has_spanning_default)
+            .map(|planner| planner.changes)
     }
 
-    fn build_accepted_plan(text: &str, has_spanning_default: bool) -> Result<Planner, SchemaError> {
-        let file = SchemaFile::parse_accepted(text)?;
+    fn build_accepted_plan(file: &SchemaFile, has_spanning_default: bool) -> Result<Planner, SchemaError> {
         let home_regions = file.keyspaces.values().filter_map(|table| table.home_region.clone());
         let names = Vec::from_iter(home_regions.chain([SPANNING_REGION_NAME.to_owned()]));
-        Schema::default().build_plan(&file, HomeRegions { names: &names, has_spanning_default }, None)
+        Schema::default().build_plan(file, HomeRegions { names: &names, has_spanning_default }, None)
     }
 
     /// Returns the changes that begin the move of `source` to `destination`, which the TOML `text` defines, or none if
@@ -311,6 +314,9 @@ impl Planner {
             return Err(SchemaError::Redefined { kind: "trigger", name: trigger.clone(), current, requested });
         }
         let result = self.add_change(SchemaChange::AddRule { trigger: trigger.clone(), definition });
+        if file.skips_invalid_rules {
+            return Ok(());
+        }
         result.and_then(|()| self.planned.check_targets_open(trigger)).map_err(|error| match error {
             SchemaError::InvalidRule { entry_index, .. } => {
                 let offset = entries[entry_index].span().start;

@@ -215,3 +215,12 @@ fn formatted_schema_omits_a_retired_target() {
     assert_eq!(Schema::parse_formatted(&text).unwrap().iter_rules().next().unwrap().1.target_indexes.len(), 1);
     assert_eq!(schema.plan_changes(&text, &[], None).unwrap(), []);
 }
+
+#[test]
+fn file_may_omit_the_existing_target_of_its_rule() {
+    let text = "[keyspaces.cups]\ntype = 'slots(1)'\n\
+                triggers.count_cup = { outcome = 'decided', updates = [{ key = 'wins:{value}', event_id = '{event_id}' }] }";
+    assert_eq!(apply_text(&mut Schema::parse(SEASON, &[]).unwrap(), text, None), Ok(()));
+    assert!(Schema::parse_formatted(text).unwrap().find_trigger("count_cup").is_some());
+    assert!(Schema::parse(text, &[]).is_err() && Schema::plan_genesis(text, false).is_err());
+}

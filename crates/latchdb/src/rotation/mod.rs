@@ -151,7 +151,14 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
         }
         require_reachable_members(&shards).with_context(|| format!("keyspace {first_name:?} is not retired"))?;
         let mut failure_count = 0;
-        for name in expired.keys() {
+        // The target of a rule can be retired only after its source.
+        let mut names = Vec::from_iter(expired.keys());
+        names.sort_by_cached_key(|name| {
+            let compute_depth =
+                |holder: &ShardSchema| Some(holder.schema.compute_rule_depth(holder.find_keyspace(name)?.index));
+            schemas.iter().filter_map(|(_, schema)| compute_depth(schema)).max()
+        });
+        for name in names {
             let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
             if dry_run {
                 println!("would have retired keyspace {name}, if its events are acknowledged");

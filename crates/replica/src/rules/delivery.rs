@@ -2,14 +2,15 @@
 //!
 //! An event that has failed simply stays pending, and its reader returns to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::admin::{AdminRequest, Binary};
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, Update, UpdatePacker, get_keyspace};
-use latchdb_replication::{Micros, SECOND};
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::Trigger;
 use latchdb_store::RenderError;
 
+use super::is_state_usable;
 use super::reader::{GroupReader, Page, PageResult};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -20,17 +21,28 @@ use crate::updates::open_requests::Requester;
 pub(super) const SHARD_TIMEOUT: Micros = 10 * SECOND;
 /// Beyond this many requests to one other shard, its updates fail at once, so that it cannot fill the window of a reader.
 const MAX_SHARD_REQUEST_COUNT: usize = 48;
+const LOAD_POLL_INTERVAL: Micros = 5 * MILLISECOND;
+const LOAD_TIMEOUT: Micros = 2 * SECOND;
 const ERROR_LIFETIME: Micros = 15 * SECOND;
 const NO_REPLY: CommandError = CommandError::new_static(ErrorCode::Unknown, "the shard has not replied");
 
 struct OpenPage {
     page: Page,
     trigger_index: u32,
+    /// The events whose keys are being loaded, by index in `page.keys`. They fail at `load_deadline`.
+    unrendered_indexes: Vec<usize>,
+    load_deadline: Micros,
     /// By index in `page.keys`.
     is_failed: Vec<bool>,
     has_failed_update: bool,
     open_request_count: usize,
     is_acknowledging: bool,
+}
+
+impl OpenPage {
+    fn is_idle(&self) -> bool {
+        self.open_request_count == 0 && self.unrendered_indexes.is_empty()
+    }
 }
 
 struct OpenRequest {
@@ -69,7 +81,9 @@ pub(super) struct Deliveries {
     last_id: u64,
     pages: BTreeMap<u64, OpenPage>,
     requests: BTreeMap<u64, OpenRequest>,
-    /// The pages without an open request.
+    /// The pages with unrendered events, each after the time of its next attempt.
+    loading_pages: VecDeque<(Micros, u64)>,
+    /// The pages that have become idle.
     finished_page_ids: Vec<u64>,
     /// By trigger index, with its time.
     last_errors: BTreeMap<u32, (Micros, String)>,
@@ -91,18 +105,58 @@ impl Deliveries {
         updates: &mut UpdatePipeline,
         page: Page,
     ) {
-        let (store, schema, assignment) =
-            (state.get_store(), state.get_store().get_schema(), state.get_catalog().get_shard());
+        let schema = state.get_store().get_schema();
         let trigger = &schema.get_triggers()[schema.get_groups()[page.group_index as usize].trigger_index as usize];
-        let (mut builders, mut is_failed) =
-            (BTreeMap::<Option<usize>, RequestBuilder>::new(), vec![false; page.keys.len()]);
         // A later group has every event of an earlier one, which therefore only needs its acknowledgements.
         let is_current = schema.find_rule_group(trigger).is_some_and(|group| group.index == page.group_index);
-        for (event_index, key) in page.keys.iter().enumerate().filter(|_| is_current) {
+        let open_page = OpenPage {
+            trigger_index: trigger.index,
+            unrendered_indexes: (0..page.keys.len()).filter(|_| is_current).collect(),
+            load_deadline: state.get_time() + LOAD_TIMEOUT,
+            is_failed: vec![false; page.keys.len()],
+            has_failed_update: false,
+            open_request_count: 0,
+            is_acknowledging: false,
+            page,
+        };
+        let page_id = self.allocate_id();
+        self.pages.insert(page_id, open_page);
+        self.render_page(state, outbox, updates, page_id);
+    }
+
+    /// Continues the pages whose keys were cold. A loaded key may soon be evicted again, so it must not wait for the next pass.
+    pub fn resume_loading_pages(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+    ) {
+        while let Some((_, page_id)) = self.loading_pages.pop_front_if(|(time, _)| *time <= state.get_time()) {
+            self.render_page(state, outbox, updates, page_id);
+        }
+    }
+
+    /// Sends the updates of those unrendered events of a page whose keys are in memory.
+    fn render_page(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        page_id: u64,
+    ) {
+        let (store, assignment, now) = (state.get_store(), state.get_catalog().get_shard(), state.get_time());
+        let OpenPage { page, trigger_index, unrendered_indexes, load_deadline, is_failed, .. } =
+            self.pages.get_mut(&page_id).expect("a page with unrendered events is open");
+        let (schema, mut builders) = (store.get_schema(), BTreeMap::<Option<usize>, RequestBuilder>::new());
+        let trigger = &schema.get_triggers()[*trigger_index as usize];
+        if !is_state_usable(state) || schema.get_keyspaces()[trigger.keyspace_index as usize].is_retired {
+            unrendered_indexes.drain(..).for_each(|event_index| is_failed[event_index] = true);
+        }
+        unrendered_indexes.retain(|&event_index| {
+            let key = &page.keys[event_index];
             let result = store.render_rule_event(trigger, &key[get_keyspace(key).len() + 1..], |update| {
-                let shard = assignment
-                    .map(|own| own.map.find_shard(update.key))
-                    .filter(|&shard| Some(shard) != assignment.map(|own| own.index));
+                let shard =
+                    assignment.filter(|own| !own.owns_key(update.key)).map(|own| own.map.find_shard(update.key));
                 // Two results for one slot should make a dispute, and not depend on their order in the page.
                 let operation = match update.operation {
                     Operation::Fill { index, value } => Operation::ConcurrentFill { index, value },
@@ -110,21 +164,16 @@ impl Deliveries {
                 };
                 builders.entry(shard).or_default().push_update(&Update { operation, ..*update }, event_index);
             });
-            is_failed[event_index] = result.is_err();
+            let is_loading = result == Err(RenderError::Unavailable) && now < *load_deadline;
+            is_failed[event_index] = result.is_err() && !is_loading;
             if let Err(RenderError::Invalid(reason)) = result {
-                self.last_errors.insert(trigger.index, (state.get_time(), reason));
+                self.last_errors.insert(trigger.index, (now, reason));
             }
+            is_loading
+        });
+        if !unrendered_indexes.is_empty() {
+            self.loading_pages.push_back((now + LOAD_POLL_INTERVAL, page_id));
         }
-        let (page_id, trigger_index) = (self.allocate_id(), trigger.index);
-        let open_page = OpenPage {
-            page,
-            trigger_index,
-            is_failed,
-            has_failed_update: false,
-            open_request_count: 0,
-            is_acknowledging: false,
-        };
-        self.pages.insert(page_id, open_page);
         self.send_requests(state, outbox, updates, page_id, builders);
     }
 
@@ -141,8 +190,9 @@ impl Deliveries {
             .into_iter()
             .flat_map(|(shard, builder)| builder.finish_requests().map(move |request| (shard, request)));
         let requests = Vec::from_iter(requests);
-        self.pages.get_mut(&page_id).expect("the page is open").open_request_count = requests.len();
-        if requests.is_empty() {
+        let page = self.pages.get_mut(&page_id).expect("the page is open");
+        page.open_request_count += requests.len();
+        if page.is_idle() {
             self.finished_page_ids.push(page_id);
         }
         for (shard, (packed, event_indexes)) in requests {
@@ -197,13 +247,13 @@ impl Deliveries {
             self.acknowledged_count += update_count.saturating_sub(failures.len()) as u64;
         }
         page.open_request_count -= 1;
-        if page.open_request_count == 0 {
+        if page.is_idle() {
             self.finished_page_ids.push(page_id);
         }
     }
 
-    pub fn has_finished_pages(&self) -> bool {
-        !self.finished_page_ids.is_empty()
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.finished_page_ids.first().map(|_| 0).or(self.loading_pages.front().map(|&(time, _)| time))
     }
 
     /// Acknowledges the events of each page whose updates have their results, and ends each page whose acknowledgements have.

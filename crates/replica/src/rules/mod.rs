@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::rule_status::{RuleReport, RuleState, RuleStatus};
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates};
+use latchdb_command::{CommandError, ErrorCode, MEMORY_FULL, PackedUpdates};
 use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_schema::{Keyspace, RuleWrites, SealState};
 
@@ -42,9 +42,16 @@ use crate::updates::UpdatePipeline;
 /// The first wire version with rules and derived keyspaces.
 const RULES_WIRE_VERSION: u16 = 8;
 const ASSIGNMENT_INTERVAL: Micros = 100 * MILLISECOND;
+/// Turns grow with the load, and a rule that sent one page in each would fall behind the clients.
+const MAX_PAGES_PER_TURN: usize = 4;
+/// The updates of rules continue up to this share of `memory_limit_bytes`. A store that is full of pending events could otherwise
+/// never evict them.
+const MEMORY_LIMIT_PERCENT: u64 = 115;
 
 #[derive(Default)]
 pub(crate) struct Rules {
+    memory_limit_bytes: Option<u64>,
+    is_memory_full: bool,
     /// By the index of a built-in group. It is empty at a replica that runs no rule.
     readers: BTreeMap<u32, GroupReader>,
     next_assignment_at: Micros,
@@ -60,15 +67,22 @@ fn is_state_usable(state: &ReplicatedState) -> bool {
     state.get_replicator().is_serving() && !state.is_installing() && state.get_wire_version() >= RULES_WIRE_VERSION
 }
 
-/// Parses the updates of `AdminRequest::ApplyRuleUpdates`. Their shard may have activated its wire version before this one.
-pub(crate) fn parse_rule_updates(state: &ReplicatedState, bytes: Bytes) -> Result<PackedUpdates, CommandError> {
-    if state.get_wire_version() < RULES_WIRE_VERSION {
-        return Err(CommandError::new(ErrorCode::Lagging, format!("wire version {RULES_WIRE_VERSION} is not active")));
-    }
-    PackedUpdates::parse(bytes)
-}
-
 impl Rules {
+    pub fn new(memory_limit_bytes: Option<u64>) -> Rules {
+        Rules { memory_limit_bytes, ..Rules::default() }
+    }
+
+    /// Parses the updates of `AdminRequest::ApplyRuleUpdates`. Their shard may have activated its wire version before this one.
+    pub fn admit_remote_updates(&self, state: &ReplicatedState, bytes: Bytes) -> Result<PackedUpdates, CommandError> {
+        if state.get_wire_version() < RULES_WIRE_VERSION {
+            return Err(CommandError::new(
+                ErrorCode::Lagging,
+                format!("wire version {RULES_WIRE_VERSION} is not active"),
+            ));
+        }
+        if self.is_memory_full { Err(MEMORY_FULL) } else { PackedUpdates::parse(bytes) }
+    }
+
     /// `can_start` is false once the replica shuts down.
     pub fn run_turn(
         &mut self,
@@ -80,6 +94,7 @@ impl Rules {
         for (id, failures) in updates.open.take_rule_results() {
             self.deliveries.handle_result(state.get_time(), id, Ok(failures));
         }
+        self.deliveries.resume_loading_pages(state, outbox, updates);
         self.deliveries.send_acknowledgements(state, outbox, updates, &mut self.readers);
         if !can_start || !is_state_usable(state) {
             self.progress.cancel_searches();
@@ -87,20 +102,24 @@ impl Rules {
         }
         self.progress.advance_searches(state);
         for reader in self.readers.values_mut() {
-            if let Some(page) = reader.read_page(state) {
+            for _ in 0..MAX_PAGES_PER_TURN {
+                let Some(page) = reader.read_page(state) else { break };
                 self.deliveries.deliver_page(state, outbox, updates, page);
             }
         }
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState, updates: &UpdatePipeline) -> Option<Micros> {
-        let has_results = updates.open.has_rule_results() || self.deliveries.has_finished_pages();
-        let read_times = self.readers.values().filter_map(|reader| reader.get_deadline(state));
-        read_times.chain(self.progress.get_deadline()).chain(has_results.then_some(0)).min()
+        let deadlines = [
+            self.progress.get_deadline(),
+            self.deliveries.get_deadline(),
+            updates.open.has_rule_results().then_some(0),
+        ];
+        self.readers.values().map(|reader| reader.get_deadline(state)).chain(deadlines).flatten().min()
     }
 
     /// Returns the step that this replica should take now for the targets of the rules.
-    pub fn run_timers(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> Option<DueStep> {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Option<DueStep> {
         self.deliveries.expire_requests(state.get_time());
         if !is_state_usable(state) || state.get_store().get_schema().iter_rules().next().is_none() {
             self.readers.clear();
@@ -110,6 +129,9 @@ impl Rules {
         if state.get_time() >= self.next_assignment_at || catalog_version != self.assigned_catalog_version {
             (self.next_assignment_at, self.assigned_catalog_version) =
                 (state.get_time() + ASSIGNMENT_INTERVAL, catalog_version);
+            self.is_memory_full = self
+                .memory_limit_bytes
+                .is_some_and(|limit| state.measure_memory() / MEMORY_LIMIT_PERCENT > limit / 100);
             self.assign_readers(state);
         }
         self.progress.start_searches(state);
@@ -121,7 +143,10 @@ impl Rules {
         let mut previous_readers = std::mem::take(&mut self.readers);
         for (trigger, _) in schema.iter_rules() {
             let source = &schema.get_keyspaces()[trigger.keyspace_index as usize];
-            let Some(part) = assignment.find_part(state, source).filter(|_| !source.is_retired) else { continue };
+            let Some(part) = assignment.find_part(state, source).filter(|_| !source.is_retired && !self.is_memory_full)
+            else {
+                continue;
+            };
             for group in schema.iter_groups(trigger).filter(|group| group.is_built_in() && group.is_active) {
                 let mut reader = previous_readers.remove(&group.index).unwrap_or_else(|| GroupReader::new(group.index));
                 reader.set_part(part);

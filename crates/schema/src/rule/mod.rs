@@ -89,6 +89,13 @@ impl Schema {
         rules.map(|(trigger, _)| trigger)
     }
 
+    /// Returns the length of the longest chain of rules that ends at `keyspace_index`. A source has a lower one than its targets.
+    pub fn compute_rule_depth(&self, keyspace_index: u32) -> usize {
+        let triggers = self.iter_writing_triggers(keyspace_index);
+        let live_triggers = triggers.filter(|trigger| !self.keyspaces[trigger.keyspace_index as usize].is_retired);
+        live_triggers.map(|trigger| 1 + self.compute_rule_depth(trigger.keyspace_index)).max().unwrap_or(0)
+    }
+
     /// Returns the newest built-in group of `trigger`. Only its acknowledgements show that the updates have taken effect.
     pub fn find_rule_group(&self, trigger: &Trigger) -> Option<&Group> {
         self.iter_groups(trigger).filter(|group| group.is_built_in()).last()

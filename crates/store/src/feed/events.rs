@@ -55,15 +55,19 @@ struct Partition {
 
 impl Partition {
     fn find_event_index(&self, location: Location) -> Option<usize> {
-        let sequence = location.sequence?;
-        // The newest event is the usual one, and a search would miss the cache.
-        let is_last = self.events.last()?.sequence == sequence;
-        Some(if is_last {
-            self.events.len() - 1
-        } else {
-            self.events.partition_point(|event| event.sequence < sequence)
-        })
+        count_events_through(&self.events, location.sequence?).checked_sub(1)
     }
+}
+
+/// Returns the number of `events` up to `sequence`. It searches from the end, where consumers read and acknowledge: a binary
+/// search of the whole would miss the cache at most of its steps.
+pub(super) fn count_events_through(events: &[Event], sequence: u64) -> usize {
+    let (mut end, mut step) = (events.len(), 1);
+    while step <= end && events[end - step].sequence > sequence {
+        (end, step) = (end - step, 2 * step);
+    }
+    let start = end.saturating_sub(step - 1);
+    start + events[start..end].partition_point(|event| event.sequence <= sequence)
 }
 
 #[derive(Default)]
@@ -226,6 +230,16 @@ impl Events {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn search_from_the_end_equals_a_count() {
+        for length in 0..40 {
+            let events = Vec::from_iter((1..=length).map(|index| Event { sequence: 2 * index, id: 0 }));
+            for sequence in 0..=2 * length + 1 {
+                assert_eq!(count_events_through(&events, sequence) as u64, sequence / 2, "{length} {sequence}");
+            }
+        }
+    }
 
     #[test]
     fn location_holds_the_largest_key_index_of_a_single_partition() {

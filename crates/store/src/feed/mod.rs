@@ -21,7 +21,7 @@ use acknowledgements::Acknowledgements;
 pub use activation::{InactiveGroup, MARK_PAYLOAD};
 pub use cursor::{Cursor, find_redelivery_time};
 pub use events::{Events, PARTITION_COUNT};
-use events::{Location, compute_partition};
+use events::{Location, compute_partition, count_events_through};
 use latchdb_command::Timestamp;
 use lazy_box::LazyBox;
 use unmarked_values::UnmarkedValues;
@@ -284,9 +284,7 @@ impl<'a> Feed<'a> {
         let mut heads: BinaryHeap<_> = partitions
             .map(|partition| (partition, self.events.get_partition(partition)))
             .filter(|(partition, events)| events.len() > self.acknowledgements.count_partition_events(*partition))
-            .filter_map(|(partition, events)| {
-                find_head(partition, events.partition_point(|event| event.sequence <= sequence))
-            })
+            .filter_map(|(partition, events)| find_head(partition, count_events_through(events, sequence)))
             .collect();
         std::iter::from_fn(move || {
             let Reverse((sequence, id, partition, event_index)) = heads.pop()?;

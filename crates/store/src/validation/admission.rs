@@ -170,7 +170,9 @@ impl Preparation<'_> {
     }
 
     pub(super) fn is_growth_refused(&self, keyspace: &Keyspace) -> bool {
+        // Pending events leave memory only after the updates of their rule, which has a higher limit of its own.
         !self.context.is_privileged
+            && !self.context.is_rule
             && match self.context.memory_pressure {
                 MemoryPressure::Normal => false,
                 MemoryPressure::High => !keyspace.is_urgent(),
