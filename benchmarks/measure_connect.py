@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how fast `latchdb-connect` drains a queue or a feed, and verifies the result. It needs scripts/setup-python.
 
-Each message gives a win and a result, as in docs/connectors.md. Only the connector is pinned, to --cores.
+Each message gives a win and a best score. Only the connector is pinned, to --cores.
 """
 
 from __future__ import annotations
@@ -30,11 +30,11 @@ servers, local_servers, example = map(importlib.import_module, ["servers", "loca
 
 UPDATES = """updates = [
   { key = "wins:{winner}", event_id = "{match_id}" },
-  { key = "rounds:{round}", index = "{match_index}", value = "{winner}" },
+  { key = "best:{winner}", value = "{match_index}" },
 ]"""
 SCHEMA = """[keyspaces]
 wins = { type = "tally", progress_cap = 1000000000, triggers.prize = { at_least = 100, groups = ["payer"] } }
-rounds.type = "slots(64)"
+best.type = "max"
 verdicts.type = "slots(1)"
 """
 SLOW_TABLE = """

@@ -1,6 +1,6 @@
 # A retirement between two attempts drops the win of an accepted result
 
-**Found by** an independent tester (a model), in the fix of [`rejected_result_counts_as_win`](rejected_result_counts_as_win.md). It is open.
+**Found by** an independent tester (a model), in the fix of [`rejected_result_counts_as_win`](rejected_result_counts_as_win.md).
 
 **Symptom.** A round accepts a result, the connector is killed before the win, and the round's keyspace is retired. The message
 becomes a dead letter, and the win does not count.
@@ -33,9 +33,7 @@ error, and a dead letter can be repaired, while a prize cannot be recalled.
 - A retirement that waits for the sources needs a lease that never expires, since a killed connector can return at any time. One connector that
   is removed for good would then block every retirement.
 
-**The dead letter** has the payload, and its reason ends with the missing commands, such as `TALLY "wins:ada" "1" 1`, unless they exceed the
-header's 1,000 bytes. They are idempotent, so the operator need not know whether an earlier attempt has applied them. The operator must know only
-whether the round had this result, from the event of the round's trigger or from an export.
+**Fix.** The cluster counts the win, by a [rule](../../docs/rules.md), and retires a keyspace only after its rules. A source that fills a slot can have no
+other kind of update, so the stage of the fills and the partial fix are deleted.
 
-**Tests.** `connectors/retired_round_drops_win_of_accepted_result`, which is expected to fail. `test_first_attempt_after_the_retirement_of_its_round_is_no_win`
-checks the commands.
+**Test.** `connectors/retired_round_drops_win_of_accepted_result`.

@@ -12,4 +12,4 @@ fills in a retry. Unlike a delivery count, that is proof of their acceptance.
 
 **Cost.** Up to 10 MB for a source during an outage.
 
-**Test.** `connectors/retry_after_retirement_drops_win`.
+**Superseded.** [Rules](retired_round_drops_win_of_accepted_result.md) have replaced this fix, and its test.

@@ -20,6 +20,16 @@ progress_cap = 1000000
 triggers.prize = { at_least = 2, groups = ["payer"] }
 triggers.veteran = { at_least = 3, groups = ["payer"] }
 
+[keyspaces.results]
+type = "slots(1)"
+
+[keyspaces.results.triggers.count_result]
+outcome = "decided"
+updates = [
+  { key = "wins:{value.winner}", event_id = "{name}" },
+  { key = "rounds:{value.round}", index = "{value.match}", value = "{value.winner}" },
+]
+
 [keyspaces.rounds]
 type = "slots(2)"
 triggers.round_decided = { outcome = "decided", groups = ["payer"] }

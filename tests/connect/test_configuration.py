@@ -7,6 +7,7 @@ import pytest
 from servers import CONNECT_BINARY, REPOSITORY
 
 CONFIG, HEARTBEAT_SCHEMA, VERDICT = re.findall(r"```toml\n([^`]*)```", (REPOSITORY / "docs/connectors.md").read_text())
+WIN_CONFIG = re.sub(r'{ key = "results.*', '{ key = "wins:{winner}", event_id = "{match_id}" },', CONFIG)
 SINK = CONFIG[CONFIG.index("[sinks") :]
 
 
@@ -23,7 +24,7 @@ def test_documented_file_is_valid(tmp_path, text):
 
 @pytest.mark.parametrize("key", ["race:{{cup}}{winner}", "race:{day}/{{cup}}/{winner}", "wins:{day}/{{{winner}}}"])
 def test_key_with_hash_tag_is_valid(tmp_path, key):
-    process = check_config(tmp_path, CONFIG.replace("wins:{winner}", key).encode())
+    process = check_config(tmp_path, WIN_CONFIG.replace("wins:{winner}", key).encode())
     assert process.returncode == 0, process.stderr
 
 
@@ -44,6 +45,7 @@ def test_key_with_hash_tag_is_valid(tmp_path, key):
         ("wins:{winner}", "wins:${winner}", "write a field as {name}"),
         ("wins:{winner}", "wins:", "expected keyspace:name"),
         ("event_id =", "index = 0, event_id =", "more than one of member, index and event_id"),
+        ("updates = [", 'updates = [{ key = "rounds:{id}", index = 0, value = 1 },', "[keyspaces.rounds.triggers."),
         ("127.0.0.1:7400", "redis://127.0.0.1:7400", "not host:port"),
         ("invalid.matches", "invalid.*", "dead_letter_subject has the invalid name"),
         (SINK, SINK + VERDICT.replace("{name}", "name"), "names no player"),
@@ -59,7 +61,7 @@ def test_key_with_hash_tag_is_valid(tmp_path, key):
     ],
 )
 def test_invalid_file_is_rejected_with_its_cause(tmp_path, old, new, expected):
-    process = check_config(tmp_path, CONFIG.replace(old, new).encode())
+    process = check_config(tmp_path, WIN_CONFIG.replace(old, new).encode())
     assert process.returncode == 1
     assert expected in process.stderr and "hunter2" not in process.stderr
 

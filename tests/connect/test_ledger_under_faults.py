@@ -15,15 +15,12 @@ import psycopg
 import pytest
 from local_servers import reserve_port, start_postgres, wait_until
 from queue_to_ledger import query_rows
+from test_sources import RESULT
 
 THRESHOLDS = {"prize": 2, "veteran": 3}
 TRIGGERS = [*THRESHOLDS, "round_decided", "round_conflict"]
 PLAYER_COUNT = 900
 CHUNK_LENGTH = 20
-UPDATES = """updates = [
-  { key = "wins:{winner}", event_id = "{match_id}" },
-  { key = "rounds:{round}", index = "{match_index}", value = "{winner}" },
-]"""
 BLOCKED_INSERTIONS = "FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
 
 
@@ -121,7 +118,7 @@ def test_ledger_equals_the_calculation_after_faults(cluster, client, broker, sta
     winners = generate_winners()
     (payloads, invalid_payloads), expected_rows = build_payloads(winners), compute_ledger(winners)
     with start_postgres(reserve_port()) as ledger_url, ThreadPoolExecutor() as pool:
-        config = f"[sources.matches]\n{broker.source}\n{UPDATES}\n"
+        config = f"[sources.matches]\n{broker.source}\nupdates = [{RESULT}]\n"
         for trigger in TRIGGERS:
             config += f'[sinks.{trigger}]\ntrigger = "{trigger}"\ngroup = "payer"\n'
             config += f'postgres = {{ url = "{ledger_url}", table = "prizes" }}\n'

@@ -7,7 +7,8 @@ from servers import NatsBroker
 import latchdb
 
 WIN = '{ key = "wins:{winner}", event_id = "{id}" }'
-RESULT = '{ key = "rounds:{round}", index = "{index}", value = "{winner}", optional = true }'
+SCORE = '{ key = "best:all", path = ["{winner}"], value = "{score}", optional = true }'
+RESULT = """{ key = "results:{match_id}", index = 0, value = '{{"winner":"{winner}","round":"{round}","match":"{match_index}"}}' }"""
 
 
 def build_source(broker, *updates):
@@ -48,11 +49,11 @@ def test_invalid_messages_become_dead_letters_without_effect(broker, client, sta
         '{"id": ["å"]}'.encode(): r'["\u{e5}"] is not a string',
         encode_message(id=1.5, winner="ada"): "1.5 is not a string or a 64-bit integer",
         b'{"id": [\r\n"Injected: header"], "winner": "ada"}': "is not a string or a 64-bit integer",
-        encode_message(id=3, winner="ada", round=1, index=2): "index is 2: expected less than 2",
+        encode_message(id=3, winner="ada", score="high"): '"high"',
         encode_message(id=4, winner="a" * 2000): "1024",
     }
     broker.publish_payloads([*expected_reasons, encode_message(id=5, winner="NA")])
-    start_connector(build_source(broker, WIN, RESULT))
+    start_connector(build_source(broker, WIN, SCORE))
     wait_until_acknowledged(broker)
     dead_letters = broker.read_messages("invalid")
     assert sorted(message.payload for message in dead_letters) == sorted(expected_reasons)
@@ -73,13 +74,17 @@ def test_largest_invalid_message_is_stored_completely(broker, start_connector):
         assert [part.headers["Latchdb-Range"] for part in parts] == ["0-524262/1048526", "524263-1048525/1048526"]
 
 
+def encode_result(match_id, winner, match_index):
+    return encode_message(match_id=match_id, winner=winner, round=1, match_index=match_index)
+
+
 def test_late_result_is_a_dead_letter_and_no_win(broker, client, start_connector):
-    start_connector(build_source(broker, WIN, RESULT))
-    results = [encode_message(id=index, winner="ada", round=1, index=index) for index in range(2)]
+    start_connector(build_source(broker, RESULT))
+    results = [encode_result(index, "ada", index) for index in range(2)]
     broker.publish_payloads(results)
     assert client.get_outcome("rounds:1", wait_seconds=60) == latchdb.Sealed([b"ada", b"ada"])
     wait_until_acknowledged(broker)
-    late_result = encode_message(id=2, winner="bob", round=1, index=0)
+    late_result = encode_result(0, "bob", 0)
     broker.publish_payloads([*results, late_result])
     wait_until_acknowledged(broker)
     [dead_letter] = broker.read_messages("invalid")
@@ -89,17 +94,26 @@ def test_late_result_is_a_dead_letter_and_no_win(broker, client, start_connector
 
 
 def test_first_attempt_after_the_retirement_of_its_round_is_no_win(broker, client, start_connector, run_schema_command):
-    run_schema_command("retire", "rounds", "--yes")
-    broker.publish_payloads([encode_message(id=1, winner="bob", round=1, index=0)])
-    start_connector(build_source(broker, WIN, RESULT))
+    run_schema_command("retire", "results", "--yes")
+    broker.publish_payloads([encode_result(1, "bob", 0)])
+    start_connector(build_source(broker, RESULT))
     wait_until_acknowledged(broker)
     [reason] = [message.headers["Latchdb-Reason"] for message in broker.read_messages("invalid")]
     assert reason.startswith("RETIRED")
-    assert "updates other than fills have not been applied" in reason
     assert_progress(client, "wins:bob", 0)
-    assert reason.endswith(
-        'if the round had this result, send them yourself, which counts none twice: TALLY "wins:bob" "1" 1'
-    )
+
+
+def test_result_keeps_its_text_and_must_fit_the_rule(broker, client, start_connector):
+    winners = ['eve","winner":"ada', "back\\slash\n\tå"]
+    invalid_result = encode_result(2, "ada", 2)
+    broker.publish_payloads([invalid_result, *(encode_result(index, winners[index], index) for index in range(2))])
+    start_connector(build_source(broker, RESULT))
+    assert client.get_outcome("rounds:1", wait_seconds=60) == latchdb.Sealed([name.encode() for name in winners])
+    wait_until_acknowledged(broker)
+    [dead_letter] = broker.read_messages("invalid")
+    assert dead_letter.payload == invalid_result
+    assert "index is 2: expected less than 2" in dead_letter.headers["Latchdb-Reason"]
+    assert_progress(client, "wins:ada", 0)
 
 
 def test_mistyped_field_is_no_hash_tag(broker, client, start_connector):

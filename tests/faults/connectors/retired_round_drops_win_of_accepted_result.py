@@ -1,7 +1,7 @@
 """A result that its round has accepted counts as a win, also if the round's keyspace is retired before the win is applied.
 
-Steps: a source has a win and a slot, in two shards. The shard of the win is down. The fill is acknowledged, and its round is final.
-The connector is killed, the shard returns, the keyspace of the round is retired, and the connector starts again.
+Steps: a source fills a slot, whose rule counts a win in another shard. The shard of the win is down. The fill is acknowledged, and its round is final.
+The connector is killed, the shard returns, the keyspace of the round is retired as soon as it can be, and the connector starts again.
 CONTROL=1 leaves the retirement out.
 Promises: N1 (a connector can be killed at any time), N4.
 Expected: the winner of the final round has one win.
@@ -14,8 +14,15 @@ from fault_steps import IS_CONTROL
 from harness import Cluster, Verdict, require_equal, run_checks, wait_until
 from sharded_cluster import start_shards
 
-SCHEMA = '[keyspaces]\nwins = { type = "tally(100)" }\nrounds = { type = "slots(1)" }\n'
-UPDATES = '{ key = "wins:{winner}", event_id = "{id}" }, { key = "rounds:{round}", index = "0", value = "{winner}" }'
+SCHEMA = """
+[keyspaces]
+wins = { type = "tally(100)" }
+
+[keyspaces.rounds]
+type = "slots(1)"
+triggers.count = { outcome = "decided", updates = [{ key = "wins:{value}", event_id = "{name}" }] }
+"""
+UPDATES = '{ key = "rounds:{round}", index = "0", value = "{winner}" }'
 
 
 def check_win(cluster: Cluster) -> Verdict:
@@ -31,7 +38,8 @@ def check_win(cluster: Cluster) -> Verdict:
     cluster.run_action("restart", *win_names)
     cluster.require_readiness(*win_names)
     if not IS_CONTROL:
-        cluster.run_latchdb("schema", "retire", "rounds", "--yes", at=shards.first_names[0])
+        command = ("schema", "retire", "rounds", "--yes")
+        require_equal(wait_until(lambda: cluster.try_latchdb(*command, at=win_names[0])[0], 60), True, "the retirement")
     connector.start_connector()
     require_equal(wait_until(lambda: nats.count_unacknowledged_messages() == 0, 60), True, "the acknowledgement")
     [win_count] = cluster.wait_for_replies(win_names[:1], ("PROGRESS", win_key), 1, 3)

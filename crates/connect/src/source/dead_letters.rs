@@ -3,7 +3,7 @@
 use super::reader::QueueMessage;
 use crate::publisher::{OutgoingMessage, Publisher, is_size_error};
 
-pub const MAX_REASON_BYTES: usize = 1000;
+const MAX_REASON_BYTES: usize = 1000;
 /// A part of this size is not divided again, so the message is retried.
 const MIN_PART_BYTES: usize = 256;
 

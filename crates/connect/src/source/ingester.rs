@@ -10,8 +10,7 @@ use latchdb_client::{CommandError, ErrorCode, UpdateBatch};
 use latchdb_command::{get_keyspace, quote_bytes};
 use prometheus_client::metrics::counter::Counter;
 
-use super::accepted_fills::AcceptedFills;
-use super::dead_letters::{MAX_REASON_BYTES, publish_dead_letter};
+use super::dead_letters::publish_dead_letter;
 use super::keyspaces::KnownMoves;
 use super::mapping::{MappedUpdate, Mapping};
 use super::reader::QueueMessage;
@@ -22,19 +21,12 @@ use crate::cluster::Cluster;
 use crate::monitoring::{Health, Monitor, format_single_line};
 use crate::publisher::Publisher;
 
-const REJECTED_FILL_NOTE: &str =
-    "; the message's updates other than fills have not been applied, unless an earlier attempt applied them";
-
 /// The result of one attempt for a message. That of several updates is their maximum, so that a message is rejected
 /// only once each of its other updates is settled.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Disposition {
     Applied,
-    /// The reason of a fill is preferred, because it tells that the other updates were not sent.
-    Rejected {
-        is_fill: bool,
-        reason: String,
-    },
+    Rejected(String),
     Retried,
 }
 
@@ -75,7 +67,6 @@ pub struct Ingester {
     moves: KnownMoves,
     metrics: SourceMetrics,
     breakers: RouteBreakers,
-    accepted_fills: Mutex<AcceptedFills>,
     shard_failures: Mutex<ShardFailures>,
 }
 
@@ -88,13 +79,8 @@ impl Ingester {
             moves,
             metrics,
             breakers: RouteBreakers::default(),
-            accepted_fills: Mutex::default(),
             shard_failures: Mutex::default(),
         }
-    }
-
-    fn lock_accepted_fills(&self) -> MutexGuard<'_, AcceptedFills> {
-        self.accepted_fills.lock().expect("a panic aborts the process")
     }
 
     fn lock_shard_failures(&self) -> MutexGuard<'_, ShardFailures> {
@@ -113,7 +99,7 @@ impl Ingester {
         dead_letters: Option<&Publisher>,
     ) -> AttemptResult<M> {
         let (pipelines, mut dispositions) = self.build_pipelines(&messages);
-        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline, &messages));
+        let submissions = pipelines.into_pipelines().map(|pipeline| self.submit_pipeline(pipeline));
         for (index, disposition) in join_all(submissions).await.into_iter().flatten() {
             if disposition > dispositions[index] {
                 dispositions[index] = disposition;
@@ -122,10 +108,7 @@ impl Ingester {
 
         let mut publications = Vec::new();
         for (message, disposition) in messages.iter().zip(&mut dispositions) {
-            if let Disposition::Rejected { is_fill, reason } = disposition {
-                if *is_fill && reason.starts_with("RETIRED") {
-                    self.append_recovery(reason, message);
-                }
+            if let Disposition::Rejected(reason) = disposition {
                 let reason = format_single_line(reason);
                 publications.push(async move {
                     let publisher = dead_letters.context("the stream of the dead letters is not ready");
@@ -148,59 +131,33 @@ impl Ingester {
         let unfinished = Vec::from_iter(finished.extract_if(.., |_| dispositions.next() == Some(Disposition::Retried)));
         self.metrics.retried.inc_by(unfinished.len() as u64);
         if !finished.is_empty() {
-            let mut accepted_fills = self.lock_accepted_fills();
-            finished.iter().for_each(|message| accepted_fills.remove_message(message));
             self.metrics.health.record_success();
         }
         AttemptResult { finished, unfinished }
-    }
-
-    /// Extends the `reason` of a `message` whose round is retired. Nobody can tell whether that round had accepted it.
-    fn append_recovery(&self, reason: &mut String, message: &impl QueueMessage) {
-        let mut commands = Vec::new();
-        let format_commands =
-            |updates: &[MappedUpdate<'_>]| commands.extend(updates.iter().filter_map(MappedUpdate::format_command));
-        let result = self.mapping.visit_updates(message.get_payload(), &self.moves.create_resolver(), format_commands);
-        *reason += "; if the round had this result, send them yourself, which counts none twice";
-        let list = format!(": {}", commands.join("; "));
-        // A truncated command could be valid, and have another effect.
-        if result.is_ok() && !commands.is_empty() && reason.len() + list.len() <= MAX_REASON_BYTES {
-            *reason += &list;
-        }
     }
 
     fn build_pipelines(&self, messages: &[impl QueueMessage]) -> (PipelineBuilder, Vec<Disposition>) {
         let (keyspaces, mut pipelines) = (self.moves.create_resolver(), PipelineBuilder::default());
         let mut dispositions = Vec::with_capacity(messages.len());
         for (index, message) in messages.iter().enumerate() {
-            let skips_fills = self.lock_accepted_fills().contains_message(message);
-            let add_message = |updates: &[MappedUpdate<'_>]| {
-                pipelines.add_message(
-                    &self.cluster,
-                    index,
-                    updates.iter().filter(|update| !(skips_fills && update.is_fill)),
-                );
-            };
+            let add_message = |updates: &[MappedUpdate<'_>]| pipelines.add_message(&self.cluster, index, updates);
             dispositions.push(match self.mapping.visit_updates(message.get_payload(), &keyspaces, add_message) {
                 Ok(()) => Disposition::Applied,
-                Err(error) => Disposition::Rejected { is_fill: false, reason: format!("INVALID {error:#}") },
+                Err(error) => Disposition::Rejected(format!("INVALID {error:#}")),
             });
         }
         (pipelines, dispositions)
     }
 
     /// Returns the message index and the disposition of each update that was sent and not applied.
-    async fn submit_pipeline(&self, pipeline: Pipeline, messages: &[impl QueueMessage]) -> Vec<(usize, Disposition)> {
+    async fn submit_pipeline(&self, pipeline: Pipeline) -> Vec<(usize, Disposition)> {
         let (mut dispositions, mut stopped_indexes) = (Vec::new(), HashSet::new());
-        // The messages with a fill. Those that reach the last stage have had all fills acknowledged.
-        let mut filling_indexes = HashSet::new();
         for stage in pipeline {
             let ((packed_updates, items), mut requests) = (stage.finish_packing(), BTreeMap::<_, Vec<Request>>::new());
             for (update, item) in packed_updates.iter().flat_map(|updates| updates.iter()).zip(items) {
                 if stopped_indexes.contains(&item.message_index) {
                     continue;
                 }
-                filling_indexes.extend(item.is_fill.then_some(item.message_index));
                 let requests =
                     requests.entry((self.cluster.find_shard(update.key), get_keyspace(update.key))).or_default();
                 if requests.last().is_none_or(|request| request.batch.is_full()) {
@@ -214,12 +171,9 @@ impl Ingester {
                 requests.into_iter().map(move |request| self.submit_request(shard_index, keyspace, request))
             });
             for (item, disposition) in join_all(submissions).await.into_iter().flatten() {
-                // A late update of another type, such as that of an expired quest, does not contradict its message.
-                if item.is_fill || disposition == Disposition::Retried {
+                // A late update, such as that of an expired quest, does not contradict its message.
+                if disposition == Disposition::Retried {
                     stopped_indexes.insert(item.message_index);
-                }
-                if !item.is_fill && !item.is_probe && filling_indexes.remove(&item.message_index) {
-                    self.lock_accepted_fills().insert_message(&messages[item.message_index]);
                 }
                 dispositions.push((item.message_index, disposition));
             }
@@ -259,9 +213,7 @@ impl Ingester {
             if error.is_some_and(|error| self.moves.record_move(update.key, error)) {
                 dispositions.push((item, Disposition::Retried));
             } else if let Some(error) = error.filter(|error| is_rejection(error, item.is_probe)) {
-                let note = if item.is_fill { REJECTED_FILL_NOTE } else { "" };
-                let reason = format!("{error} (key {}){note}", quote_bytes(update.key));
-                dispositions.push((item, Disposition::Rejected { is_fill: item.is_fill, reason }));
+                dispositions.push((item, Disposition::Rejected(format!("{error} (key {})", quote_bytes(update.key)))));
             } else if item.is_probe || error.is_some() {
                 retry_reason.get_or_insert_with(|| match error.filter(|_| !item.is_probe) {
                     Some(error) => format!("retrying key {}: {error}", quote_bytes(update.key)),

@@ -88,7 +88,11 @@ impl KeyspaceResolver<'_> {
         self.find_moved_key(key).unwrap_or_else(|| key.to_vec())
     }
 
+    pub fn get_schema(&self, key: &[u8]) -> &Schema {
+        &self.schemas[self.cluster.find_shard(key)]
+    }
+
     pub fn find_keyspace(&self, key: &[u8]) -> Option<&Keyspace> {
-        self.schemas[self.cluster.find_shard(key)].find_keyspace(get_keyspace(key))
+        self.get_schema(key).find_keyspace(get_keyspace(key))
     }
 }

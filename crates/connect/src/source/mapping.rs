@@ -13,30 +13,12 @@ pub struct MappedUpdate<'a> {
     pub update: Update<'a>,
     /// Whether the schema lacks the keyspace. `update` then has no effect, and only finds out whether that is retired.
     pub is_probe: bool,
-    /// Whether the template fills a slot, also if `update` is its probe.
-    pub is_fill: bool,
-}
-
-impl MappedUpdate<'_> {
-    /// Returns the update in the syntax of `redis-cli`, or `None` for a probe or a fill.
-    pub fn format_command(&self) -> Option<String> {
-        let quote = |bytes: &[u8]| format!("\"{}\"", bytes.escape_ascii());
-        let key = quote(self.update.key);
-        let command = match self.update.operation {
-            _ if self.is_probe => return None,
-            Operation::Tally { event_id, amount } => format!("TALLY {key} {} {amount}", quote(event_id)),
-            Operation::Max(value) => format!("MAX {key} {value}"),
-            Operation::Min(value) => format!("MIN {key} {value}"),
-            Operation::Add { member } => format!("SADD {key} {}", quote(member)),
-            Operation::Score { member, score } => format!("SCORE {key} {} {score}", quote(member)),
-            _ => return None,
-        };
-        Some(self.update.path.iter().fold(command, |command, segment| format!("{command} AT {}", quote(segment))))
-    }
 }
 
 pub struct Mapping {
     templates: latchdb_template::Mapping,
+    /// For each template, whether its `value` is a JSON object.
+    has_json_values: Vec<bool>,
     literals: Vec<String>,
 }
 
@@ -44,11 +26,15 @@ impl Mapping {
     pub fn new(updates: &[UpdateConfig], literals: Vec<String>) -> anyhow::Result<Mapping> {
         ensure!(!updates.is_empty(), "updates is empty, so every message would be discarded");
         let mut templates = latchdb_template::Mapping::default();
-        for entry in updates.iter().map(UpdateEntry::from) {
-            let result = check_key_template(&entry.texts.key).and_then(|()| templates.add_entry(&entry));
+        let entries = Vec::from_iter(updates.iter().map(UpdateEntry::from));
+        for entry in &entries {
+            let result = check_key_template(&entry.texts.key).and_then(|()| templates.add_entry(entry));
             result.with_context(|| format!("the update of {:?}", entry.texts.key))?;
         }
-        Ok(Mapping { templates, literals })
+        check_fills_are_alone(&entries)?;
+        let is_json = |text: &str| text.strip_prefix("{{").is_some_and(|rest| rest.trim_start().starts_with('"'));
+        let has_json_values = entries.iter().map(|entry| entry.texts.value.as_deref().is_some_and(is_json)).collect();
+        Ok(Mapping { templates, has_json_values, literals })
     }
 
     /// Calls `visit` with the updates of the message, unless one of them is invalid.
@@ -68,10 +54,17 @@ impl Mapping {
             }
         }
         let mut rendered_updates = Vec::with_capacity(templates.len());
-        for template in templates {
+        for (template, &has_json_value) in templates.iter().zip(&self.has_json_values) {
             if let Some(mut fields) =
                 self.templates.render_update(template, |index| values[index].as_deref().map(str::as_bytes))?
             {
+                if has_json_value && values.iter().flatten().any(|text| needs_json_escapes(text)) {
+                    let escaped_values = Vec::from_iter(values.iter().map(|text| text.as_deref().map(escape_json)));
+                    let escaped = self
+                        .templates
+                        .render_update(template, |index| escaped_values[index].as_deref().map(str::as_bytes))?;
+                    fields.value = escaped.and_then(|fields| fields.value).map(|value| value.into_owned().into());
+                }
                 fields.key = keyspaces.find_moved_key(&fields.key).map_or(fields.key, Into::into);
                 if let Some(keyspace) = keyspaces.find_keyspace(&fields.key) {
                     template.check_constant_tag(&keyspace.name, keyspace.hash_tag.as_deref())?;
@@ -87,20 +80,47 @@ impl Mapping {
     }
 }
 
+/// An update beside a fill would count although the result is then disputed or rejected.
+fn check_fills_are_alone(entries: &[UpdateEntry]) -> anyhow::Result<()> {
+    let find_entry = |is_fill| entries.iter().find(|entry| entry.texts.index.is_some() == is_fill);
+    let Some((fill, other)) = find_entry(true).zip(find_entry(false)) else { return Ok(()) };
+    let [source, target] = [fill, other].map(|entry| entry.texts.key.split(':').next().unwrap_or_default());
+    bail!(
+        "updates has both the fill of {:?} and the update of {:?}, so a disputed result would count for both players: \
+         keep only the fill, and add a rule to the schema, such as `[keyspaces.{source}.triggers.count_result]` with \
+         `outcome = \"decided\"` and `updates = [{{ key = \"{target}:{{value}}\", event_id = \"{{name}}/{{index}}\" }}]` \
+         (see docs/rules.md)",
+        fill.texts.key,
+        other.texts.key
+    )
+}
+
+fn needs_json_escapes(text: &str) -> bool {
+    text.bytes().any(|byte| matches!(byte, b'"' | b'\\' | ..b' '))
+}
+
+/// Returns the JSON string of `text`, without its quotes.
+fn escape_json(text: &str) -> String {
+    let json = serde_json::Value::from(text).to_string();
+    json[1..json.len() - 1].to_owned()
+}
+
 fn build_update<'a>(
     fields: &'a RenderedUpdate<'_>,
     path_buffer: &'a mut Vec<u8>,
     keyspaces: &KeyspaceResolver<'_>,
 ) -> anyhow::Result<MappedUpdate<'a>> {
-    let (key, is_fill) = (&*fields.key, fields.index.is_some());
+    let key = &*fields.key;
     let keyspace_name = get_keyspace(key);
     ensure!(key.len() > keyspace_name.len() + 1, "expected keyspace:name");
     if let Some(keyspace) = keyspaces.find_keyspace(key) {
-        return Ok(MappedUpdate { update: keyspace.build_update(fields, path_buffer)?, is_probe: false, is_fill });
+        let update = keyspace.build_update(fields, path_buffer)?;
+        keyspaces.get_schema(key).check_rule_inputs(&update, keyspace)?;
+        return Ok(MappedUpdate { update, is_probe: false });
     }
     check_name("keyspace", &String::from_utf8_lossy(keyspace_name))?;
     let path = Path::pack(fields.path.iter().map(|segment| &**segment), path_buffer);
     let update = Update { key, path, operation: Operation::Tally { event_id: b"probe", amount: 0 } };
     validate_update(&update).map_err(|error| anyhow!("{}", error.message))?;
-    Ok(MappedUpdate { update, is_probe: true, is_fill })
+    Ok(MappedUpdate { update, is_probe: true })
 }

@@ -1,6 +1,5 @@
 //! Sources: each message of a queue becomes idempotent updates, and is acknowledged after them.
 
-mod accepted_fills;
 mod dead_letters;
 mod ingester;
 mod kafka;
