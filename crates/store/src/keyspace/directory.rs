@@ -183,9 +183,15 @@ impl Keyspaces {
     /// a result of `None`.
     #[inline(always)]
     pub fn locate_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<Target<'a>> {
-        let (keyspace, name) = self.split_key(key, is_privileged)?;
-        (!name.is_empty() && !keyspace.is_retired() && keyspace.definition.accepts_key(name))
-            .then(|| self.locate_name(keyspace.index, name))
+        self.split_valid_key(key, is_privileged).map(|(keyspace, name)| self.locate_name(keyspace.index, name))
+    }
+
+    /// Accepts the same keys as [`locate_key`](Keyspaces::locate_key), and hashes no name.
+    #[inline(always)]
+    pub fn split_valid_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<(&Keyspace, &'a [u8])> {
+        self.split_key(key, is_privileged).filter(|(keyspace, name)| {
+            !name.is_empty() && !keyspace.is_retired() && keyspace.definition.accepts_key(name)
+        })
     }
 
     #[inline(always)]

@@ -51,8 +51,17 @@ impl Preparation<'_> {
         Ok(())
     }
 
-    /// Admits an update that the state does not contain. Reads its key only if a rule of `admit_update` can apply, so a new
-    /// rule there needs its condition here.
+    /// Returns `false` only if `admit_update` accepts every update of `keyspace`, so a new rule there needs its condition here.
+    #[inline(always)]
+    pub(super) fn has_admission_rules(&self, keyspace: &Keyspace) -> bool {
+        keyspace.definition.is_sealable
+            || keyspace.definition.is_retiring
+            || keyspace.is_seal_requested
+            || keyspace.definition.seal_state != SealState::Open
+            || self.context.memory_pressure != MemoryPressure::Normal
+    }
+
+    /// Admits an update that the state does not contain. Reads its key only if `has_admission_rules`.
     #[inline(always)]
     pub(super) fn admit_new_update(
         &mut self,
@@ -63,13 +72,7 @@ impl Preparation<'_> {
     ) -> Result<(), ValidationOutcome> {
         // An increment of 0 changes no key.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
-        if is_changing_key
-            && (keyspace.definition.is_sealable
-                || keyspace.definition.is_retiring
-                || keyspace.is_seal_requested
-                || keyspace.definition.seal_state != SealState::Open
-                || self.context.memory_pressure != MemoryPressure::Normal)
-        {
+        if is_changing_key && self.has_admission_rules(keyspace) {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
         Ok(())

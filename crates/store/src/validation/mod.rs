@@ -9,6 +9,7 @@ mod cold_keys;
 mod context;
 mod finisher_order;
 mod home_region;
+mod key_reads;
 mod moves;
 mod outcome;
 mod replayed_positions;
@@ -22,17 +23,18 @@ mod urgency;
 
 use arrayvec::ArrayVec;
 use hashbrown::HashSet;
-use latchdb_command::{Operation, PackedUpdates, Update};
+use latchdb_command::{PackedUpdates, Update};
 
 pub use self::context::{MemoryPressure, OriginContext};
 use self::finisher_order::FinisherOrder;
 pub use self::finisher_order::{ConnectionSchema, RaceContext, Ranking};
+use self::key_reads::KeyLookup;
 pub use self::outcome::ValidationOutcome;
 use self::replayed_positions::ReplayOrder;
 use crate::codec::payload::PayloadBuilder;
 use crate::deduplication::writers::DotValidator;
 use crate::finality::decision::RankGroup;
-use crate::keyspace::{Access, Keyspace, Layout, Target};
+use crate::keyspace::{Keyspace, Target};
 use crate::validation::request_order::RequestOrder;
 use crate::{GROUP_LENGTH, Store};
 
@@ -104,22 +106,30 @@ impl Store {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
             let (mut targets, mut accesses) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
             for update in remaining_updates.by_ref().take(GROUP_LENGTH) {
-                let target = self.keyspaces.locate_key(update.key, context.is_privileged);
-                // An increment is validated by its dot, so its key is read only under the rules of `admit_update`.
-                let read_target = target.filter(|target| {
-                    !matches!(update.operation, Operation::Increment { .. })
-                        || self.keyspaces[target.keyspace_index as usize].layout == Layout::Cell
-                });
-                if let Some(target) = read_target {
+                let lookup = preparation.plan_lookup(&update);
+                if let KeyLookup::Prefetched(keyspace, name) = lookup {
+                    let target = self.keyspaces.locate_name(keyspace.index, name);
                     targets.push(target);
-                    accesses.push(get_access(&update));
+                    accesses.push(self.get_update_access(&update, keyspace));
                 }
-                group.push((update, target, read_target.is_some()));
+                group.push((update, lookup));
             }
             self.keyspaces.prefetch_targets(&mut targets, |index| accesses[index]);
-            let mut read_targets = targets.iter();
-            for (index, (update, target, is_read)) in (first_index..).zip(&group) {
-                let result = match if *is_read { read_targets.next() } else { target.as_ref() } {
+            let mut prefetched_targets = targets.iter();
+            for (index, (update, lookup)) in (first_index..).zip(&group) {
+                let target = match *lookup {
+                    KeyLookup::PlainNumber(keyspace, name)
+                        if preparation.append_plain_number(update, keyspace, name) =>
+                    {
+                        continue;
+                    }
+                    KeyLookup::Prefetched(..) => prefetched_targets.next().copied(),
+                    KeyLookup::PlainNumber(keyspace, name) | KeyLookup::Unread(keyspace, name) => {
+                        Some(self.keyspaces.locate_name(keyspace.index, name))
+                    }
+                    KeyLookup::Invalid => None,
+                };
+                let result = match &target {
                     Some(target) => preparation.prepare_in_order(index, update, target),
                     None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
                 };
@@ -193,11 +203,4 @@ impl<'a> Preparation<'a> {
             self.store.put_marks(keyspace.index, name, self.builder);
         }
     }
-}
-
-#[inline(always)]
-fn get_access<'a>(update: &Update<'a>) -> Access<'a> {
-    let root_access =
-        if let Operation::Add { member } = update.operation { Access::Member(member) } else { Access::Content };
-    Access::from_path(update.path, root_access)
 }

@@ -53,6 +53,8 @@ impl<'a> Preparation<'a> {
     /// 7. **Admission** precedes race order, so that an update of a final key is rejected instead of deferred.
     /// 8. **Race order** is the last stage that can fail, because it adds the gain and the claims of the update to the batch.
     /// 9. **Append** consumes the dot, so an increment that fails earlier can be retried with the same one.
+    ///
+    /// A new stage needs its condition in `needs_containment` if it exempts contained updates, and in `has_plain_numbers`.
     #[inline(always)]
     pub(super) fn prepare_update(&mut self, update: &Update<'a>, target: &Target<'a>) -> Result<(), ValidationOutcome> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
@@ -215,7 +217,7 @@ impl<'a> Preparation<'a> {
         Ok(ConvertedOperation::Lattice(lattice_update))
     }
 
-    /// Looks up an increment by its dot, and any other update in the value of its key.
+    /// Looks up an increment by its dot, and any other update in the value of its key, if the result can matter.
     #[inline(always)]
     fn find_containment(
         &mut self,
@@ -239,6 +241,7 @@ impl<'a> Preparation<'a> {
                 let logged_dot = result?;
                 return Ok(Containment { is_contained: logged_dot.is_none(), logged_dot });
             }
+            _ if !self.needs_containment(keyspace) => false,
             Operation::Max(number) | Operation::Min(number) if keyspace.layout != Layout::Cell => keyspace
                 .find_entry(target)
                 .is_some_and(|(_, entry)| keyspace.layout.has_reached(get_inline_number(entry.value), number)),

@@ -32,6 +32,6 @@ impl Store {
     }
 
     fn is_key_in(&self, key: &[u8], is_selected: &impl Fn(u32) -> bool) -> bool {
-        self.keyspaces.locate_key(key, true).is_some_and(|target| is_selected(target.keyspace_index))
+        self.keyspaces.split_valid_key(key, true).is_some_and(|(keyspace, _)| is_selected(keyspace.index))
     }
 }

@@ -1,5 +1,7 @@
 //! The origin's validation, dots, and the key table under growth.
 
+mod unread_keys;
+
 use latchdb_command::{Answer, ErrorCode, Operation, RegionId};
 use latchdb_store::MemoryPressure;
 use latchdb_store::ValidationOutcome;

@@ -172,17 +172,23 @@ impl<'a> DotValidator<'a> {
         compute_fingerprint: impl FnOnce() -> u64,
         builder: &mut PayloadBuilder,
     ) -> Result<Option<Dot>, ValidationOutcome> {
-        if let Some(run) = &self.run
-            && run.next_dot == dot
-            && dot.sequence <= run.last_unused
-            && run.has_home_region != Some(keyspace.home_region.is_none())
-            && run.copy_timestamp == keyspace.find_copy_timestamp()
-        {
-            return Ok(Some(Dot { writer_id: run.first_dot.writer_id, ..dot }));
+        if let Some(logged_dot) = self.find_dot_in_run(dot, keyspace) {
+            return Ok(Some(logged_dot));
         }
         self.finish_run(builder);
         self.run = self.open_run(dot, keyspace, compute_fingerprint(), builder)?;
         Ok(self.run.as_ref().map(|run| run.first_dot))
+    }
+
+    /// Returns the result of `validate_dot` if `dot` continues the open run.
+    #[inline(always)]
+    pub fn find_dot_in_run(&self, dot: Dot, keyspace: &Keyspace) -> Option<Dot> {
+        let run = self.run.as_ref()?;
+        (run.next_dot == dot
+            && dot.sequence <= run.last_unused
+            && run.has_home_region != Some(keyspace.home_region.is_none())
+            && run.copy_timestamp == keyspace.find_copy_timestamp())
+        .then_some(Dot { writer_id: run.first_dot.writer_id, ..dot })
     }
 
     /// Records that the last result of `validate_dot` is in the batch.
