@@ -230,8 +230,9 @@ impl Replica {
             || replicator.is_backlogged() && !replicator.is_region_backlogged()
     }
 
-    /// Lets checkpoints time their steps with a monotonic clock. Without one, all steps count as equally long.
-    pub fn set_step_clock(&mut self, read_clock: impl Fn() -> Micros + Send + 'static) {
+    /// Lets checkpoints and joins time their steps with a monotonic clock. Without one, all steps count as equally long.
+    pub fn set_step_clock(&mut self, read_clock: impl Fn() -> Micros + Clone + Send + 'static) {
+        self.state.set_step_clock(Box::new(read_clock.clone()));
         self.checkpointer.read_step_clock = Some(Box::new(read_clock));
     }
 

@@ -21,7 +21,7 @@ use latchdb_store::{FeedWait, QueryBudget, WatchId, find_redelivery_time, find_u
 use self::lagging::{LaggingQueries, LaggingQuery, find_empty_page_error, has_outdated_result};
 use self::pass::Pass;
 use self::spanning::SkippedPositions;
-use self::withheld::WithheldQueries;
+use self::withheld::{WithheldQueries, predict_withholding};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -375,7 +375,13 @@ impl QueryPipeline {
             may_lack_updates: request.unjoined_tokens.iter().any(|token| !state.has_joined_token(token)),
         };
         let watches = is_waiting.then_some(&mut request.watches);
-        let mut results = state.evaluate_queries(queries, request.received_at, watches, &mut budget);
+        // The results before a withheld one would be discarded. A waiting request needs its watches.
+        let is_withheld =
+            budget.may_lack_updates && !is_waiting && predict_withholding(state, queries, request.received_at);
+        let mut results = match is_withheld {
+            true => Vec::new(),
+            false => state.evaluate_queries(queries, request.received_at, watches, &mut budget),
+        };
         *cost += QUERIES_PER_TURN - budget.remaining_cost;
         if !std::mem::replace(&mut request.is_evaluated, true) {
             self.query_count += u64::from(request.queries.get_count());
@@ -388,8 +394,9 @@ impl QueryPipeline {
             return ControlFlow::Break(());
         }
         request.unjoined_tokens.retain(|token| !state.has_joined_token(token));
+        let find_changeable_result = |_| state.find_changeable_result(queries, &results);
         let withheld_index =
-            request.unjoined_tokens.first().and_then(|_| state.find_changeable_result(queries, &results));
+            is_withheld.then_some(0).or(request.unjoined_tokens.first().and_then(find_changeable_result));
         // A queued section can request further loads, so the wait of a feed page starts once it is joined.
         if withheld_index.is_none() {
             request.feed_wait = budget.feed_wait;

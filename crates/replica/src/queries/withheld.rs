@@ -3,11 +3,33 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use latchdb_command::StreamId;
+use latchdb_command::{Answer, PackedQueries, Query, QueryPacker, StreamId};
+use latchdb_replication::Micros;
+use latchdb_store::QueryBudget;
 
 use crate::interface::RequestId;
+use crate::state::ReplicatedState;
 
 type Position = (StreamId, u64);
+
+/// A request with fewer queries costs less to evaluate than to predict.
+const MIN_PREDICTED_QUERY_COUNT: u32 = 8;
+const MAX_SCANNED_QUERY_COUNT: usize = 256;
+
+/// Returns `true` only if a queued section could change a result of `queries`. It evaluates at most one of them: the first
+/// that reads a queued keyspace, if its answer can be `Yes`.
+pub(super) fn predict_withholding(state: &mut ReplicatedState, queries: &PackedQueries, received_at: Micros) -> bool {
+    if queries.get_count() < MIN_PREDICTED_QUERY_COUNT {
+        return false;
+    }
+    let query = match queries.iter().take(MAX_SCANNED_QUERY_COUNT).find(|query| state.has_queued_operand(query)) {
+        Some(query @ (Query::Condition(_) | Query::SessionCheck { .. })) => query,
+        query => return query.is_some(),
+    };
+    let (mut packer, mut budget) = (QueryPacker::default(), QueryBudget::default());
+    packer.push(&query).is_ok()
+        && state.evaluate_queries(&packer.finish(), received_at, None, &mut budget) != [Ok(Answer::Yes)]
+}
 
 /// Indexes each request by one position that it waits for, and by its wait number.
 #[derive(Default)]

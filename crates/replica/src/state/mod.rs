@@ -27,6 +27,7 @@ mod catalog_decisions;
 mod checkpoint_requests;
 mod claims;
 mod cold;
+mod join_pacer;
 mod loss;
 mod merge;
 mod orphans;
@@ -45,6 +46,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
+use self::join_pacer::JoinPacer;
 use self::loss::LossEvidence;
 pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, PairStatus};
 use self::merge::PendingMerge;
@@ -71,6 +73,7 @@ pub(crate) struct ReplicatedState {
     catalog: Catalog,
     bulk: BulkQueue,
     deferral: DeferralState,
+    join_pacer: JoinPacer,
     /// Positions that are not applied, but whose updates may be in the store: a state delta brings keys from every
     /// region, and positions only for those that it dominates.
     unapplied_positions: Frontier,
@@ -125,6 +128,7 @@ impl ReplicatedState {
             catalog,
             bulk: BulkQueue::default(),
             deferral: DeferralState::default(),
+            join_pacer: JoinPacer::new(None),
             unapplied_positions: Frontier::default(),
             orphans: OrphanState::default(),
             is_installing: false,

@@ -13,6 +13,26 @@ use crate::updates::open_requests::{RequestKind, SubRequest};
 
 /// An update costs 1, 1 more for this many triggers of its keyspace, and 1 more for each record that it adds for a group.
 const TRIGGERS_PER_COST_UNIT: usize = 4;
+/// What live standings add to the cost of an update.
+const STANDINGS_COST: u32 = 15;
+
+fn compute_join_cost(keyspace: &Keyspace) -> u32 {
+    let standings_cost = keyspace.get_standings_limits().map_or(0, |_| STANDINGS_COST);
+    1 + (keyspace.trigger_indexes.len() / TRIGGERS_PER_COST_UNIT) as u32 + standings_cost
+}
+
+/// Caches the greatest `compute_join_cost` of a keyspace, with the catalog version that it was computed for.
+#[derive(Default)]
+pub(super) struct MaxJoinCost(Option<(u32, u32)>);
+
+impl MaxJoinCost {
+    fn get_cost(&mut self, state: &ReplicatedState) -> u32 {
+        let version = state.get_catalog().get_version();
+        self.0.take_if(|cached| cached.0 != version);
+        let keyspaces = state.get_store().get_schema().get_keyspaces().iter().filter(|keyspace| !keyspace.is_retired);
+        self.0.get_or_insert_with(|| (version, keyspaces.map(compute_join_cost).fold(1, u32::max))).1
+    }
+}
 
 /// An update adds a mark for each inactive group. In a baseline, it also adds an acknowledgement for every group.
 fn compute_update_cost(schema: &Schema, keyspace: &Keyspace, kind: RequestKind) -> u32 {
@@ -20,7 +40,7 @@ fn compute_update_cost(schema: &Schema, keyspace: &Keyspace, kind: RequestKind) 
     let groups = triggers.flat_map(|trigger| schema.iter_groups(trigger));
     let record_count: u32 =
         groups.map(|group| u32::from(!group.is_active) + u32::from(kind == RequestKind::Baseline)).sum();
-    1 + (keyspace.trigger_indexes.len() / TRIGGERS_PER_COST_UNIT) as u32 + record_count
+    compute_join_cost(keyspace) + record_count
 }
 
 /// Returns the number of leading updates of `sub_request` that fit one batch, and their cost.
@@ -45,8 +65,7 @@ impl UpdatePipeline {
     /// Returns the number of queued sub-requests for the next batch, after dividing one that exceeds a batch by itself.
     pub(super) fn limit_next_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> usize {
         let store = state.get_store();
-        let max_ordinary_cost =
-            1 + store.get_max_trigger_count() / TRIGGERS_PER_COST_UNIT + store.list_marking_groups().len();
+        let max_ordinary_cost = self.max_join_cost.get_cost(state) as usize + store.list_marking_groups().len();
         let group_count = store.get_schema().get_groups().len();
         let get_max_update_cost = |sub_request: &SubRequest| {
             max_ordinary_cost + if sub_request.kind == RequestKind::Baseline { group_count } else { 0 }

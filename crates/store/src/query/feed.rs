@@ -80,11 +80,6 @@ impl Store {
         })
     }
 
-    /// Returns the greatest number of triggers that one update can fire.
-    pub fn get_max_trigger_count(&self) -> usize {
-        self.keyspaces.iter_resident().map(|keyspace| keyspace.triggers.len()).max().unwrap_or(0)
-    }
-
     /// Returns the backlog of every active group, except in retired keyspaces.
     pub fn list_backlogs(&self) -> impl Iterator<Item = FeedBacklog> {
         let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired());
