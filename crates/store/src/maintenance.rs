@@ -102,7 +102,8 @@ impl Store {
 
     /// Returns the newest timestamp that finality has to pass for some answer to be decided, or 0.
     pub fn get_awaited_timestamp(&self) -> Timestamp {
-        let newest_keys = self.keyspaces.iter_resident().filter_map(|keyspace| keyspace.closed_keys.last());
+        let keyspaces = self.observers.closing_keyspaces.iter().map(|&index| &self.keyspaces[index as usize]);
+        let newest_keys = keyspaces.filter_map(|keyspace| keyspace.closed_keys.last());
         newest_keys
             .map(|&(close_timestamp, _)| close_timestamp)
             .chain(self.observers.decisions.find_awaited_timestamp())
@@ -151,8 +152,15 @@ impl Store {
     }
 
     fn finalize_keys(&mut self, budget: &mut usize) {
-        for resident_index in 0..self.keyspaces.get_resident_indexes().len() {
-            let keyspace_index = self.keyspaces.get_resident_indexes()[resident_index];
+        let indexes = &mut self.observers.closing_keyspaces;
+        indexes.retain(|&index| !self.keyspaces[index as usize].closed_keys.is_empty());
+        debug_assert!(
+            self.keyspaces
+                .iter_resident()
+                .all(|keyspace| keyspace.closed_keys.is_empty() || indexes.contains(&keyspace.index)),
+            "a keyspace has gained closed_keys without report_closed_keys"
+        );
+        for keyspace_index in Vec::from_iter(indexes.iter().map(|&index| index as usize)) {
             while *budget > 0
                 && !self.keyspaces[keyspace_index].is_retired()
                 && let Some(id) = self.keyspaces[keyspace_index].find_unprocessed_key()

@@ -77,12 +77,20 @@ impl Store {
     /// `cluster_id` seeds the public hash of names. `event_seed` seeds event hashes and feed event IDs, and survives a
     /// restore.
     pub fn new(cluster_id: ClusterId, event_seed: u64) -> Store {
-        let (scans, watches, feeds, decisions) = Default::default();
+        let (scans, watches, feeds, decisions, closing_keyspaces) = Default::default();
         Store {
             schema: Schema::default(),
             keyspaces: Keyspaces::new(cluster_id.0),
             writers: Writers::default(),
-            observers: Observers { epoch: FIRST_EPOCH, version: 0, scans, watches, feeds, decisions },
+            observers: Observers {
+                epoch: FIRST_EPOCH,
+                version: 0,
+                scans,
+                watches,
+                feeds,
+                decisions,
+                closing_keyspaces,
+            },
             inactive_groups: Vec::new(),
             rankings: Rankings::default(),
             unindexed_keys: UnindexedKeys::new(),

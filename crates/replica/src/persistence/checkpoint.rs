@@ -253,7 +253,7 @@ impl Checkpointer {
         // A start deletes the cold files that its checkpoint does not name, and has to evict their keys again.
         let flushed_bytes = state.get_store().get_cold_statistics().flushed_bytes - self.checkpointed_flush_bytes;
         let is_due = self.due_at <= Some(state.get_time())
-            || flushed_bytes > state.get_store().get_statistics().memory_bytes
+            || flushed_bytes > 0 && flushed_bytes > state.get_store().get_statistics().memory_bytes
             || self.log_growth >= self.checkpoint_log_bytes.max(LOG_GROWTH_FACTOR * self.checkpointed_bytes);
         if is_due && state.can_take_snapshot() {
             self.begin_checkpoint(state, outbox, deltas);

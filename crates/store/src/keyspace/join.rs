@@ -2,6 +2,7 @@
 //! entry, then notify watches and feeds.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use latchdb_command::{Path, RegionId, RegionSet, Timestamp};
 use latchdb_encoding::Reader;
@@ -32,6 +33,8 @@ pub struct Observers {
     pub watches: Watches,
     pub feeds: Feeds,
     pub decisions: Decisions,
+    /// The indexes of the keyspaces that may have `closed_keys`. Each turn visits only these.
+    pub closing_keyspaces: BTreeSet<u32>,
 }
 
 impl Observers {
@@ -377,11 +380,17 @@ impl Keyspace {
         };
         if close_timestamp != old_close_timestamp {
             self.update_closed_keys(id, old_close_timestamp, close_timestamp);
+            self.report_closed_keys(observers);
         }
         self.track_full_round(target.key.name, cell_index);
         self.track_cold_change(target.key, cell_index, (previous_epoch, growth), raise_cell);
         self.count_change(observers);
         self.notify_with_cell(&target.key, &self.cells[cell_index], self.cold.get_residency(cell_index), observers);
+    }
+
+    /// Call it after `closed_keys` may have gained a key.
+    pub(crate) fn report_closed_keys(&self, observers: &mut Observers) {
+        observers.closing_keyspaces.extend((!self.closed_keys.is_empty()).then_some(self.index));
     }
 
     #[inline(always)]

@@ -102,12 +102,13 @@ impl Keyspace {
         if self.find_entry(target).is_none() {
             let (id, _) = self.insert_overlapping_entry(target.key, observers);
             self.replace_cell(id, cell, Residency::Stub(summary));
+            self.report_closed_keys(observers);
             self.notify_observers(&target.key, id, observers);
         }
         true
     }
 
-    /// Returns the old cell. The finality of the key is processed again.
+    /// Returns the old cell. The finality of the key is processed again, after `report_closed_keys`.
     fn replace_cell(&mut self, id: EntryId, cell: Cell, residency: Residency) -> Cell {
         let (cell_index, close_timestamp) = (get_cell_index(self.table.get_entry(id)), cell.get_close_timestamp());
         self.cold.set_residency(cell_index, residency);
@@ -147,6 +148,7 @@ impl Keyspace {
             return self.remember_absent_name(key.name);
         }
         self.replace_cell(id, cell, residency);
+        self.report_closed_keys(observers);
         self.track_full_round(key.name, get_cell_index(self.table.get_entry(id)));
         self.restore_acknowledgements(key, group_indexes, observers);
         self.notify_observers(&key, id, observers);

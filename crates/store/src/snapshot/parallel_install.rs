@@ -116,11 +116,19 @@ impl Store {
         assert!(self.can_install_in_parallel(keyspace_index), "keyspace {keyspace_index} has observers");
         let stored = &mut self.keyspaces[keyspace_index as usize];
         let mut keyspace = std::mem::replace(stored, Keyspace::new(keyspace_index, stored.definition.clone()));
-        let (scans, watches, feeds, decisions) = Default::default();
+        let (scans, watches, feeds, decisions, closing_keyspaces) = Default::default();
         DetachedKeyspace {
             triggers: std::mem::take(&mut keyspace.triggers),
             keyspace,
-            observers: Observers { epoch: self.observers.epoch, version: 0, scans, watches, feeds, decisions },
+            observers: Observers {
+                epoch: self.observers.epoch,
+                version: 0,
+                scans,
+                watches,
+                feeds,
+                decisions,
+                closing_keyspaces,
+            },
             hasher: self.keyspaces.get_hasher().clone(),
             changed_ids: Vec::new(),
             other_records: ChunkWriter::default(),
@@ -131,6 +139,7 @@ impl Store {
     fn attach_keyspace(&mut self, detached: DetachedKeyspace) -> ChunkWriter {
         let keyspace = &mut self.keyspaces[detached.keyspace.index as usize];
         *keyspace = Keyspace { triggers: detached.triggers, ..detached.keyspace };
+        keyspace.report_closed_keys(&mut self.observers);
         self.observers.version += detached.observers.version;
         if keyspace.triggers.is_empty() {
             self.observers.watches.defer_table(keyspace.get_table_id());

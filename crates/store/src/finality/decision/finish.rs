@@ -268,10 +268,11 @@ impl Store {
     pub fn has_race_candidates(&self) -> bool {
         let is_loading = |keyspace: &Keyspace| keyspace.cold.requests.borrow().count_trigger_loads() > 0;
         self.observers.decisions.selections.values().any(|selection| selection.candidates.get_key_count() > 0)
-            || self
-                .keyspaces
-                .iter_with_cold_files()
-                .any(|keyspace| is_loading(keyspace) && self.has_open_race(keyspace))
+            || self.cold.is_in_use()
+                && self
+                    .keyspaces
+                    .iter_with_cold_files()
+                    .any(|keyspace| is_loading(keyspace) && self.has_open_race(keyspace))
     }
 
     /// Whether `key` meets the condition of a race, or is being loaded to find out, and no applied claim records yet whether it
