@@ -269,7 +269,7 @@ impl Cluster {
             if receiver.process.is_none() && receiver.is_host_up && self.random.draw_percent(30) {
                 self.send_reset(destination, source);
             }
-            self.traffic.iter_mut().for_each(|traffic| traffic.record_message((source, destination), message.len()));
+            self.traffic.iter_mut().for_each(|traffic| traffic.record_message((source, destination), message));
             let sites = (self.get_site(source), self.get_site(destination));
             let transmission = Transmission { link: (source, destination), sites, lane, byte_count: message.len() };
             if let Some(model) = self.processor_model {

@@ -3,7 +3,7 @@
 mod options;
 mod report;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use latchdb_command::{
     ClusterId, Condition, Operation, Path, Query, QueryPacker, Request, ResponseBody, Threshold, Update, UpdatePacker,
@@ -14,7 +14,9 @@ pub use options::LoadOptions;
 pub use report::LoadReport;
 use report::{MISS, Outcomes, count_learner_connections, list_totals};
 
-use crate::cluster::{Cluster, NodeIndex, Notice, ProcessorModel, Reply, StopKind, TcpLoss, list_two_way_links};
+use crate::cluster::{
+    Cluster, NodeIndex, Notice, ProcessorModel, Reply, StopKind, TcpLoss, TrafficMeter, list_two_way_links,
+};
 use crate::random::Random;
 use crate::scenario::define_members;
 use crate::spanning_scenario::define_spanning_member;
@@ -107,6 +109,8 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     let survivors = run.nodes.clone();
     let started_at = run.cluster.get_time();
     let initial_totals = list_totals(&run.cluster, &survivors);
+    run.cluster.traffic =
+        options.message_kinds.then(|| TrafficMeter { kinds: Some(BTreeMap::new()), ..TrafficMeter::default() });
     let [cut_nodes, others] = run.cluster.split_by_site(|site| site == options.cut_region);
     let partition = list_two_way_links(&cut_nodes, &others);
     run.nodes.retain(|node| !(options.survives_region && options.cut_s > 0 && cut_nodes.contains(node)));
@@ -126,6 +130,11 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
         let increases = Vec::from_iter(last.into_iter().zip(first).map(|(last, first)| last - first));
         let mean = increases.iter().sum::<u64>() as f64 / (options.duration_s * increases.len() as u64) as f64;
         run.report.rates.push((name, mean, increases.into_iter().max().unwrap_or(0) / options.duration_s));
+    }
+    for (kind, traffic) in run.cluster.traffic.take().and_then(|meter| meter.kinds).unwrap_or_default() {
+        let totals = [traffic.message_count, traffic.byte_count, traffic.batch_count];
+        let rates = totals.map(|total| total as f64 / (options.duration_s * survivors.len() as u64) as f64);
+        run.report.kind_rates.push((kind, rates));
     }
     run.report.learner_connection_counts = count_learner_connections(&mut run.cluster, &survivors, started_at);
     // Every request gets a reply, at the latest at its timeout.

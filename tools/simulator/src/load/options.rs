@@ -77,4 +77,7 @@ pub struct LoadOptions {
     /// Doubles the costs of the replica with this index when the measurement begins.
     #[arg(long)]
     pub slow_node: Option<usize>,
+    /// Also reports the messages, bytes and batches of each kind of message, from a sample.
+    #[arg(long)]
+    pub message_kinds: bool,
 }

@@ -68,6 +68,8 @@ pub struct LoadReport {
     pub outcomes_by_second: Vec<Outcomes>,
     /// The increase per second of each total: its mean over the replicas, and its maximum.
     pub rates: Vec<(&'static str, f64, u64)>,
+    /// By kind of message, the messages, bytes and batches that a replica receives in a second on average.
+    pub kind_rates: Vec<(String, [f64; 3])>,
     pub learner_connection_counts: Vec<u64>,
     /// The length of the longest session token, as text.
     pub token_bytes: usize,
@@ -117,6 +119,12 @@ impl fmt::Display for LoadReport {
             writeln!(formatter, "connections of a learner at p50 / p90 / maximum: {median} / {p90} / {maximum}")?;
         }
         writeln!(formatter, "the longest token had {} bytes", self.token_bytes)?;
+        for (kind, [message_rate, byte_rate, batch_rate]) in &self.kind_rates {
+            writeln!(
+                formatter,
+                "{kind}, a second: {message_rate:.1} messages, {byte_rate:.0} bytes, {batch_rate:.0} batches"
+            )?;
+        }
         writeln!(formatter, "for each replica and second, as mean / maximum:")?;
         self.rates.iter().try_for_each(|(name, mean, maximum)| writeln!(formatter, "  {name}: {mean:.1} / {maximum}"))
     }
