@@ -18,8 +18,8 @@ from pathlib import Path
 from emulated_network import compile_native
 from pinned_cluster import DEFAULT_BINARY, assign_cores, read_thread_cpu_ns, run_command, start_cluster
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/faults/lib"))
-from resp import Connection
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/faults"))
+from lib.resp import Connection
 
 SCHEMA = """
 [keyspaces.results]

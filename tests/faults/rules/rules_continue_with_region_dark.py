@@ -1,7 +1,7 @@
 """With spanning members, rules need no dark region.
 
-Steps: in three regions, play a third of a season. Report the next third, and cut off eu at once. Play the rest in the
-other regions. Kill one more replica, and seal the results.
+Steps: on two shards in three regions, play a third of a season. Report the next third, and cut off eu at once. Play the rest in the
+other regions. Kill one more replica of each shard, and seal the results.
 Promises: G1, G6.
 Expected: while eu is dark, every win counts, and the derived keyspaces become final and exact.
 
@@ -15,7 +15,7 @@ from sharded_cluster import Shards
 
 
 def check_season(cluster: Cluster) -> Verdict:
-    start_spanning_cluster(cluster, schema=SEASON_SCHEMA)
+    start_spanning_cluster(cluster, "eu,us,ap", "--shards", 2, schema=SEASON_SCHEMA)
     season = Season(Shards(cluster))
     season.connect_shards(season.shards, list_survivors(cluster, "eu"))
     season.play_matches(range(160))
@@ -24,7 +24,7 @@ def check_season(cluster: Cluster) -> Verdict:
     season.rule_disputes(range(160, 320))
     season.play_matches(range(320, 480))
     progress = season.check_progress(range(480))
-    cluster.kill_replicas("ap-3")
+    cluster.kill_replicas("ap-s0-3", "us-s1-3")
     season.seal_results()
     return combine_verdicts(progress, season.check_final_state())
 

@@ -42,3 +42,4 @@ pub use load::{LoadOptions, LoadReport, run_load};
 pub use runner::{CampaignOptions, Outcome, Summary, run_campaign, run_schedule};
 pub use spanning_scenario::FIRST_SPANNING_SEED;
 pub use violation::{Violation, ViolationKind};
+pub use workload::rule::FIRST_RULE_SEED;

@@ -13,6 +13,7 @@ use crate::workload::ClientOptions;
 use crate::workload::keyspaces::{
     HOME_PROBE_KEYSPACE, KEYSPACES, Keyspace, PROBE_KEYSPACE, RESENT_KEYSPACE, ROUNDS_KEYSPACE,
 };
+use crate::workload::rule;
 
 pub const REGION_NAMES: [&str; 5] = ["eu", "us", "ap", "sa", "af"];
 
@@ -140,7 +141,8 @@ impl Scenario {
         let mut rounds = generate_rounds(random, &members);
         let mut keyspaces = random.choose_swarm(KEYSPACES, 25);
         let has_large_values = random.draw_percent(3);
-        if has_large_values && keyspaces.iter().all(|entry| entry.0 != ROUNDS_KEYSPACE) {
+        let has_rule = rule::has_rule(seed);
+        if (has_large_values || has_rule) && keyspaces.iter().all(|entry| entry.0 != ROUNDS_KEYSPACE) {
             keyspaces.push((ROUNDS_KEYSPACE, 4));
         }
         if is_spanning {
@@ -149,7 +151,8 @@ impl Scenario {
         }
         let definitions = keyspaces.iter().map(|entry| entry.0).chain([PROBE_KEYSPACE, RESENT_KEYSPACE]);
         let definitions = definitions.chain(is_spanning.then_some(HOME_PROBE_KEYSPACE));
-        let schema = definitions.map(|keyspace| keyspace.format_toml(get_home_region(&members))).collect();
+        let tables = definitions.map(|keyspace| keyspace.format_toml(get_home_region(&members)));
+        let schema = tables.chain(has_rule.then(|| rule::format_rule_tables(is_spanning))).collect();
         let cluster_id = ClusterId(random.draw_u64());
         let has_long_round =
             rounds.iter().any(|round| matches!(round, Round::Faults { duration, .. } if *duration > SHORT_ROUND));
@@ -170,6 +173,7 @@ impl Scenario {
                 follow_up_percent: random.choose_item(&[20, 50]),
                 slot_padding_bytes: if has_large_values { LARGE_VALUE_BYTES } else { 0 },
                 is_waiting_limited,
+                has_rule,
             },
             resend_percent: random.choose_item(&[0, 30, 100]),
             faults: FaultOptions {
@@ -182,6 +186,10 @@ impl Scenario {
             rounds,
         };
         scenario.append_last_rounds(random);
+        // The keyspaces of a rule cannot move.
+        scenario
+            .rounds
+            .retain(|round| !(has_rule && matches!(round, Round::Move | Round::HomeLoss(_) | Round::RegionRemoval)));
         if is_spanning {
             let weight = scenario.faults.kinds.iter().map(|&(_, weight)| weight).sum::<u32>().div_ceil(2);
             scenario.faults.kinds.push((FaultKind::Site, weight));

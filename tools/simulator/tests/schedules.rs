@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use latchdb_checker::Check;
-use latchdb_simulator::{CampaignOptions, FAULT_KINDS, FIRST_SPANNING_SEED, Summary, run_campaign, run_schedule};
+use latchdb_simulator::{
+    CampaignOptions, FAULT_KINDS, FIRST_RULE_SEED, FIRST_SPANNING_SEED, Summary, run_campaign, run_schedule,
+};
 
 /// Protocol steps and checks that the quick set must reach, besides every fault and every check of the history.
 const EXPECTED_COUNTERS: &[&str] = &[
@@ -79,6 +81,13 @@ fn spanning_set_keeps_every_guarantee_and_seals_without_a_site() {
     for name in ["fault.site", "check.seals_resume_without_site"] {
         assert!(summary.coverage.get_count(name) > 0, "no schedule reached {name}");
     }
+}
+
+#[test]
+fn rule_set_derives_exactly_the_decided_rounds() {
+    run_passing_schedules(FIRST_RULE_SEED..FIRST_RULE_SEED + 100, Some(12));
+    let first_spanning_seed = FIRST_SPANNING_SEED + FIRST_RULE_SEED;
+    run_passing_schedules(first_spanning_seed..first_spanning_seed + 10, Some(12));
 }
 
 #[test]

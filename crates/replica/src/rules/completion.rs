@@ -47,6 +47,14 @@ fn find_rank(state: &ReplicatedState, live_regions: &[RegionId]) -> Option<usize
     Some(member_index * live_regions.len() + region_index)
 }
 
+/// Whether some region has members, of which none is reachable.
+pub(super) fn is_region_down(state: &ReplicatedState) -> bool {
+    let (membership, replicator) = (state.get_membership(), state.get_replicator());
+    membership.list_regions().map(|region| membership.get_region_members(region)).any(|members| {
+        !members.is_empty() && members.iter().all(|&member| replicator.is_reported_reachable(member) == Some(false))
+    })
+}
+
 impl Completion {
     pub fn run_timers(
         &mut self,
@@ -77,12 +85,8 @@ impl Completion {
             );
         }
         // See `CatalogChange::needs_global_finality`. Such a proposal would hold up those of the spanning targets.
-        let membership = state.get_membership();
-        let is_region_down = membership
-            .list_regions()
-            .any(|region| !live_regions.contains(&region) && !membership.get_region_members(region).is_empty());
         targets.retain(|target| {
-            (target.is_spanning() || !is_region_down) && reports.list_blockers(state, target).is_empty()
+            (target.is_spanning() || !is_region_down(state)) && reports.list_blockers(state, target).is_empty()
         });
         let step = rank.and_then(|_| plan_step(state, reports, &targets));
         let previous_time =

@@ -26,10 +26,10 @@ use latchdb_command::admin::AdminResponse;
 use latchdb_command::rule_status::{RuleReport, RuleState, RuleStatus};
 use latchdb_command::{CommandError, ErrorCode, MEMORY_FULL, PackedUpdates};
 use latchdb_replication::{MILLISECOND, Micros};
-use latchdb_schema::{Keyspace, RuleWrites, SealState};
+use latchdb_schema::{Group, Keyspace, RuleWrites, SealState};
 
 use self::assignment::Assignment;
-use self::completion::Completion;
+use self::completion::{Completion, is_region_down};
 pub(crate) use self::completion::{DueStep, check_target_finished};
 use self::delivery::Deliveries;
 use self::progress::Progress;
@@ -44,8 +44,8 @@ const RULES_WIRE_VERSION: u16 = 8;
 const ASSIGNMENT_INTERVAL: Micros = 100 * MILLISECOND;
 /// Turns grow with the load, and a rule that sent one page in each would fall behind the clients.
 const MAX_PAGES_PER_TURN: usize = 4;
-/// The updates of rules continue up to this share of `memory_limit_bytes`. A store that is full of pending events could otherwise
-/// never evict them.
+/// A store that is full of pending events can evict them only after their updates, so `memory_limit_bytes` does not stop those. The
+/// updates that no event in memory bounds, which come from other shards or from cold keys, stop at this share of it.
 const MEMORY_LIMIT_PERCENT: u64 = 115;
 
 #[derive(Default)]
@@ -138,16 +138,20 @@ impl Rules {
         self.completion.run_timers(state, outbox, &self.progress, &mut self.reports)
     }
 
+    fn is_paused(&self, state: &ReplicatedState, group: &Group) -> bool {
+        self.is_memory_full && state.get_store().has_cold_backfill(group)
+    }
+
     fn assign_readers(&mut self, state: &ReplicatedState) {
         let (schema, assignment) = (state.get_store().get_schema(), Assignment::new(state));
         let mut previous_readers = std::mem::take(&mut self.readers);
         for (trigger, _) in schema.iter_rules() {
             let source = &schema.get_keyspaces()[trigger.keyspace_index as usize];
-            let Some(part) = assignment.find_part(state, source).filter(|_| !source.is_retired && !self.is_memory_full)
-            else {
-                continue;
-            };
+            let Some(part) = assignment.find_part(state, source).filter(|_| !source.is_retired) else { continue };
             for group in schema.iter_groups(trigger).filter(|group| group.is_built_in() && group.is_active) {
+                if self.is_paused(state, group) {
+                    continue;
+                }
                 let mut reader = previous_readers.remove(&group.index).unwrap_or_else(|| GroupReader::new(group.index));
                 reader.set_part(part);
                 self.readers.insert(group.index, reader);
@@ -184,6 +188,9 @@ impl Rules {
             if let Some(error) = self.deliveries.find_recent_error(state, trigger) {
                 description += &format!(" Its last error: {error}");
             }
+            if schema.find_rule_group(trigger).is_some_and(|group| self.is_paused(state, group)) {
+                description += " Its backfill is paused, because the store exceeds memory_limit_bytes.";
+            }
             let targets = rule.target_indexes.iter().map(|&index| schema.get_keyspaces()[index as usize].name.clone());
             RuleStatus { trigger: trigger.name.clone(), targets: targets.collect(), state: rule_state, description }
         });
@@ -214,6 +221,9 @@ impl Rules {
         let mut sentences = Vec::from_iter(statuses.map(|status| status.description));
         if is_target && sentences.is_empty() {
             sentences.extend(self.reports.list_blockers(state, keyspace));
+        }
+        if is_target && sentences.is_empty() && !keyspace.is_spanning() && is_region_down(state) {
+            sentences.push("Its rules have finished, but it waits for an unreachable region.".to_owned());
         }
         sentences
     }

@@ -83,6 +83,12 @@ impl Store {
         results.fold(Ok(()), Result::and)
     }
 
+    /// Whether `group` has yet to get the events of some cold keys, which precede it.
+    pub fn has_cold_backfill(&self, group: &Group) -> bool {
+        let keyspace = self.get_trigger_keyspace(&self.schema.get_triggers()[group.trigger_index as usize]);
+        self.is_group_awaiting_sweep(keyspace, group.index)
+    }
+
     /// Whether the keyspace of `group` is sealed, and only a further ruling could add an event to its feed.
     pub fn has_all_events(&self, group: &Group) -> bool {
         let keyspace = self.get_trigger_keyspace(&self.schema.get_triggers()[group.trigger_index as usize]);
@@ -91,6 +97,6 @@ impl Store {
             && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_none()
             && !self.has_due_events(group, keyspace, &mut FeedWait::default())
             && !self.is_evaluating_existing_keys(group, keyspace)
-            && !self.is_group_awaiting_sweep(keyspace, group.index)
+            && !self.has_cold_backfill(group)
     }
 }

@@ -26,6 +26,7 @@ use crate::scenario::{HOME_REGION, Round, Scenario};
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, violation};
 use crate::workload::keyspaces::{HOME_PROBE_KEYSPACE, PROBE_KEYSPACE};
+use crate::workload::rule::format_rule_tables;
 use crate::workload::{Clients, Resender, check_race_order};
 
 /// The interval between two checks of the whole cluster.
@@ -230,7 +231,8 @@ impl Simulation {
                 Some(_) => keyspace.format_extended_toml(HOME_REGION),
                 None => keyspace.format_toml(HOME_REGION),
             }));
-        let report = Schema::parse(&text)
+        let rule_tables = self.scenario.clients.has_rule.then(|| format_rule_tables(false));
+        let report = Schema::parse(&(text + &rule_tables.unwrap_or_default()))
             .and_then(|schema| check_events(&schema, &self.clients.history))
             .map_err(|error| violation!("invalid_history", "{error}"))?;
         for counts in &report.counts {

@@ -13,6 +13,7 @@ use crate::invariants::get_position;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
 use crate::workload::keyspaces::PROBE_KEYSPACE;
+use crate::workload::rule::find_unfinished_work;
 
 /// How long an idle cluster may take to go quiet.
 const QUIET_TIMEOUT: Micros = 15 * SECOND;
@@ -88,6 +89,8 @@ impl Simulation {
                     "schema_change_stalled",
                     "{name} has an inactive group, or an unfinished retirement or seal"
                 ))
+            } else if let Some(description) = find_unfinished_work(replica, &status) {
+                Some(violation!("rule_stalled", "{name}: {description}"))
             } else if status.is_repairing {
                 Some(violation!("still_repairing", "{name} is repairing"))
             } else {

@@ -15,6 +15,7 @@ use super::generator::{Generator, UpdateItem};
 use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace};
 use super::names::KeyspaceNames;
 use super::referee::{RefereeAction, choose_referee_action};
+use super::rule::list_derived_queries;
 use super::survival::ReplyBases;
 use super::translate::{convert_answer, pack_queries, pack_updates};
 use crate::cluster::{Cluster, NodeIndex, Reply, Timer};
@@ -37,6 +38,8 @@ pub struct ClientOptions {
     pub slot_padding_bytes: usize,
     /// Whether `max_waiting_requests` is below its default, so that a final read may get `OVERLOADED`.
     pub is_waiting_limited: bool,
+    /// Whether the schema has `format_rule_tables`.
+    pub has_rule: bool,
 }
 
 pub enum ClientTimer {
@@ -465,7 +468,8 @@ impl Clients {
         let mut requests = Vec::new();
         for item in items {
             let final_query = item.keyspace.is_closable().then(|| item.derive_final_query());
-            for request in final_query.into_iter().chain([item.derive_query()]) {
+            let derived_queries = if self.options.has_rule { list_derived_queries(item) } else { Vec::new() };
+            for request in final_query.into_iter().chain([item.derive_query()]).chain(derived_queries) {
                 if !requests.contains(&request) {
                     requests.push(request);
                 }

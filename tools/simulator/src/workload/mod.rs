@@ -8,6 +8,7 @@ mod names;
 mod race_order;
 mod referee;
 mod resender;
+pub mod rule;
 mod survival;
 mod translate;
 
