@@ -12,5 +12,5 @@ RUN install --directory --owner 7379 --group 7379 /var/lib/latchdb
 COPY --from=build /source/target/release/latchdb /source/target/release/latchdb-connect /usr/local/bin/
 USER 7379:7379
 WORKDIR /var/lib/latchdb
-EXPOSE 7379 7380 7400
+EXPOSE 7379 7380 7400 7400/udp
 CMD ["latchdb", "serve", "--config", "/var/lib/latchdb"]

@@ -12,6 +12,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Closed streams and removed members](closed-streams.md)
 - [Costs that grew with a region](large-regions.md)
 - [large_region_collapses_without_cpu](bugs/large_region_collapses_without_cpu.md)
+- [Datagrams with parity between regions](datagram-transport.md)
 - [Dialing](dialing.md)
 - [Few origins](few-origins.md)
 - [An old copy of `peer_logs`](outdated-peer-logs.md)

@@ -328,6 +328,12 @@ pub struct Status {
     #[serde(default)]
     pub spanning: Option<SpanningStatus>,
     pub members: Vec<MemberStatus>,
+    /// The open connections from this replica to other regions.
+    #[serde(default)]
+    pub links: Vec<LinkStatus>,
+    /// The regions to which this replica's link is cut or too narrow, each with the region through which it would send frames.
+    #[serde(default)]
+    pub detours: BTreeMap<String, String>,
     pub feed_backlogs: Vec<FeedStatus>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rules: Vec<RuleStatus>,
@@ -377,6 +383,29 @@ pub struct MemberStatus {
     pub is_reachable: Option<bool>,
     /// How long this replica has had an update that is newer than the last applied batch of the member's stream.
     pub lag_ms: u64,
+}
+
+/// One lane to one peer. Only QUIC has measurements.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub peer: String,
+    /// The geographic region, also for a spanning member.
+    pub peer_region: String,
+    pub lane: String,
+    pub transport: LinkTransport,
+    /// It includes `queue_delay_ms`.
+    pub round_trip_ms: Option<f64>,
+    pub queue_delay_ms: Option<f64>,
+    pub loss_percent: Option<f64>,
+    /// The rate to which congestion limits the link, if it does.
+    pub capacity_bytes_per_s: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkTransport {
+    Quic,
+    Tcp,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

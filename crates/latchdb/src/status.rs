@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Args;
 use latchdb_command::SPANNING_REGION_NAME;
-use latchdb_command::admin::{AdminRequest, AdminResponse, SealBlocker, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, LinkStatus, LinkTransport, SealBlocker, Status};
 use latchdb_command::shards::{ShardDefinition, ShardMap};
 use serde::Serialize;
 
@@ -163,6 +163,27 @@ fn describe_state(status: &Status) -> String {
     format!("{state}{}", if status.is_repairing { ", repairing" } else { "" })
 }
 
+/// Has one row for each other region, with the worst figures of this replica's links to it.
+fn format_links(links: &[LinkStatus]) -> String {
+    let format_row = |region: &str| {
+        let links = links.iter().filter(|link| link.peer_region == region);
+        let format_maximum = |get_value: fn(&LinkStatus) -> Option<f64>, unit: &str| {
+            let maximum = links.clone().filter_map(get_value).reduce(f64::max);
+            maximum.map_or_else(|| "-".to_owned(), |value| format!("{value:.1}{unit}"))
+        };
+        let quic_count = links.clone().filter(|link| link.transport == LinkTransport::Quic).count();
+        [
+            region.to_owned(),
+            format!("{quic_count} of {}", links.clone().count()),
+            format_maximum(|link| link.round_trip_ms, " ms"),
+            format_maximum(|link| link.queue_delay_ms, " ms"),
+            format_maximum(|link| link.loss_percent, "%"),
+        ]
+    };
+    let regions = BTreeSet::from_iter(links.iter().map(|link| link.peer_region.as_str()));
+    format_table(["LINKS TO", "ON QUIC", "ROUND TRIP", "QUEUE", "LOSS"], regions.into_iter().map(format_row))
+}
+
 fn format_status(status: &Status) -> String {
     let counters = &status.counters;
     let update_counts = format!(
@@ -209,6 +230,10 @@ fn format_status(status: &Status) -> String {
         [member.name, member.region, member.failure_group, reachability.into(), format!("{} ms", member.lag_ms)]
     });
     text += &format!("\n{}", format_table(["MEMBER", "REGION", "FAILURE GROUP", "REACHABLE", "LAG"], member_rows));
+    if !status.links.is_empty() {
+        text += &format!("\n{}", format_links(&status.links));
+    }
+    text.extend(status.detours.iter().map(|(region, via)| format!("Updates go to {region} through {via}.\n")));
     if !status.feed_backlogs.is_empty() {
         let rows = status.feed_backlogs.iter().cloned().map(|backlog| {
             [

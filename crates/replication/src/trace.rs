@@ -21,8 +21,10 @@ impl Message {
                 let code = match *hop {
                     Hop::Hub(0) => HopCode::FirstHub,
                     Hop::Hub(_) => HopCode::SecondHub,
-                    Hop::Relay(0) => HopCode::FirstRelay,
-                    Hop::Relay(_) => HopCode::SecondRelay,
+                    Hop::Relay(0) | Hop::Transit { hub_index: 0, .. } | Hop::Detour { hub_index: 0, .. } => {
+                        HopCode::FirstRelay
+                    }
+                    Hop::Relay(_) | Hop::Transit { .. } | Hop::Detour { .. } => HopCode::SecondRelay,
                     Hop::Forwarder(_) => HopCode::Forwarder,
                     Hop::Leaf => HopCode::Leaf,
                     _ => HopCode::Member,

@@ -77,6 +77,10 @@ pub struct Limits {
     pub network_threads: Option<NonZeroUsize>,
     /// How long a replica tries to hand over its streams after SIGTERM.
     pub shutdown_timeout_ms: u64,
+    /// Uses no QUIC between regions. That saves CPU and the alarm `udp_blocked`, but a lost packet then delays prizes by a round
+    /// trip. Set it only where UDP cannot be opened. See `journal/datagram-transport.md`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub tcp_only: bool,
 }
 
 impl Default for Limits {
@@ -86,6 +90,7 @@ impl Default for Limits {
             max_http_connections: const { NonZeroUsize::new(4_000).unwrap() },
             network_threads: None,
             shutdown_timeout_ms: 10_000,
+            tcp_only: false,
         }
     }
 }

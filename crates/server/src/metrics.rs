@@ -1,7 +1,9 @@
 //! Prometheus metrics: those that the server measures, and those of the replica's `Status`.
 
+use std::sync::atomic::AtomicU64;
+
 use latchdb_command::SPANNING_REGION_NAME;
-use latchdb_command::admin::Status;
+use latchdb_command::admin::{LinkStatus, LinkTransport, Status};
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -14,7 +16,7 @@ use crate::gateway::Gateway;
 
 const PREFIX: &str = "latchdb";
 const LISTENER_NAMES: [&str; 2] = ["resp", "http"];
-const LANE_NAMES: [&str; 3] = ["control", "broadcast", "repair"];
+pub(crate) const LANE_NAMES: [&str; 3] = ["control", "broadcast", "repair"];
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -41,6 +43,10 @@ pub(crate) struct Metrics {
     pub dropped_peer_messages: [Counter; 3],
     pub failed_peer_connections: Counter,
     pub rejected_peer_connections: Counter,
+    pub ignored_quic_handshakes: Counter,
+    pub dropped_second_copies: Counter,
+    pub restored_peer_blocks: Counter,
+    pub retransmitted_peer_blocks: Counter,
 }
 
 impl Metrics {
@@ -87,6 +93,16 @@ impl Metrics {
             dropped_peer_messages: LANE_NAMES.map(|name| dropped.get_or_create_owned(&[("lane", name)])),
             failed_peer_connections: register_counter("failed_peer_connections", "Outbound connections that failed"),
             rejected_peer_connections: register_counter("rejected_peer_connections", "Bad handshakes and frames"),
+            ignored_quic_handshakes: register_counter(
+                "ignored_quic_handshakes",
+                "First packets without a valid ticket",
+            ),
+            dropped_second_copies: register_counter(
+                "dropped_second_copies",
+                "Redundant frames that a link had no room for",
+            ),
+            restored_peer_blocks: register_counter("restored_peer_blocks", "Received blocks that needed their parity"),
+            retransmitted_peer_blocks: register_counter("retransmitted_peer_blocks", "Sent blocks that were repeated"),
             registry,
         }
     }
@@ -207,11 +223,40 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
     }
     registry.register("rule_state", "1 for each rule, with what it waits for in this shard", rules);
     register_reasons(&mut registry, status, gateway);
+    register_links(&mut registry, &status.links);
+    let detours = Family::<_, Gauge>::default();
+    for (region, via) in &status.detours {
+        detours.get_or_create(&[("peer_region", region.clone()), ("via_region", via.clone())]).set(1);
+    }
+    registry.register("link_detour", "1 for each region that frames reach through a third one", detours);
     for (name, value) in list_counters(status) {
         let help = format!("Total of {} since the process started", name.replace('_', " "));
         registry.register(name, help, ConstCounter::new(value));
     }
     registry
+}
+
+/// Registers the metrics of each link to another region.
+fn register_links(registry: &mut Registry, links: &[LinkStatus]) {
+    let mut register_gauge = |name: &str, help: &str, get_value: fn(&LinkStatus) -> Option<f64>| {
+        let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+        for (link, value) in links.iter().filter_map(|link| Some((link, get_value(link)?))) {
+            let labels = [("peer", &link.peer), ("peer_region", &link.peer_region), ("lane", &link.lane)];
+            family.get_or_create(&labels.map(|(label, text)| (label, text.clone()))).set(value);
+        }
+        registry.register(name, help, family);
+    };
+    register_gauge("link_uses_quic", "1 over QUIC, and 0 over TCP", |link| {
+        Some((link.transport == LinkTransport::Quic).into())
+    });
+    register_gauge("link_round_trip_seconds", "Round trip, with any queue", |link| Some(link.round_trip_ms? / 1e3));
+    register_gauge("link_queue_delay_seconds", "Standing queue on the path", |link| Some(link.queue_delay_ms? / 1e3));
+    register_gauge("link_loss_ratio", "Share of the recent bytes that were lost", |link| {
+        Some(link.loss_percent? / 1e2)
+    });
+    register_gauge("link_capacity_bytes_per_second", "The rate to which congestion limits the link", |link| {
+        Some(link.capacity_bytes_per_s? as f64)
+    });
 }
 
 /// Registers the metrics that have the label `reason`.

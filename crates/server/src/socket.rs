@@ -84,9 +84,8 @@ impl BoundSocket {
         SockRef::from(&self.socket)
     }
 
-    #[cfg(test)]
     pub fn get_local_address(&self) -> SocketAddr {
-        self.socket.local_addr().unwrap()
+        self.socket.local_addr().unwrap_or(self.address)
     }
 
     pub fn start_listening(self) -> Result<TcpListener, ServerError> {

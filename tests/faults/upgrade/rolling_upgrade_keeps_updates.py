@@ -3,7 +3,8 @@
 Steps: while one client counts wins, increments a counter and seals rounds in two regions, replace the executable one
 replica at a time. Take one replica back and forth again, and activate the newest wire version.
 Promises: O7, O21, G1, G6.
-Expected: no request fails, every replica has every update, and the old executable then exits with status 3.
+Expected: no request fails, the regions switch to QUIC, every replica has every update, and the old executable then
+exits with status 3.
 
 Tags: promise, no_control
 """
@@ -14,6 +15,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, run_checks, wait_until
+from link_status import list_transports, wait_for_transport
 from upgrade_support import list_race_positions, replace_executable, use_executable
 
 OLD_BINARY = os.environ["LATCHDB_0_5_0"]
@@ -50,6 +52,8 @@ def check_upgrade(cluster: Cluster) -> Verdict:
             steps = [*[(name, BINARY) for name in NAMES], ("eu-1", OLD_BINARY), ("eu-1", BINARY)]
             for name, binary in steps:
                 replace_executable(cluster, name, binary)
+            if not wait_for_transport(cluster, NAMES, "quic"):
+                return Verdict(False, f"expected only quic between regions, got {list_transports(cluster, NAMES)}")
             version = cluster.get_status("eu-1")["newest_wire_version"]
             cluster.run_latchdb("replica", "activate-version", version, at="eu-1")
             replace_executable(cluster, "us-1", BINARY)

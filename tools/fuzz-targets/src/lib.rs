@@ -7,6 +7,7 @@ mod allocator;
 mod assertions;
 mod client_input;
 mod cold_input;
+mod datagram_input;
 mod disk_input;
 mod parts;
 mod peer_input;

@@ -1,6 +1,6 @@
 //! The list of fuzz targets.
 
-use crate::{client_input, cold_input, disk_input, peer_input, schema_input, store_input};
+use crate::{client_input, cold_input, datagram_input, disk_input, peer_input, schema_input, store_input};
 
 pub struct Target {
     /// The name of the binary in `fuzz/`, and of its corpus directory.
@@ -19,13 +19,14 @@ const fn define_target(
     Target { name, check_input, build_seeds }
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     define_target("resp_requests", client_input::check_resp_requests, client_input::build_resp_seeds),
     define_target("batch_requests", client_input::check_batch_requests, client_input::build_batch_seeds),
     define_target("packed_items", client_input::check_packed_items, client_input::build_packed_seeds),
     define_target("session_token", client_input::check_session_token, client_input::build_token_seeds),
     define_target("schema_text", schema_input::check_schema_text, schema_input::build_schema_seeds),
     define_target("peer_frames", peer_input::check_peer_frames, peer_input::build_frame_seeds),
+    define_target("peer_datagrams", datagram_input::check_peer_datagrams, datagram_input::build_datagram_seeds),
     define_target("peer_messages", peer_input::check_peer_messages, peer_input::build_message_seeds),
     define_target("batch_payloads", store_input::check_payloads, store_input::build_payload_seeds),
     define_target("snapshot_chunks", store_input::check_chunks, store_input::build_chunk_seeds),

@@ -76,6 +76,7 @@ define_tests! {
     session_token: 50_000,
     schema_text: 10_000,
     peer_frames: 2_000,
+    peer_datagrams: 20_000,
     peer_messages: 2_000,
     batch_payloads: 5_000,
     snapshot_chunks: 5_000,

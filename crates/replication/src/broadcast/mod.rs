@@ -7,6 +7,7 @@
 //! The spanning region has no trees, since each hop would cross between sites. Each of its members acts as both hubs for the
 //! entries that it publishes, and is a leaf of the trees in its site.
 
+mod detour;
 mod frame_queue;
 pub(crate) mod grid;
 mod hub;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder};
 
+use crate::broadcast::detour::{DETOUR_WIRE_VERSION, list_remote_regions};
 use crate::broadcast::frame_queue::FrameQueue;
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::router::{Routes, SharedRouter};
@@ -43,6 +45,7 @@ pub(crate) struct Broadcaster {
     window: SendWindow,
     router: SharedRouter,
     accepts_other_regions: bool,
+    pub wire_version: u16,
     /// The members of this region, in the order in which they become hubs.
     hub_candidates: Vec<ReplicaId>,
     /// The same for the relays of each other ordinary region that has members.
@@ -128,7 +131,12 @@ impl Broadcaster {
             relays: [0, 1].map(|hub_index| direct_receivers.iter().chain(list_relays(hub_index)).copied().collect()),
             forwarders: view.membership.list_regions().filter(|_| grid.has_forwarders()).map(select_trees).collect(),
             column_peers: view.membership.list_regions().map(|source| list_leaves(view, source)).collect(),
+            remote_regions: match self.wire_version >= DETOUR_WIRE_VERSION {
+                true => list_remote_regions(view, &relay_pairs),
+                false => Vec::new(),
+            },
             second_hub: hubs.get(1).copied(),
+            is_second_hub: hubs.iter().position(|&hub| hub == view.replica) == Some(1),
             // One late probe must not move the phase far.
             first_hub_delay: (round_trip.unwrap_or(0) / 2).min(hub_tick / 8),
             hub_tick,

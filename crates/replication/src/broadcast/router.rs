@@ -3,13 +3,14 @@
 //! The router reads nothing of the replica but its `Routes`, so the thread that receives a frame can run it while the
 //! engine joins. Nothing depends on agreement about the roles: a replica acts on whatever it receives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Membership, StreamMap};
 
+use crate::broadcast::detour::{Detours, RemoteRegion};
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::hub::HubQueues;
 use crate::clock::Micros;
@@ -27,7 +28,11 @@ pub(crate) struct Routes {
     pub forwarders: Vec<[Vec<ReplicaId>; HUB_COUNT]>,
     /// By source region.
     pub column_peers: Vec<Vec<ReplicaId>>,
+    /// Nearest first. It is empty while the wire version has no detours.
+    pub remote_regions: Vec<RemoteRegion>,
     pub second_hub: Option<ReplicaId>,
+    /// Whether this replica is the second hub, and not also the first.
+    pub is_second_hub: bool,
     /// The one-way delay from the first hub.
     pub first_hub_delay: Micros,
     pub hub_tick: Micros,
@@ -67,6 +72,8 @@ pub(crate) struct Router {
     /// The peers that have been sent a frame to pass on since the engine last took them.
     pub neighbors: BTreeSet<ReplicaId>,
     hub: HubQueues,
+    /// When the link to each relay has last dropped a frame.
+    drop_times: BTreeMap<ReplicaId, Micros>,
     /// Entries that this replica has received as a forwarder since the last `take_due_frames`, by frame and source.
     unforwarded: Vec<(RegionId, Vec<Entry>)>,
     /// What this replica's column has been sent, by any of its members.
@@ -90,10 +97,21 @@ impl Router {
             Hop::Relay(hub_index) => {
                 self.relay_entries(self.membership.get_region(source), hub_index.into(), entries.to_vec());
             }
+            Hop::Transit { hub_index, targets } => {
+                let region = self.membership.get_region(source);
+                let relays = self.get_detours().list_target_relays(targets, hub_index.into());
+                self.send_to_neighbors(relays, Hop::Detour { hub_index, region }, entries.to_vec());
+                self.relay_entries(region, hub_index.into(), entries.to_vec());
+            }
+            Hop::Detour { hub_index, region } => self.relay_entries(region, hub_index.into(), entries.to_vec()),
             Hop::Forwarder(region) => self.unforwarded.push((region, entries.to_vec())),
             Hop::Leaf => entries.iter().for_each(|entry| _ = self.mark_fanned_out(entry)),
             Hop::Direct => {}
         }
+    }
+
+    fn get_detours(&self) -> Detours<'_> {
+        Detours { regions: &self.routes.remote_regions, drop_times: &self.drop_times }
     }
 
     /// Sends `entries` down this region's tree for the hub `hub_index` of the region `source`.
@@ -147,7 +165,12 @@ impl Router {
                 Some(hub) if hub == self.replica => self.hub.align_phase(now, self.routes.hub_tick),
                 hub => self.send_to_neighbors(Vec::from_iter(hub), Hop::HubTick, Vec::new()),
             }
-            self.send_to_neighbors(self.routes.relays[index].clone(), Hop::Relay(hub_index), entries.clone());
+            let mut relays = self.routes.relays[index].clone();
+            if let Some((transit, targets)) = self.get_detours().find_transit(now, index) {
+                relays.retain(|&relay| relay != transit);
+                self.send_to_neighbors(vec![transit], Hop::Transit { hub_index, targets }, entries.clone());
+            }
+            self.send_to_neighbors(relays, Hop::Relay(hub_index), entries.clone());
             if !self.routes.forwarders.is_empty() {
                 self.relay_entries(self.membership.get_region(self.replica), index, entries);
             }
@@ -195,6 +218,22 @@ impl SharedRouter {
         if router.header.as_deref() != Some(header) {
             router.header = Some(Bytes::copy_from_slice(header));
         }
+    }
+
+    /// Whether the frames of this replica to other regions repeat those of another one.
+    pub fn is_second_hub(&self) -> bool {
+        self.lock_router().routes.is_second_hub
+    }
+
+    /// Notes that the link to `relay` had no room for a frame. The next ones also take a detour, if there is one.
+    pub fn record_dropped_frame(&self, now: Micros, relay: ReplicaId) {
+        self.lock_router().drop_times.insert(relay, now);
+    }
+
+    /// Returns a member of each region that has a detour, and one of the region through which that leads.
+    pub fn list_detours(&self, now: Micros) -> Vec<[ReplicaId; 2]> {
+        let router = self.lock_router();
+        router.get_detours().list_detours(now, router.routes.is_second_hub.into())
     }
 
     /// Whether `encoded` starts with the published header.

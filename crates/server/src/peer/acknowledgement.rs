@@ -3,6 +3,8 @@
 //!
 //! If the preamble asks for it, the acceptor follows its verdict with one `ACKNOWLEDGEMENT`, and sends another within
 //! `INTERVAL` of reading any bytes. An acceptor of release 0.2.0 sends none, and its connections have no such timeout.
+//!
+//! The offers of `quic` travel between the acknowledgements: `OFFER` and a ticket.
 
 use std::convert::Infallible;
 use std::io;
@@ -10,23 +12,40 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
 
+use super::quic::Ticket;
+
 pub(super) const ACKNOWLEDGEMENT: u8 = 6;
+const OFFER: u8 = 7;
 pub(super) const INTERVAL: Duration = Duration::from_millis(500);
 /// It exceeds `INTERVAL`, so that the timer of a working connection does not expire.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(900);
 /// Counting intervals instead of time excuses a pause of the dialer's own process.
 const MAX_UNACKNOWLEDGED_INTERVALS: u32 = 3;
 
-/// Acknowledges each notification of `progress`. A failed write ends only the acknowledgements, since the messages of a
+/// Acknowledges each notification of `progress`, and offers each of `tickets`. A failed write ends only the acknowledgements, since the messages of a
 /// dialer that has exited are still readable.
-pub(super) async fn send_acknowledgements(mut writer: impl AsyncWrite + Unpin, progress: &Notify) -> Infallible {
-    loop {
+pub(super) async fn send_acknowledgements(
+    mut writer: impl AsyncWrite + Unpin,
+    progress: &Notify,
+    mut tickets: mpsc::Receiver<Ticket>,
+) -> Infallible {
+    let wait_until_due = || async {
         progress.notified().await;
         sleep(INTERVAL).await;
-        if writer.write_u8(ACKNOWLEDGEMENT).await.is_err() || writer.flush().await.is_err() {
+    };
+    let mut due = std::pin::pin!(wait_until_due());
+    loop {
+        let bytes = tokio::select! {
+            Some(ticket) = tickets.recv() => [&[OFFER][..], &ticket].concat(),
+            () = &mut due => {
+                due.set(wait_until_due());
+                vec![ACKNOWLEDGEMENT]
+            }
+        };
+        if writer.write_all(&bytes).await.is_err() || writer.flush().await.is_err() {
             return std::future::pending().await;
         }
     }
@@ -66,6 +85,7 @@ impl AcknowledgementMonitor {
         &self,
         mut reader: impl AsyncRead + Unpin,
         is_writing: impl Fn() -> bool,
+        tickets: watch::Sender<Ticket>,
     ) -> io::Result<Infallible> {
         let is_waiting = || self.has_unacknowledged_write.load(Ordering::Relaxed) || is_writing();
         let wait_for_stall = async || {
@@ -78,10 +98,18 @@ impl AcknowledgementMonitor {
                 interval_count += u32::from(is_waiting());
             }
         };
+        let mut read_acknowledgement = async || loop {
+            let (byte, mut ticket) = (reader.read_u8().await?, Ticket::default());
+            if byte != OFFER {
+                return check_byte(byte);
+            }
+            reader.read_exact(&mut ticket).await?;
+            tickets.send_replace(ticket);
+        };
         loop {
             tokio::select! {
                 biased;
-                byte = reader.read_u8() => check_byte(byte?)?,
+                result = read_acknowledgement() => result?,
                 () = wait_for_stall() => break,
             }
             self.has_unacknowledged_write.store(false, Ordering::Relaxed);

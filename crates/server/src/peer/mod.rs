@@ -1,5 +1,5 @@
 //! The transport between replicas: one lazily dialed, one-way TCP connection per peer and lane, and several
-//! for broadcast to another region under BBR.
+//! for broadcast to another region under BBR. Between sites, a `quic` connection beside it takes over the messages.
 //!
 //! Delivery is best effort. A message is dropped when its queue is full or its connection fails.
 
@@ -9,11 +9,13 @@ mod frame;
 mod handshake;
 mod inbound;
 mod outbound;
+mod quic;
 mod sender;
 #[cfg(test)]
 mod tests;
 
 use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
@@ -21,7 +23,7 @@ use std::time::Instant;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
 use latchdb_dialer::{Resolver, create_system_resolver};
-use latchdb_replica::{Genesis, Lane, WireVersions};
+use latchdb_replica::{Alarms, Genesis, Lane, WireVersions};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -76,6 +78,9 @@ pub(crate) struct Transport {
     started_at: Instant,
     /// Whether the kernel has granted BBR to the last outbound connection.
     uses_bbr: AtomicBool,
+    /// `None` if this replica uses only TCP.
+    quic: Option<quic::QuicEndpoint>,
+    alarms: Mutex<Alarms>,
     engine: Arc<EngineHandle>,
     pub security: Arc<Security>,
     metrics: Arc<Metrics>,
@@ -113,6 +118,8 @@ impl Transport {
             resolver: create_system_resolver(),
             started_at: Instant::now(),
             uses_bbr: AtomicBool::new(false),
+            quic: None,
+            alarms: Mutex::default(),
             engine,
             security,
             metrics,
@@ -122,6 +129,11 @@ impl Transport {
             catalog_sources: Mutex::default(),
             removal_informant: SetOnce::new(),
         }
+    }
+
+    /// `address` is that of the peer listener.
+    pub fn enable_quic(&mut self, address: SocketAddr) {
+        self.quic = Some(quic::QuicEndpoint::new(address));
     }
 
     /// Writes the queued messages and closes every outbound connection.
@@ -149,9 +161,12 @@ impl Transport {
         if self.empty_catalog_version.lock().unwrap().is_none() {
             return false;
         }
+        self.find_control_link(peer).is_some_and(|link| link.is_failing())
+    }
+
+    fn find_control_link(&self, peer: ReplicaId) -> Option<Arc<outbound::Link>> {
         let links = self.links.lock().unwrap();
-        let Some(Some(peer_links)) = links.get(usize::from(peer.0)) else { return false };
-        peer_links.writers[Lane::Control as usize][0].as_ref().is_some_and(|writer| writer.link.is_failing())
+        Some(links.get(usize::from(peer.0))?.as_ref()?.writers[Lane::Control as usize][0].as_ref()?.link.clone())
     }
 
     /// Returns the name of a member or of a removed member.

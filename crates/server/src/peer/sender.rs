@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
-use latchdb_command::admin::MemberDefinition;
+use latchdb_command::admin::{MemberDefinition, Status};
 use latchdb_dialer::Dialer;
 use latchdb_replica::{Lane, MAX_MESSAGE_BYTES};
 use tokio::runtime::Handle;
@@ -77,6 +77,10 @@ impl PeerSender {
         *self.transport.empty_catalog_version.lock().unwrap() = version;
     }
 
+    pub fn complete_status(&self, status: &mut Status) {
+        self.transport.complete_status(status);
+    }
+
     /// Never blocks. The message may stay queued until `wake_writers`.
     pub fn queue_message(&mut self, destinations: &[ReplicaId], lane: Lane, message: Bytes) {
         if message.len() > MAX_MESSAGE_BYTES {
@@ -105,13 +109,18 @@ impl PeerSender {
                 self.push_frames(link, frames);
                 continue;
             }
-            let uses_bbr = transport.uses_bbr.load(Ordering::Relaxed);
+            let (first_link, control_link) = (get_link(lane, 0), get_link(Lane::Control, 0));
+            if first_link.quic.is_active() {
+                self.push_frames(first_link, frames);
+                continue;
+            }
+            let expects_quic = control_link.quic.is_active();
+            let uses_bbr = !expects_quic && transport.uses_bbr.load(Ordering::Relaxed);
             let link = get_link(lane, get_rotation_index(transport.started_at.elapsed(), uses_bbr));
-            if !link.is_connected() {
+            if expects_quic || !link.is_connected() {
                 // Probes keep the control lane open, while dialing takes round trips. One duplicate starts the dialing.
-                let control_link = get_link(Lane::Control, 0);
                 self.push_frames(control_link, frames);
-                if link.has_frames() {
+                if link.has_frames() || link.is_connected() {
                     continue;
                 }
             }

@@ -1,5 +1,7 @@
 //! Transports that talk over loopback sockets, with the test in the role of both engines.
 
+mod datagrams;
+
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -55,6 +55,18 @@ impl PeerTls {
         })
     }
 
+    /// Returns a certificate for `replica_name` from a key that `seed` determines. Those of one seed trust each other, so they
+    /// authenticate nobody who knows it.
+    pub fn derive_from_seed(seed: &[u8; 32], replica_name: &str) -> Result<PeerTls, Box<dyn std::error::Error>> {
+        let document = aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(seed)?.to_pkcs8v1()?;
+        let key = PrivateKeyDer::Pkcs8(document.as_ref().to_vec().into());
+        let parameters = rcgen::CertificateParams::new([format_peer_name(replica_name)])?;
+        let certificate = parameters.self_signed(&rcgen::KeyPair::try_from(&key)?)?.der().clone();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone())?;
+        PeerTls::from_certificates(Arc::new(roots), vec![certificate], key, replica_name, Vec::new())
+    }
+
     fn from_certificates(
         roots: Arc<RootCertStore>,
         chain: Vec<CertificateDer<'static>>,
@@ -82,6 +94,14 @@ impl PeerTls {
         Ok(PeerTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), expiries })
     }
 
+    pub fn get_server_config(&self) -> Arc<ServerConfig> {
+        self.acceptor.config().clone()
+    }
+
+    pub fn get_client_config(&self) -> Arc<ClientConfig> {
+        self.connector.config().clone()
+    }
+
     pub async fn connect_peer(&self, socket: TcpStream, name: &str) -> io::Result<client::TlsStream<TcpStream>> {
         self.connector
             .connect_with(build_server_name(name)?, socket, |connection| {
@@ -96,12 +116,18 @@ impl PeerTls {
         socket: TcpStream,
     ) -> io::Result<(server::TlsStream<BufReader<TcpStream>>, PeerCertificate)> {
         let stream = self.acceptor.accept(BufReader::with_capacity(PEER_READ_BUFFER_BYTES, socket)).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first()).cloned();
-        Ok((stream, PeerCertificate(certificate.ok_or_else(|| io::Error::other("the peer sent no certificate"))?)))
+        let certificate = PeerCertificate::from_chain(stream.get_ref().1.peer_certificates())?;
+        Ok((stream, certificate))
     }
 }
 
 impl PeerCertificate {
+    /// `chain` is the one that a TLS handshake has verified.
+    pub fn from_chain(chain: Option<&[CertificateDer<'static>]>) -> io::Result<PeerCertificate> {
+        let certificate = chain.and_then(<[_]>::first).cloned();
+        certificate.map(PeerCertificate).ok_or_else(|| io::Error::other("the peer sent no certificate"))
+    }
+
     /// Fails unless the certificate belongs to a replica, and to none of `known_names`.
     pub fn verify_unknown_name(&self, known_names: &[String]) -> Result<(), String> {
         let suffix = format_peer_name("");

@@ -12,6 +12,7 @@ spec:
     {{- range $name, $port := .Values.ports }}
     - { name: {{ $name }}, port: {{ $port }} }
     {{- end }}
+    - { name: peer-quic, port: {{ .Values.ports.peer }}, protocol: UDP }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -49,6 +50,7 @@ spec:
             {{- range $name, $port := .Values.ports }}
             - { name: {{ $name }}, containerPort: {{ $port }} }
             {{- end }}
+            - { name: peer-quic, containerPort: {{ .Values.ports.peer }}, protocol: UDP }
           # The disruption budget counts the pods that pass it. It gates neither a peer's start nor a DNS record.
           readinessProbe:
             httpGet: { path: /ready, port: http, scheme: HTTPS }

@@ -1,5 +1,7 @@
 //! Delay, loss, duplication, reordering and partitions between replicas.
 
+mod datagrams;
+
 use latchdb_replica::Lane;
 
 use super::tcp::{TcpConnection, TcpLoss};
@@ -56,8 +58,10 @@ pub struct Network {
     /// One-way delays, indexed by the sites of the source and the destination.
     pub region_delays: Vec<Vec<Micros>>,
     pub conditions: Conditions,
-    /// The loss that TCP hides on the links between sites.
+    /// The loss that the transport hides on the links between sites.
     pub wide_area_loss: Option<TcpLoss>,
+    /// Whether those links use QUIC except for repair. Frames then arrive in any order.
+    pub uses_datagrams: bool,
     /// The bandwidth of each connection of `Lane::Repair`. `None` is unlimited.
     pub repair_bytes_per_second: Option<u64>,
 }
@@ -78,6 +82,7 @@ impl Network {
             region_delays,
             conditions: Conditions::default(),
             wide_area_loss: None,
+            uses_datagrams: false,
             repair_bytes_per_second: None,
         }
     }
@@ -131,11 +136,15 @@ impl Network {
         let jitter = self.random.draw_range(0..=delay.min(4 * MILLISECOND));
         let is_reordered = self.random.draw_percent(conditions.reorder_percent);
         let round_trip = delay + self.get_delay(sites.1, sites.0);
+        let is_datagram = self.uses_datagrams && sites.0 != sites.1 && lane != Lane::Repair;
         let state = &mut self.links[link.0 * self.capacity + link.1];
         let connection = &mut state.connections[lane as usize];
         let mut arrival = now.max(state.stall_end) + delay + jitter;
         if let Some(loss) = self.wide_area_loss.filter(|_| sites.0 != sites.1) {
-            arrival += connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip);
+            arrival += match is_datagram {
+                true => datagrams::draw_retransmission_delay(&mut self.random, loss, byte_count, round_trip),
+                false => connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip),
+            };
         }
         if let Some(bytes_per_second) = self.repair_bytes_per_second.filter(|_| lane == Lane::Repair) {
             arrival = connection.order_arrival(arrival) + byte_count as u64 * SECOND / bytes_per_second;
@@ -143,7 +152,7 @@ impl Network {
         connection.sent_at = now;
         if is_reordered {
             arrival += self.random.draw_logarithmic(1..=conditions.max_reorder_delay);
-        } else {
+        } else if !(is_datagram && lane == Lane::Broadcast) {
             arrival = connection.order_arrival(arrival);
         }
         let is_duplicated = self.random.draw_percent(conditions.duplicate_percent);

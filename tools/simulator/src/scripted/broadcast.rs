@@ -42,6 +42,28 @@ fn frames_reach_large_and_small_regions_without_repair() {
     });
 }
 
+#[test]
+fn briefly_reordered_datagrams_cause_no_repair_and_a_cut_stops_them() {
+    run_scripts(&[REGION_SIZE, 3], &Settings::default(), |script| {
+        let (fetched_count, network) = (count_fetched_batches(script), &mut script.cluster.network);
+        network.uses_datagrams = true;
+        (network.conditions.reorder_percent, network.conditions.max_reorder_delay) = (50, 10 * MILLISECOND);
+        for _ in 0..100 {
+            script.submit_scores(0, 1);
+            script.run_for(2 * MILLISECOND);
+        }
+        script.run_for(SECOND);
+        script.wait_for_keys();
+        assert_eq!(count_fetched_batches(script), fetched_count);
+
+        let (first_region, key_count) = (Vec::from_iter(0..REGION_SIZE), script.get_status(0).key_count);
+        script.cut(&first_region, &list_other_nodes(script, &first_region));
+        script.submit_scores(0, 1);
+        script.run_for(SECOND);
+        assert_eq!([0, REGION_SIZE].map(|node| script.get_status(node).key_count), [key_count + 1, key_count]);
+    });
+}
+
 /// Submits one key at the first replica that is not in `lost_nodes`, and returns the time until all of those have it.
 fn time_broadcast(script: &mut Script, lost_nodes: &[NodeIndex]) -> Micros {
     let nodes = list_other_nodes(script, lost_nodes);
@@ -108,6 +130,25 @@ fn frames_use_substitutes_after_the_loss_of_both_replicas_with_a_role() {
         });
         // A probe can reveal the loss before the first frame, but not in every run.
         assert!(delayed_count.get() > 0, "{lost_nodes:?} share no role");
+    }
+}
+
+#[test]
+fn frames_take_a_detour_around_a_cut_link_and_need_no_repair() {
+    for sizes in [[3, 3, 3], [REGION_SIZE; 3]] {
+        run_scripts(&sizes, &Settings::default(), |script| {
+            let [first, _, third] = [0, 1, 2].map(|index| Vec::from_iter(index * sizes[0]..(index + 1) * sizes[0]));
+            script.cut(&first, &third);
+            for _ in 0..4 {
+                broadcast_keys(script);
+                script.run_for(SECOND);
+            }
+            let (fetched_count, network) = (count_fetched_batches(script), &script.cluster.network);
+            let detour_delay = network.get_delay(0, 1) + network.get_delay(1, 2);
+            let duration = (0..5).map(|_| time_broadcast(script, &[])).max().unwrap();
+            assert!(duration <= detour_delay + 2 * DELAY_TOLERANCE, "{duration} us on a detour of {detour_delay}");
+            assert_eq!(count_fetched_batches(script), fetched_count);
+        });
     }
 }
 

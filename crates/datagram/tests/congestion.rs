@@ -1,0 +1,145 @@
+//! Sources with a constant rate behind congestion windows, on a simulated bottleneck.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use latchdb_datagram::{CongestionControl, PathStatistics, Priority};
+use rand::{RngExt, SeedableRng};
+
+const PACKET_BYTES: u64 = 1000;
+const DURATION_MS: u64 = 30_000;
+const MEASURED_MS: u64 = 20_000;
+
+#[derive(Clone, Copy)]
+struct Path {
+    round_trip_ms: u64,
+    packets_per_ms: u64,
+    max_queue_ms: u64,
+    loss_fraction: f64,
+}
+
+const WIDE: Path = Path { round_trip_ms: 160, packets_per_ms: 100, max_queue_ms: 200, loss_fraction: 0.0 };
+/// A priority, and the packets that the source produces in a millisecond.
+const LIVE: (Priority, u64) = (Priority::Live, 10);
+
+/// The figures of one source, of the last `MEASURED_MS`.
+#[derive(Debug, Default)]
+struct Outcome {
+    delivered_per_ms: f64,
+    dropped_per_ms: f64,
+    mean_queue_ms: f64,
+    mean_capacity_bytes_per_second: f64,
+    max_backlog_count: u64,
+    statistics: PathStatistics,
+}
+
+struct Source {
+    control: CongestionControl,
+    packets_per_ms: u64,
+    backlog_count: u64,
+    /// The packets that pacing allows.
+    credit: f64,
+    /// The time of the acknowledgement or of the detected loss, the send time, and whether the packet is lost.
+    in_flight: VecDeque<(u64, u64, bool)>,
+    outcome: Outcome,
+}
+
+fn run_sources<const N: usize>(sources: [(Priority, u64); N], get_path: impl Fn(u64) -> Path) -> [Outcome; N] {
+    let (start_time, mut random) = (Instant::now(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let convert_time = |time_ms| start_time + Duration::from_millis(time_ms);
+    let mut sources = sources.map(|(priority, packets_per_ms)| {
+        let (control, (in_flight, outcome)) = (CongestionControl::new(start_time, priority), Default::default());
+        Source { control, packets_per_ms, backlog_count: 0, credit: 0.0, in_flight, outcome }
+    });
+    let mut queued_count = 0;
+    for time_ms in 0..DURATION_MS {
+        let (path, is_measured) = (get_path(time_ms), time_ms >= DURATION_MS - MEASURED_MS);
+        let weight = f64::from(is_measured) / MEASURED_MS as f64;
+        for index in 0..N {
+            let Source { control, packets_per_ms, backlog_count, credit, in_flight, outcome } =
+                &mut sources[(index + time_ms as usize) % N];
+            while let Some((_, sent_ms, is_lost)) = in_flight.pop_front_if(|packet| packet.0 <= time_ms) {
+                match is_lost {
+                    true => control.record_loss(PACKET_BYTES),
+                    false => control.record_acknowledgement(convert_time(time_ms), convert_time(sent_ms), PACKET_BYTES),
+                }
+            }
+            let window_count = control.get_window_bytes() / PACKET_BYTES;
+            *backlog_count += *packets_per_ms;
+            *credit = credit.min(10.0) + 1.25 * window_count as f64 / path.round_trip_ms as f64;
+            while *backlog_count > 0 && *credit >= 1.0 && (in_flight.len() as u64) < window_count {
+                let queue_ms = queued_count / path.packets_per_ms;
+                let is_dropped = queue_ms >= path.max_queue_ms;
+                let is_lost = is_dropped || random.random_bool(path.loss_fraction);
+                in_flight.push_back((time_ms + queue_ms + path.round_trip_ms, time_ms, is_lost));
+                (*backlog_count, *credit, queued_count) =
+                    (*backlog_count - 1, *credit - 1.0, queued_count + u64::from(!is_dropped));
+                outcome.delivered_per_ms += weight * f64::from(!is_lost);
+                outcome.dropped_per_ms += weight * f64::from(is_dropped);
+            }
+            outcome.mean_queue_ms += weight * (queued_count / path.packets_per_ms) as f64;
+            outcome.mean_capacity_bytes_per_second +=
+                weight * control.get_statistics().capacity_bytes_per_second.unwrap_or(0.0);
+            outcome.max_backlog_count = outcome.max_backlog_count.max(*backlog_count * u64::from(is_measured));
+        }
+        queued_count = queued_count.saturating_sub(path.packets_per_ms);
+    }
+    sources.map(|source| Outcome { statistics: source.control.get_statistics(), ..source.outcome })
+}
+
+#[test]
+fn random_loss_is_measured_and_does_not_narrow_the_window() {
+    let [outcome] = run_sources([LIVE], |_| Path { loss_fraction: 0.05, ..WIDE });
+    assert_eq!((outcome.max_backlog_count, outcome.statistics.capacity_bytes_per_second), (0, None));
+    assert!((0.035..0.065).contains(&outcome.statistics.loss_fraction), "{outcome:?}");
+    assert_eq!(outcome.statistics.round_trip, Duration::from_millis(160));
+}
+
+#[test]
+fn fills_a_narrow_link_with_a_short_queue_and_measures_its_capacity() {
+    let [outcome] =
+        run_sources([LIVE], |time_ms| Path { packets_per_ms: if time_ms < 1000 { 100 } else { 5 }, ..WIDE });
+    assert!(
+        outcome.delivered_per_ms > 4.5 && outcome.dropped_per_ms == 0.0 && outcome.mean_queue_ms < 35.0,
+        "{outcome:?}"
+    );
+    assert!((4e6..6e6).contains(&outcome.mean_capacity_bytes_per_second), "{outcome:?}");
+}
+
+#[test]
+fn loss_limits_the_rate_where_the_queue_is_too_short_to_measure() {
+    let [outcome] = run_sources([LIVE], |_| Path { packets_per_ms: 5, max_queue_ms: 5, ..WIDE });
+    assert!(outcome.delivered_per_ms > 3.5 && outcome.dropped_per_ms < outcome.delivered_per_ms / 4.0, "{outcome:?}");
+}
+
+#[test]
+fn window_opens_again_on_a_longer_route_or_a_wider_link() {
+    let lengthen_route = |time_ms| Path { round_trip_ms: if time_ms < 2000 { 40 } else { 160 }, ..WIDE };
+    let widen_link = |time_ms| Path { packets_per_ms: if time_ms < 2000 { 5 } else { 100 }, ..WIDE };
+    for [outcome] in [run_sources([LIVE], lengthen_route), run_sources([LIVE], widen_link)] {
+        assert_eq!((outcome.max_backlog_count, outcome.statistics.capacity_bytes_per_second), (0, None), "{outcome:?}");
+    }
+}
+
+#[test]
+fn second_copy_and_repair_yield_to_live_data() {
+    for packets_per_ms in [12, 19] {
+        let get_path = |time_ms| Path {
+            packets_per_ms: if time_ms < 1000 { 100 } else { packets_per_ms },
+            max_queue_ms: 50,
+            ..WIDE
+        };
+        let outcomes = run_sources([LIVE, (Priority::SecondCopy, 10), (Priority::Repair, 100)], get_path);
+        let [live, second_copy, repair] = &outcomes;
+        assert!(live.max_backlog_count == 0 && live.mean_queue_ms < 15.0, "{outcomes:#?}");
+        let spare_per_ms = packets_per_ms as f64 - live.delivered_per_ms;
+        assert!(second_copy.delivered_per_ms + repair.delivered_per_ms > spare_per_ms / 3.0, "{outcomes:#?}");
+    }
+}
+
+#[test]
+fn repair_fills_a_link_with_random_loss() {
+    let [outcome] =
+        run_sources([(Priority::Repair, 100)], |_| Path { packets_per_ms: 20, loss_fraction: 0.01, ..WIDE });
+    assert!(outcome.delivered_per_ms > 15.0 && outcome.mean_queue_ms < 15.0, "{outcome:?}");
+}

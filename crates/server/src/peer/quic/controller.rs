@@ -1,0 +1,68 @@
+//! Lets `quinn` use a `CongestionControl`, which its connection's owner reads too.
+
+use std::any::Any;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use latchdb_datagram::{CongestionControl, PathStatistics, Priority};
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+/// Clones share their state. It serves one connection.
+#[derive(Clone)]
+pub(super) struct SharedController {
+    control: Arc<Mutex<CongestionControl>>,
+    /// Only `quinn` updates it, in its own clone.
+    mtu: u16,
+}
+
+impl SharedController {
+    pub fn new(control: CongestionControl) -> SharedController {
+        SharedController { control: Arc::new(Mutex::new(control)), mtu: 0 }
+    }
+
+    pub fn set_priority(&self, priority: Priority) {
+        self.control.lock().unwrap().set_priority(priority);
+    }
+
+    pub fn get_statistics(&self) -> PathStatistics {
+        self.control.lock().unwrap().get_statistics()
+    }
+}
+
+impl Controller for SharedController {
+    fn on_ack(&mut self, now: Instant, sent_at: Instant, byte_count: u64, _: bool, _: &RttEstimator) {
+        self.control.lock().unwrap().record_acknowledgement(now, sent_at, byte_count);
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
+        self.control.lock().unwrap().record_loss(lost_bytes);
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu;
+    }
+
+    fn window(&self) -> u64 {
+        // `quinn` sends nothing unless a whole packet fits.
+        self.control.lock().unwrap().get_window_bytes().max(2 * u64::from(self.mtu))
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for SharedController {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
