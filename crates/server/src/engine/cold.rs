@@ -1,11 +1,11 @@
 //! The threads that read and write cold files. The store limits how many jobs it has outstanding.
 
-use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Instant;
 
 use latchdb_replica::{ColdJob, ColdLane};
 
+use super::job_queue::JobQueue;
 use super::{EngineHandle, Event};
 use crate::ServerError;
 use crate::metrics::Metrics;
@@ -15,9 +15,9 @@ use crate::system::{lower_thread_priority, spawn_thread};
 const THREADS_PER_LANE: usize = 4;
 
 pub(super) struct ColdWorkers {
-    read: Sender<ColdJob>,
-    repair: Sender<ColdJob>,
-    background: Sender<ColdJob>,
+    read: Arc<JobQueue<ColdJob>>,
+    repair: Arc<JobQueue<ColdJob>>,
+    background: Arc<JobQueue<ColdJob>>,
 }
 
 impl ColdWorkers {
@@ -30,12 +30,12 @@ impl ColdWorkers {
     }
 
     pub fn submit_job(&self, job: ColdJob) {
-        let sender = match job.lane {
+        let queue = match job.lane {
             ColdLane::Read => &self.read,
             ColdLane::Repair => &self.repair,
             ColdLane::Background => &self.background,
         };
-        sender.send(job).expect("the cold threads are running");
+        queue.push_job(job);
     }
 }
 
@@ -44,16 +44,16 @@ fn start_lane(
     thread_name: &'static str,
     engine: &Arc<EngineHandle>,
     metrics: &Arc<Metrics>,
-) -> Result<Sender<ColdJob>, ServerError> {
-    let (sender, receiver) = mpsc::channel::<ColdJob>();
-    let receiver = Arc::new(Mutex::new(receiver));
+) -> Result<Arc<JobQueue<ColdJob>>, ServerError> {
+    let queue = Arc::new(JobQueue::<ColdJob>::new());
     for _ in 0..THREADS_PER_LANE {
-        let (receiver, engine, metrics) = (receiver.clone(), engine.clone(), metrics.clone());
+        let (queue, engine, metrics) = (queue.clone(), engine.clone(), metrics.clone());
         spawn_thread(thread_name, move || {
             if lane == ColdLane::Background {
                 lower_thread_priority();
             }
-            for job in std::iter::from_fn(|| receiver.lock().unwrap().recv().ok()) {
+            loop {
+                let job = queue.wait_for_job();
                 let started_at = Instant::now();
                 job.execute();
                 engine.push_event(Event::Wake);
@@ -63,5 +63,5 @@ fn start_lane(
             }
         })?;
     }
-    Ok(sender)
+    Ok(queue)
 }

@@ -5,6 +5,7 @@ mod cold;
 mod disk;
 mod driver;
 mod handle;
+mod job_queue;
 mod mailbox;
 mod report_queue;
 mod trigger_index;
