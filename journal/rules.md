@@ -41,10 +41,17 @@ the deciding replica has every update. The model assumes that this replica's dat
 A race in a target needed one change. After a restore, the payer repeats its acknowledgements to keep the positions that it has paid, but the replayed results count only after
 `accept-loss`. In a target, such an acknowledgement therefore holds a position before its key has met the condition again.
 
+## What the tests found
+
+- **The memory limit stopped the rules for good.** Their updates were refused like a client's, although only an acknowledged event lets its key leave memory. A first fix
+  allowed them up to 115% of the limit, and four of the simulator's random schedules then stalled there. Now that bound applies only to updates from other shards and to a backfill of cold keys.
+- **A repeated event found its value evicted again** on every pass. A page of events now waits for its cold keys.
+- **The search for disputes ran on a timer,** so the wins of 2 million results became final after 5.5 s. It now continues on each turn of the engine.
+
 ## Measurements
 
-`benchmarks/measure_rules.py` sends 100,000 results a second for 20 s to three replicas of two cores each. None was refused, and the totals were exact. A win was readable 5.3 ms after its
-result's seal at the median, and 18.9 ms at p99. Each engine thread used 0.9 cores.
+`benchmarks/measure_rules.py` sends 100,000 results a second for 15 s to three replicas of two cores each. None was refused, and the totals were exact. A win was readable 2.8 ms after its
+result's seal at the median, and 17.3 ms at p99. Each engine thread used 0.83 cores. The wins were final 0.8 s after the seal of the results.
 
 ## Costs
 

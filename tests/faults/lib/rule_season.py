@@ -84,13 +84,16 @@ class Season:
 
         require_equal(wait_until(send_remaining, 40), True, f"acknowledgement of {remaining[:1]} ({list(errors)[:2]})")
 
-    def report_matches(self, matches: Sequence[int]) -> None:
-        """Leaves the disputed ones without a ruling."""
+    def fill_results(self, matches: Sequence[int]) -> None:
         fills = [("FILL", f"results:m{match}", 0, format_result(match, self.winners[match])) for match in matches]
         fills += [
             ("FILL", f"results:m{match}", 0, format_result(match, "cheat")) for match in matches if match % 16 == 0
         ]
         self.write_updates(fills)
+
+    def report_matches(self, matches: Sequence[int]) -> None:
+        """Leaves the disputed ones without a ruling."""
+        self.fill_results(matches)
         self.write_updates([("SEAL", f"results:m{match}") for match in matches])
 
     def rule_disputes(self, matches: Sequence[int]) -> None:
