@@ -36,7 +36,7 @@ def check_ban(cluster: Cluster) -> Verdict:
         end_time = datetime.datetime(2027, 1, 8, tzinfo=datetime.timezone.utc)
         for index in range(100):
             recipes["record_quest_win"]("ada", f"match-{index}", end_time)
-            recipes["record_clan_win"]("ada", "red", f"match-{index}")
+            client.tally_event("wins:ada", f"match-{index}")
         trigger = "veteran" if IS_CONTROL else "quest_2027_01"
         [event] = client.create_feed_consumer(trigger, "payer").receive_events(wait_seconds=30)
         is_payable = recipes["is_payable"](event)
