@@ -112,6 +112,11 @@ impl Store {
             .unwrap_or(0)
     }
 
+    /// Returns a value that a join changes if it fires a trigger, or raises `get_awaited_timestamp` by closing a key.
+    pub fn get_answer_version(&self) -> (u64, Timestamp) {
+        (self.observers.feeds.get_new_event_count(), self.get_awaited_timestamp())
+    }
+
     /// Does at most about 300 microseconds of deferred work. Returns whether more remains.
     pub fn run_maintenance(&mut self) -> bool {
         self.forget_decided_backfills();

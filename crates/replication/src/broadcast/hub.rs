@@ -31,6 +31,10 @@ impl HubQueues {
         }
     }
 
+    pub fn expedite_frames(&mut self, now: Micros, tick: Micros) {
+        self.queues.iter_mut().for_each(|queue| queue.expedite_frame(now, tick));
+    }
+
     pub fn get_deadline(&self, tick: Micros) -> Option<Micros> {
         self.queues.iter().filter_map(|queue| queue.get_deadline(tick)).min()
     }

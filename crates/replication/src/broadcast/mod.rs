@@ -1,7 +1,7 @@
 //! Sends committed entries to every replica: from an origin to both hubs of its region, from each hub to a relay in every
 //! other region, from these roots to the forwarders, and from those to their columns.
 //!
-//! Only origins and hubs wait for a tick. This module sends an origin's frames, and selects the routes on which `router`
+//! Only origins and hubs wait for a tick, which a rare batch that decides an answer skips. This module sends an origin's frames, and selects the routes on which `router`
 //! passes frames on. See `journal/two-hubs.md`.
 //!
 //! The spanning region has no trees, since each hop would cross between sites. Each of its members acts as both hubs for the
@@ -189,6 +189,11 @@ impl Broadcaster {
         for &hub_index in hub_indexes {
             router.route_engine_frame(view.now, view.replica, Hop::Hub(hub_index), &entries);
         }
+    }
+
+    pub fn expedite_frames(&mut self, view: &ClusterView) {
+        self.own.expedite_frame(view.now, view.get_broadcast_tick());
+        self.router.lock_router().expedite_hub_frames(view.now);
     }
 
     /// Returns how many bytes this origin may append before more of its batches have passed the hubs.

@@ -147,6 +147,10 @@ impl Router {
         self.fanned_out.retain(|&stream, _| is_open(stream));
     }
 
+    pub fn expedite_hub_frames(&mut self, now: Micros) {
+        self.hub.expedite_frames(now, self.routes.hub_tick);
+    }
+
     pub fn get_deadline(&self) -> Option<Micros> {
         let is_idle = self.unforwarded.is_empty() && self.outgoing.is_empty();
         if is_idle { self.hub.get_deadline(self.routes.hub_tick) } else { Some(0) }

@@ -68,6 +68,8 @@ struct GroupState {
 pub struct Feeds {
     /// The number of calls of `add_event` since `take_firing_count`.
     firing_count: u64,
+    /// The number of new events of all triggers in this process.
+    new_event_count: u64,
     triggers: Vec<TriggerState>,
     groups: Vec<GroupState>,
     /// By the index of an inactive group.
@@ -145,6 +147,10 @@ impl Feeds {
         queue.push_address(events.get_partition(compute_partition(key)).as_ptr_range().end.cast());
     }
 
+    pub fn get_new_event_count(&self) -> u64 {
+        self.new_event_count
+    }
+
     /// Returns how often triggers have fired since the last call, repetitions included.
     pub fn take_firing_count(&mut self) -> u64 {
         std::mem::take(&mut self.firing_count)
@@ -167,6 +173,7 @@ impl Feeds {
         self.firing_count += 1;
         let trigger = &mut self.triggers[trigger_index as usize];
         let (location, was_stored) = trigger.events.add_event(key, epoch)?;
+        self.new_event_count += 1;
         // Only an acknowledgement stores a key that has not fired.
         if was_stored {
             let event_index = trigger.events.find_event_index(location);
