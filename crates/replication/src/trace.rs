@@ -17,7 +17,8 @@ impl Message {
     fn list_traced_batches(&self) -> Option<(Vec<Position>, HopCode)> {
         let get_position = |entry: &Entry| (entry.get_stream().0, entry.get_sequence());
         Some(match self {
-            Message::Frame { hop, entries, commit } => {
+            Message::Frame { hop, entries, .. } | Message::FrameWithFrontier { hop, entries, .. } => {
+                let commit = if let Message::Frame { commit, .. } = self { *commit } else { None };
                 let code = match *hop {
                     Hop::Hub(0) => HopCode::FirstHub,
                     Hop::Hub(_) => HopCode::SecondHub,

@@ -7,6 +7,7 @@
 //! The spanning region has no trees, since each hop would cross between sites. Each of its members acts as both hubs for the
 //! entries that it publishes, and is a leaf of the trees in its site.
 
+pub(crate) mod applied_frontier;
 mod detour;
 mod frame_queue;
 pub(crate) mod grid;
@@ -194,6 +195,13 @@ impl Broadcaster {
     pub fn expedite_frames(&mut self, view: &ClusterView) {
         self.own.expedite_frame(view.now, view.get_broadcast_tick());
         self.router.lock_router().expedite_hub_frames(view.now);
+    }
+
+    /// Makes later frames report what this replica has applied of other regions.
+    pub fn record_applied_frontier(&mut self, view: &ClusterView) {
+        let mut frontier = view.table.get_frontier();
+        frontier.retain(|stream, _| !view.is_local(stream.get_origin()));
+        self.router.lock_router().applied.set_frontier(frontier);
     }
 
     /// Returns how many bytes this origin may append before more of its batches have passed the hubs.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Membership, StreamMap};
 
+use crate::broadcast::applied_frontier::AppliedFrontier;
 use crate::broadcast::detour::{Detours, RemoteRegion};
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::hub::HubQueues;
@@ -71,6 +72,7 @@ pub(crate) struct Router {
     pub routes: Routes,
     /// The peers that have been sent a frame to pass on since the engine last took them.
     pub neighbors: BTreeSet<ReplicaId>,
+    pub applied: AppliedFrontier,
     hub: HubQueues,
     /// When the link to each relay has last dropped a frame.
     drop_times: BTreeMap<ReplicaId, Micros>,
@@ -194,7 +196,7 @@ impl Router {
                 .get(usize::from(source.0))
                 .filter(|peers| !peers.is_empty() && !entries.is_empty())
             {
-                self.outgoing.push((peers.clone(), Message::Frame { hop: Hop::Leaf, entries, commit: None }));
+                self.outgoing.push((peers.clone(), self.applied.build_frame(Hop::Leaf, entries)));
             }
         }
     }
@@ -202,7 +204,7 @@ impl Router {
     fn send_to_neighbors(&mut self, neighbors: Vec<ReplicaId>, hop: Hop, entries: Vec<Entry>) {
         if !neighbors.is_empty() {
             self.neighbors.extend(&neighbors);
-            self.outgoing.push((neighbors, Message::Frame { hop, entries, commit: None }));
+            self.outgoing.push((neighbors, self.applied.build_frame(hop, entries)));
         }
     }
 }
@@ -219,6 +221,7 @@ impl SharedRouter {
     /// Sets the encoded header of this replica's messages. The engine calls it after it has handled inputs.
     pub fn publish_header(&self, header: &[u8]) {
         let mut router = self.lock_router();
+        router.applied.publish_frontier();
         if router.header.as_deref() != Some(header) {
             router.header = Some(Bytes::copy_from_slice(header));
         }
@@ -252,9 +255,13 @@ impl SharedRouter {
         let Router { replica, membership, routes, .. } = &*router;
         let is_accepted = membership.is_member(source)
             && (routes.accepts_other_regions || membership.get_region(source) == membership.get_region(*replica))
-            && matches!(message, Message::Frame { .. })
+            && matches!(message, Message::Frame { .. } | Message::FrameWithFrontier { .. })
             && message.is_valid(membership);
-        let (true, Message::Frame { hop, entries, .. }) = (is_accepted, message) else { return true };
+        let (true, Message::Frame { hop, entries, .. } | Message::FrameWithFrontier { hop, entries, .. }) =
+            (is_accepted, message)
+        else {
+            return true;
+        };
         let (hop, previous_deadline) = (std::mem::replace(hop, Hop::Direct), router.get_deadline());
         router.route_frame(now, source, hop, entries);
         // No other member of a large region has these entries before this hub's tick.

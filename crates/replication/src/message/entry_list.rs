@@ -20,7 +20,9 @@ pub(crate) fn serialize_headers<S: Serializer>(entries: &[Entry], serializer: S)
 impl Message {
     fn list_payloads(&self) -> impl Iterator<Item = &Bytes> {
         let entries = match self {
-            Message::Frame { entries, .. } | Message::Fetched { entries, .. } => &entries[..],
+            Message::Frame { entries, .. }
+            | Message::FrameWithFrontier { entries, .. }
+            | Message::Fetched { entries, .. } => &entries[..],
             _ => &[],
         };
         entries.iter().filter_map(|entry| if let Entry::Batch(batch) = entry { Some(&batch.payload) } else { None })
@@ -34,7 +36,12 @@ impl Message {
 
     /// Completes a deserialized message. Returns `None` if `encoded` has too few payloads.
     pub fn attach_payloads(&mut self, encoded: &Bytes) -> Option<()> {
-        let (Message::Frame { entries, .. } | Message::Fetched { entries, .. }) = self else { return Some(()) };
+        let (Message::Frame { entries, .. }
+        | Message::FrameWithFrontier { entries, .. }
+        | Message::Fetched { entries, .. }) = self
+        else {
+            return Some(());
+        };
         let mut reader = Reader::new(encoded);
         for entry in entries {
             if let Entry::Batch(batch) = entry {

@@ -29,7 +29,13 @@ impl Replicator {
             tracing::debug!(source = source.0, "dropped a request before the removals were known");
         } else if self.may_copy_from(source)
             || (self.view.membership.is_member(source)
-                && !matches!(message, Message::Frame { .. } | Message::Fetched { .. } | Message::ReportForgotten(_)))
+                && !matches!(
+                    message,
+                    Message::Frame { .. }
+                        | Message::FrameWithFrontier { .. }
+                        | Message::Fetched { .. }
+                        | Message::ReportForgotten(_)
+                ))
         {
             self.dispatch_message(source, message);
             self.deliver_loopback();
@@ -101,6 +107,10 @@ impl Replicator {
                     self.inbox.schedule_stream(stream);
                     self.check_gap(source, stream, sequence);
                 }
+            }
+            Message::FrameWithFrontier { hop, entries, frontier } => {
+                self.record_peer_applied(source, &frontier);
+                self.dispatch_message(source, Message::Frame { hop, entries, commit: None });
             }
             Message::RequestAdmission { descriptor, watermarks } => {
                 if self.closer.is_admissible(view, descriptor, watermarks) {
@@ -265,13 +275,18 @@ impl Replicator {
             return;
         }
         self.handle_frontier(source, &gossip.frontier);
-        if self.view.is_local(source) {
-            let durable = select_durable_positions(&self.view, source, &gossip.frontier);
-            self.inbox.record_durable_positions(&self.view, &durable);
-        }
+        self.record_peer_applied(source, &gossip.frontier);
         self.gossiper.record_progress(&self.view, source, &gossip.frontier, gossip.region_bytes);
         if gossip.reply_to == Some(self.view.status.incarnation) {
             self.catch_up.record_frontier(&self.view, source, gossip.frontier);
+        }
+    }
+
+    /// What a member of this region has applied is durable in this region.
+    fn record_peer_applied(&mut self, source: ReplicaId, frontier: &Frontier) {
+        if self.view.is_local(source) {
+            let durable = select_durable_positions(&self.view, source, frontier);
+            self.inbox.record_durable_positions(&self.view, &durable);
         }
     }
 

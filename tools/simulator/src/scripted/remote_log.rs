@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_command::Operation;
 use latchdb_command::admin::AdminRequest;
 use latchdb_disk::FileSystem;
-use latchdb_replica::{Lane, Settings};
+use latchdb_replica::{Lane, Settings, WireVersions};
 
 use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
@@ -13,7 +13,7 @@ use super::two_copies::{start_nodes, stop_nodes, write_scores};
 use crate::cluster::{NodeIndex, StopKind, list_links};
 use crate::scenario::{define_member, define_members};
 use crate::spanning_scenario::define_spanning_member;
-use crate::time::{MILLISECOND, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
 
 const SURVIVORS: [NodeIndex; 3] = [0, 1, 2];
 
@@ -104,6 +104,40 @@ fn one_working_disk_lets_its_region_apply_remote_entries() {
         script.cluster.get_node(0).disk.set_full(false);
         write_remote_key(script);
         script.wait_for_keys();
+        check_power_loss_with_region_loss(script);
+    });
+}
+
+/// Writes in the second region, of three, every 5 ms for `duration`. Returns by how many keys `reader` has trailed node 0 at most.
+fn write_steadily(script: &mut Script, reader: NodeIndex, duration: Micros) -> u64 {
+    let (writer, step) = (script.cluster.get_node_count() - 1, 5 * MILLISECOND);
+    let write_key = |_| {
+        script.submit_scores(writer, 1);
+        script.run_for(step);
+        let [first_count, reader_count] = [0, reader].map(|node| script.get_status(node).key_count);
+        first_count.saturating_sub(reader_count)
+    };
+    (0..duration / step).map(write_key).max().unwrap()
+}
+
+#[test]
+fn replica_with_a_slow_disk_follows_the_frontiers_in_frames_from_wire_version_8() {
+    for (newest, region_size, reader) in [(8, 13, 7), (8, 4, 3), (7, 13, 7)] {
+        let settings = Settings { wire_versions: WireVersions { oldest: 7, newest }, ..Settings::default() };
+        run_scripts(&[region_size, 3], &settings, |script| {
+            script.cluster.get_node_mut(reader).max_disk_latency = 2 * SECOND;
+            let max_lag = write_steadily(script, reader, SECOND);
+            assert_eq!(max_lag <= 6, newest == 8, "node {reader} trailed by {max_lag} keys in wire version {newest}");
+        });
+    }
+}
+
+#[test]
+fn frames_report_no_entry_that_their_region_would_forget() {
+    run_after_checkpoints(Settings::default(), |script| {
+        write_steadily(script, 1, SECOND / 2);
+        set_disks_full(script, true);
+        write_steadily(script, 1, SECOND / 2);
         check_power_loss_with_region_loss(script);
     });
 }
