@@ -43,6 +43,8 @@ pub(crate) struct ClusterView {
     pub table: StreamTable,
     /// The number of open streams of this region at the last timer run.
     pub local_stream_count: usize,
+    /// `HealthMeter::round_trip` at the last timer run.
+    pub round_trip: Micros,
     /// The streams with a decided `Close` of which no reachable member has every batch.
     pub incomplete_streams: Vec<StreamId>,
     pub detector: FailureDetector,

@@ -42,7 +42,8 @@ pub struct PeerStatus {
     pub is_leaving: bool,
     /// Whether it cannot apply batches as fast as the cluster commits them, unless it is catching up after an absence.
     pub is_backlogged: bool,
-    /// A moving average of the upper quartile of its round trips within its region.
+    /// A moving average of the upper quartile of its round trips within its region, plus the mean length of its stalls.
+    /// A paused process sends no probes, so its round trips alone hide its pauses.
     pub round_trip_us: u32,
     pub health: Health,
     /// The size of the entries of all regions that it had joined when `Replicator::should_report_joins` last held.
@@ -57,13 +58,15 @@ pub struct PeerStatus {
 pub(crate) struct HealthMeter {
     /// The lower quartile of the last round trips: what this replica itself adds to every message.
     pub own_delay: Micros,
+    /// A moving average of the upper quartile of the round trips.
+    pub round_trip: Micros,
     sampled_at: Micros,
     slow_until: Micros,
     congested_until: Micros,
 }
 
 impl HealthMeter {
-    /// Updates the health in `status`, and its round trip from the `round_trips` to the live peers in the region. Those
+    /// Updates the health in `status`, and `round_trip`, from the `round_trips` to the live peers in the region. Those
     /// include every wait for a core, also in the network stack.
     pub fn update_rating(&mut self, now: Micros, status: &mut PeerStatus, round_trips: Vec<Micros>, is_serving: bool) {
         if find_quantile(round_trips.clone(), 49) > SLOW_ROUND_TRIP && is_serving {
@@ -73,8 +76,7 @@ impl HealthMeter {
         // limits keep one long pause from replacing the average.
         let sample = find_quantile(round_trips.clone(), 74).min(RESPONSE_TIMEOUT);
         let weight = (now - std::mem::replace(&mut self.sampled_at, now)).min(RESPONSE_TIMEOUT);
-        let weighted_sum = u64::from(status.round_trip_us) * (RECOVERY_PERIOD - weight) + sample * weight;
-        status.round_trip_us = (weighted_sum / RECOVERY_PERIOD) as u32;
+        self.round_trip = (self.round_trip * (RECOVERY_PERIOD - weight) + sample * weight) / RECOVERY_PERIOD;
         self.own_delay = find_quantile(round_trips, 24);
         status.role.is_busy = is_serving && (status.is_backlogged || self.own_delay > SLOW_ROUND_TRIP);
         if status.is_backlogged && is_serving {

@@ -403,10 +403,7 @@ fn build_tree(view: &ClusterView, stream: StreamId) -> ReplayTree {
 /// Returns how long a missing entry is left to broadcast. Each of its four hops may take two round trips, so that overload
 /// does not make replicas fetch what is on its way.
 fn get_grace(view: &ClusterView) -> Micros {
-    BROADCAST_GRACE
-        + 2 * view.get_broadcast_tick()
-        + view.get_wide_area_tick()
-        + 8 * Micros::from(view.status.round_trip_us)
+    BROADCAST_GRACE + 2 * view.get_broadcast_tick() + view.get_wide_area_tick() + 8 * view.round_trip
 }
 
 impl Gap {

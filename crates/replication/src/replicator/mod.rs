@@ -197,6 +197,7 @@ impl Replicator {
             membership: options.membership,
             grids: Vec::new(),
             local_stream_count: 0,
+            round_trip: 0,
             incomplete_streams: Vec::new(),
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),

@@ -194,8 +194,15 @@ impl Replicator {
         }
     }
 
+    fn update_stalls(&mut self) {
+        self.roles.stalls.add_sample(self.view.now, self.next_timer_at, self.roles.sync_meter.get_current_delay());
+        self.view.round_trip = self.health.round_trip;
+        self.view.status.round_trip_us = (self.view.round_trip + self.roles.stalls.get_mean_stall()) as u32;
+    }
+
     pub(super) fn update_role(&mut self) {
         self.update_disk_speed();
+        self.update_stalls();
         self.update_lag();
         let has_failed = self.origin.take_stream_loss() | self.roles.stall_meter.take_repeated_stall();
         // A change of role delays more updates than a busy origin does. With this delay, a commit takes the response timeout.

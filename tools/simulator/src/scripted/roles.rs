@@ -1,5 +1,7 @@
 //! Origins and learners. In a region of 12, node `index` is in failure group `index % 3`.
 
+mod stalls;
+
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{
     Dot, ErrorCode, Operation, Path, Query, QueryPacker, RegionId, Request, ResponseBody, Update, UpdatePacker,

@@ -4,12 +4,14 @@
 //! disagree only cost a `Close`.
 
 mod load;
+mod stalls;
 
 use latchdb_command::ReplicaId;
 use latchdb_stream::Scope;
 use serde::{Deserialize, Serialize};
 
 use self::load::LoadMonitor;
+use self::stalls::StallDetector;
 use crate::clock::{MILLISECOND, Micros};
 use crate::commit::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_sync_slow};
 use crate::failure_detection::health::Health;
@@ -18,6 +20,8 @@ use crate::view::ClusterView;
 
 /// For this many failure timeouts, a learner leaves it to the first candidates of its failure group to become origins.
 const OUTRANKED_TIMEOUT_COUNT: u64 = 3;
+/// For this many failure timeouts, a vacancy is reserved for learners that do not stall. Their statuses may be outdated.
+const STEADY_TIMEOUT_COUNT: u64 = 2 * OUTRANKED_TIMEOUT_COUNT;
 
 /// The part of a probe reply from which peers derive their own roles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +56,7 @@ pub(crate) struct RoleSelector {
     target: Option<ReplicaId>,
     pub sync_meter: SyncMeter,
     pub stall_meter: StallMeter,
+    pub stalls: StallDetector,
     slow_disk: DebouncedFlag,
     overwhelmed: DebouncedFlag,
     load: LoadMonitor,
@@ -89,6 +94,12 @@ fn counts_toward_quota(view: &ClusterView, replica: ReplicaId) -> bool {
 /// Whether `replica` has the time to be an origin. One that has not would soon be demoted.
 fn has_spare_time(view: &ClusterView, replica: ReplicaId) -> bool {
     view.get_live_status(replica).is_some_and(|status| !status.role.is_busy && status.health < Health::Congested)
+}
+
+/// Whether `replica` is a learner that answers, and could work as an origin.
+fn is_eligible_learner(view: &ClusterView, replica: ReplicaId) -> bool {
+    matches!(get_role(view, replica), RoleStatus { is_origin: false, is_eligible: true, .. })
+        && is_responsive(view, replica)
 }
 
 fn is_responsive(view: &ClusterView, replica: ReplicaId) -> bool {
@@ -182,12 +193,15 @@ impl RoleSelector {
     ) -> bool {
         self.load.observe_origins(view);
         self.load.update_expansion(view);
+        self.stalls.observe_origins(view);
         self.select_target(view);
         if self.target.is_none() {
             // A slow origin is better than none.
             self.backoff = Backoff::default();
         }
-        let is_replaceable = is_overwhelmed
+        let is_stalling =
+            has_learners(view) && self.stalls.is_stalling(view) && (self.is_demoted || self.has_steady_learner(view));
+        let is_replaceable = (is_overwhelmed || is_stalling)
             && (self.is_demoted || view.status.role.is_origin && self.load.has_spare_capacity(view))
             || is_full && has_origin_with_free_memory(view);
         // The scaled failure timeout would grow with the delay that this replica itself causes.
@@ -232,9 +246,20 @@ impl RoleSelector {
 
     /// Whether the learner `replica` would become an origin. While the region has none, a busy one does too.
     fn is_candidate(&self, view: &ClusterView, replica: ReplicaId) -> bool {
-        matches!(get_role(view, replica), RoleStatus { is_origin: false, is_eligible: true, .. })
-            && is_responsive(view, replica)
-            && (self.target.is_none() || has_spare_time(view, replica))
+        let is_reserved = || {
+            let timeout = STEADY_TIMEOUT_COUNT * view.get_failure_timeout();
+            self.below_quota_since.is_some_and(|since| view.now < since + timeout) && self.has_steady_learner(view)
+        };
+        is_eligible_learner(view, replica)
+            && (self.target.is_none()
+                || has_spare_time(view, replica) && (self.stalls.is_steady(view, replica) || !is_reserved()))
+    }
+
+    /// Whether this failure group has a learner that would fill a vacancy, and does not stall.
+    fn has_steady_learner(&self, view: &ClusterView) -> bool {
+        list_group_peers(view).chain([view.replica]).any(|member| {
+            is_eligible_learner(view, member) && has_spare_time(view, member) && self.stalls.is_steady(view, member)
+        })
     }
 
     fn count_preferred_candidates(&self, view: &ClusterView) -> usize {
