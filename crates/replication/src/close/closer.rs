@@ -10,6 +10,7 @@ use latchdb_stream::{
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::commit::origin::{Origin, PEER_WATERMARK_MARGIN};
 use crate::failure_detection::health::{RESPONSE_TIMEOUT, SLOW_COMMIT};
+use crate::failure_detection::remote_lag::is_remote_lagging;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
@@ -229,7 +230,9 @@ impl Closer {
         self.update_candidates(view, held);
         let mut expectations = BTreeMap::new();
         for distance in self.candidates.keys().map(|stream| view.get_distance(stream.get_origin())) {
-            expectations.entry(distance).or_insert_with(|| self.select_expectation(view, distance));
+            expectations
+                .entry(distance)
+                .or_insert_with(|| excuse_remote_lag(view, self.select_expectation(view, distance)));
         }
         for candidate in self.candidates.values_mut() {
             let expected = expectations[&view.get_distance(candidate.descriptor.stream.get_origin())];
@@ -313,6 +316,15 @@ impl Closer {
             candidate.yield_to_ballot(view, random, promised, view.overload.scale_timeout(COMPETITOR_TIMEOUT));
         }
     }
+}
+
+/// While another region lags, the members of this one get its entries unevenly. A global watermark below that of this replica
+/// is then no fault of its origin, and a successor would have the same.
+fn excuse_remote_lag(view: &ClusterView, mut expected: Expectation) -> Expectation {
+    if is_remote_lagging(view, Scope::BOTH.map(|scope| view.get_watermark(scope))) {
+        expected.bounds[Scope::Global.get_index()].watermark = 0;
+    }
+    expected
 }
 
 fn compute_backoff_factor(round: u64) -> u64 {

@@ -8,3 +8,4 @@ pub(crate) mod overload;
 pub(crate) mod peer_progress;
 pub(crate) mod prober;
 pub(crate) mod readiness;
+pub(crate) mod remote_lag;
