@@ -1,7 +1,7 @@
 //! Names the batches and the bounds that `latchdb_trace` records.
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_stream::{Entry, Reply, Request};
+use latchdb_stream::{Entry, Reply, Request, Scope};
 use latchdb_trace::{HopCode, Kind, Position, is_enabled, is_sampled};
 
 use crate::message::{Hop, Message};
@@ -79,6 +79,24 @@ pub(crate) fn record_durable(view: &ClusterView, durable: &Frontier, positions: 
             }
         }
     }
+}
+
+/// Call it before the table applies `entry`.
+pub(crate) fn record_applied(view: &ClusterView, entry: &Entry) {
+    if is_enabled()
+        && let Entry::Batch(batch) = entry
+    {
+        let bounds = batch.get_bounds(Scope::Global);
+        let previous = view.table.get_counted_bounds(batch.stream, Scope::Global).unwrap_or(bounds);
+        let [previous, bounds] = [previous, bounds].map(|bounds| [bounds.timestamp, bounds.watermark]);
+        latchdb_trace::record_applied((batch.stream.0, batch.sequence), previous, bounds);
+    }
+}
+
+pub(crate) fn record_watermarks(view: &ClusterView) {
+    latchdb_trace::record_watermarks(|| {
+        [view.get_watermark(Scope::Global), view.table.get_finality_watermark(Scope::Global, view.region)]
+    });
 }
 
 pub(crate) fn record_intervals(view: &ClusterView) {
