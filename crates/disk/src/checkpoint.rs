@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use crate::compression::ChunkCompressor;
+use crate::compression::{ChunkCompressor, encode_literal_header};
 use crate::file_system::{WRITEBACK_BYTES, install_file};
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
 use crate::{COLD_FILE_PREFIX, File, FileSystem, quarantine_files};
@@ -80,13 +80,25 @@ impl CheckpointWriter {
 
     /// Compresses, checksums and writes one chunk.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.append_chunk(chunk, true)
+    }
+
+    /// Like `write_chunk`, for a chunk that says nothing about how well its neighbors compress.
+    pub(crate) fn write_uncompressed_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.append_chunk(chunk, false)
+    }
+
+    fn append_chunk(&mut self, chunk: &[u8], should_compress: bool) -> io::Result<()> {
         self.check_not_failed()?;
         self.has_failed = true;
         if chunk.len() > MAX_CHUNK_BYTES {
             let message = format!("checkpoint chunk of {} bytes exceeds the limit of {MAX_CHUNK_BYTES}", chunk.len());
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let (head, tail) = self.compressor.compress_chunk(chunk);
+        let (head, tail) = match should_compress {
+            true => self.compressor.compress_chunk(chunk),
+            false => (encode_literal_header(chunk.len()), chunk),
+        };
         self.encode_chunk([&head, tail], chunk.len() as u32);
         if self.buffer.len() as u64 >= WRITEBACK_BYTES {
             for part in self.buffer.chunks(2 * WRITEBACK_BYTES as usize) {

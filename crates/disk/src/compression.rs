@@ -14,7 +14,7 @@ pub(crate) struct ChunkCompressor {
 }
 
 /// Returns what precedes `literal_count` bytes in an LZ4 block that has nothing else.
-fn encode_literal_header(literal_count: usize) -> Vec<u8> {
+pub(crate) fn encode_literal_header(literal_count: usize) -> Vec<u8> {
     let mut header = vec![(literal_count.min(LONG_LITERAL_LENGTH) << 4) as u8];
     if let Some(excess_count) = literal_count.checked_sub(LONG_LITERAL_LENGTH) {
         header.resize(1 + excess_count / 255, 255);

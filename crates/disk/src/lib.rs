@@ -27,8 +27,8 @@ mod spool;
 pub use backup::{create_backup_file, open_backup_file};
 pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, quarantine_checkpoint};
 pub use cold::{
-    COLD_FILE_PREFIX, ColdBlock, ColdError, ColdFile, ColdFileId, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
-    remove_other_cold_files,
+    BlockCursor, COLD_FILE_PREFIX, ColdBlock, ColdError, ColdFile, ColdFileId, ColdLayout, ColdLookup, ColdMerger,
+    ColdRecord, ColdWriter, remove_other_cold_files,
 };
 pub use cold_descriptors::set_spare_descriptor_count;
 pub use data_directory::DataDirectory;

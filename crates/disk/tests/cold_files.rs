@@ -4,9 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_disk::{
-    CheckpointWriter, ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, DiskFileSystem, FileSystem,
-    MemoryFileSystem, remove_other_cold_files,
+    BlockCursor, CheckpointWriter, ColdError, ColdFile, ColdLayout, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
+    DiskFileSystem, FileSystem, MemoryFileSystem, remove_other_cold_files,
 };
+
+const PAGED: ColdLayout = ColdLayout::Paged { is_filter_loaded: false };
+const LAYOUTS: [ColdLayout; 3] = [ColdLayout::Unpaged, PAGED, ColdLayout::Paged { is_filter_loaded: true }];
 
 /// Pairs of keys collide.
 fn hash_key(key: u64) -> u64 {
@@ -20,9 +23,18 @@ fn write_file(
     number: u64,
     keys: Range<u64>,
 ) -> Result<Arc<ColdFile>, ColdError> {
+    write_file_with_layout(disk, number, keys, PAGED)
+}
+
+fn write_file_with_layout(
+    disk: &Arc<impl FileSystem + 'static>,
+    number: u64,
+    keys: Range<u64>,
+    layout: ColdLayout,
+) -> Result<Arc<ColdFile>, ColdError> {
     let mut keys = Vec::from_iter(keys.map(|key| (hash_key(key), key.to_be_bytes())));
     keys.sort_unstable();
-    let mut writer = ColdWriter::create(disk.clone(), number, keys.len() as u64)?;
+    let mut writer = ColdWriter::create(disk.clone(), number, keys.len() as u64, layout)?;
     for (hash, name) in &keys {
         writer.write_record(ColdRecord { hash: *hash, name, stamp: number, body: &name.repeat(100) })?;
     }
@@ -37,9 +49,14 @@ fn find_stamp(files: &[Arc<ColdFile>], key: u64) -> Result<Option<u64>, ColdErro
 
 #[test]
 fn newest_record_wins_before_and_after_a_merge() {
+    LAYOUTS.into_iter().for_each(check_merge);
+}
+
+fn check_merge(layout: ColdLayout) {
     let disk = Arc::new(MemoryFileSystem::new(0));
-    let files = vec![write_file(&disk, 1, 0..600).unwrap(), write_file(&disk, 2, 401..1000).unwrap()];
-    let mut merger = ColdMerger::create(disk.clone(), 3, files.clone()).unwrap();
+    let old_file = write_file_with_layout(&disk, 1, 0..600, ColdLayout::Unpaged).unwrap();
+    let files = vec![old_file, write_file_with_layout(&disk, 2, 401..1000, layout).unwrap()];
+    let mut merger = ColdMerger::create(disk.clone(), 3, files.clone(), layout).unwrap();
     while !merger.copy_records(10_000).unwrap() {}
     let id = merger.finish_merge().unwrap().get_id();
     remove_other_cold_files(&*disk, &[3]).unwrap();
@@ -54,13 +71,58 @@ fn newest_record_wins_before_and_after_a_merge() {
 #[test]
 fn filter_rejects_nearly_every_absent_key() {
     let file = write_file(&Arc::new(MemoryFileSystem::new(0)), 1, 0..5000).unwrap();
+    assert!(file.may_contain(hash_key(5000)), "a filter that is not loaded rejects nothing");
+    file.load_filter().unwrap();
+    assert!((0..5000).all(|key| file.may_contain(hash_key(key))));
     assert!((5000..105_000).filter(|&key| file.may_contain(hash_key(key))).count() < 200);
+}
+
+/// The file has several extents of partitions. With 20 records, most partitions are empty.
+#[test]
+fn paged_file_has_every_record_in_little_memory() {
+    const CAPACITY: u64 = 300_000;
+    for (record_count, is_filter_loaded) in [(CAPACITY, false), (CAPACITY, true), (20, false), (0, false)] {
+        let (disk, mut hashes) =
+            (Arc::new(MemoryFileSystem::new(0)), Vec::from_iter((0..record_count).map(|key| hash_key(2 * key))));
+        hashes.sort_unstable();
+        let mut writer = ColdWriter::create(disk.clone(), 1, CAPACITY, ColdLayout::Paged { is_filter_loaded }).unwrap();
+        hashes
+            .iter()
+            .for_each(|&hash| writer.write_record(ColdRecord { hash, name: b"a", stamp: 1, body: b"b" }).unwrap());
+        let files = [Arc::new(writer.finish_file().unwrap())];
+        let (mut lookup, mut cursor, mut scanned) = (ColdLookup::new(&files), BlockCursor::default(), Vec::new());
+        assert!(hashes.iter().all(|&hash| lookup.find_record(hash, b"a").unwrap().is_some()));
+        assert!([1, u64::MAX].iter().all(|&hash| lookup.find_record(hash, b"a").unwrap().is_none()));
+        let file = ColdFile::open(&*disk, files[0].get_id()).unwrap();
+        while let Some(block) = file.read_next_block(&mut cursor).unwrap() {
+            scanned.extend(block.iter_records().map(|record| record.hash));
+        }
+        assert!(scanned == hashes && file.is_at_end(&cursor));
+        drop(files[0].unload_filter());
+        assert_eq!([file.get_memory_bytes(), files[0].get_memory_bytes()], [16 * CAPACITY.div_ceil(2048) as usize; 2]);
+    }
+}
+
+#[test]
+fn verification_finds_a_flip_in_any_block_or_page() {
+    let disk = Arc::new(MemoryFileSystem::new(0));
+    let id = write_file(&disk, 1, 0..24).unwrap().get_id();
+    for offset in 48..id.index_offset as usize {
+        disk.flip_bit("cold-0000000000000001", offset, 0);
+        let result = ColdFile::open(&*disk, id).unwrap().verify_blocks(&mut BlockCursor::default(), 24);
+        assert!(matches!(result, Err(ColdError::Damaged { .. })), "offset {offset}");
+        disk.flip_bit("cold-0000000000000001", offset, 0);
+    }
 }
 
 #[test]
 fn no_bit_flip_makes_a_record_absent() {
+    LAYOUTS.into_iter().for_each(check_bit_flips);
+}
+
+fn check_bit_flips(layout: ColdLayout) {
     let disk = Arc::new(MemoryFileSystem::new(0));
-    let original = write_file(&disk, 1, 0..24).unwrap();
+    let original = write_file_with_layout(&disk, 1, 0..24, layout).unwrap();
     let (name, mut error_count) = (&disk.list_files().unwrap()[0], 0);
     for offset in 0..original.get_size() as usize {
         disk.flip_bit(name, offset, offset as u32 % 8);

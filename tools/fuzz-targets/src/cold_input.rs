@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use latchdb_disk::{
-    ColdError, ColdFile, ColdFileId, ColdLookup, ColdMerger, ColdRecord, ColdWriter, FileSystem, MemoryFileSystem,
+    BlockCursor, ColdError, ColdFile, ColdFileId, ColdLayout, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
+    FileSystem, MemoryFileSystem,
 };
 
 use crate::disk_input::{create_disk_with_file, repair_chunk_checksums};
@@ -16,13 +17,15 @@ fn exercise_file(contents: &[u8], id: ColdFileId) -> Result<(), ColdError> {
     let file = Arc::new(ColdFile::open(&*disk, id)?);
     let files = vec![file.clone(), file];
     let mut lookup = ColdLookup::new(&files);
-    for block_index in 0..files[0].get_block_count() {
-        for record in files[0].read_block(block_index)?.iter_records() {
+    let mut cursor = BlockCursor::default();
+    while let Some(block) = files[0].read_next_block(&mut cursor)? {
+        for record in block.iter_records() {
             let found = lookup.find_record(record.hash, record.name)?;
             assert!(found.is_none_or(|found| found.get_key() == record.get_key()));
         }
     }
-    let mut merger = ColdMerger::create(disk, 1, files)?;
+    files[0].load_filter()?;
+    let mut merger = ColdMerger::create(disk, 1, files, ColdLayout::Paged { is_filter_loaded: false })?;
     while !merger.copy_records(1000)? {}
     merger.finish_merge().map(drop)
 }
@@ -38,12 +41,16 @@ pub(crate) fn check_cold_file(input: &[u8]) -> bool {
 }
 
 pub(crate) fn build_cold_seeds() -> Vec<Vec<u8>> {
+    [ColdLayout::Unpaged, ColdLayout::Paged { is_filter_loaded: false }].map(build_cold_seed).into()
+}
+
+fn build_cold_seed(layout: ColdLayout) -> Vec<u8> {
     let disk = Arc::new(MemoryFileSystem::new(0));
-    let mut writer = ColdWriter::create(disk.clone(), 0, 6).unwrap();
+    let mut writer = ColdWriter::create(disk.clone(), 0, 6, layout).unwrap();
     for index in 0..6 {
         let record = ColdRecord { hash: u64::from(index) << 61, name: &[index], stamp: 1, body: &[index; 3000] };
         writer.write_record(record).unwrap();
     }
     let index_offset = writer.finish_file().unwrap().get_id().index_offset as u16;
-    vec![[&index_offset.to_le_bytes()[..], &disk.open_file(FILE_NAME).unwrap().unwrap().read_all().unwrap()].concat()]
+    [&index_offset.to_le_bytes()[..], &disk.open_file(FILE_NAME).unwrap().unwrap().read_all().unwrap()].concat()
 }

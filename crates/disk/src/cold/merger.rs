@@ -3,12 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use super::{ColdBlock, ColdError, ColdFile, ColdRecord, ColdWriter};
+use super::{BlockCursor, ColdBlock, ColdError, ColdFile, ColdLayout, ColdRecord, ColdWriter};
 use crate::FileSystem;
 
 struct Input {
     file: Arc<ColdFile>,
-    next_block_index: usize,
+    cursor: BlockCursor,
     block: ColdBlock,
     record_index: usize,
 }
@@ -20,9 +20,10 @@ impl Input {
 
     /// Afterwards, `get_record` returns `None` only at the end of the file.
     fn refill_block(&mut self) -> Result<(), ColdError> {
-        while self.get_record().is_none() && self.next_block_index < self.file.get_block_count() {
-            (self.block, self.record_index) = (self.file.read_block(self.next_block_index)?, 0);
-            self.next_block_index += 1;
+        while self.get_record().is_none()
+            && let Some(block) = self.file.read_next_block(&mut self.cursor)?
+        {
+            (self.block, self.record_index) = (block, 0);
         }
         Ok(())
     }
@@ -37,9 +38,16 @@ pub struct ColdMerger {
 
 impl ColdMerger {
     /// `files` are in the order of their age, oldest first.
-    pub fn create(file_system: Arc<dyn FileSystem>, number: u64, files: Vec<Arc<ColdFile>>) -> io::Result<ColdMerger> {
-        let writer = ColdWriter::create(file_system, number, files.iter().map(|file| file.index.record_count).sum())?;
-        let create_input = |file| Input { file, next_block_index: 0, block: ColdBlock::default(), record_index: 0 };
+    pub fn create(
+        file_system: Arc<dyn FileSystem>,
+        number: u64,
+        files: Vec<Arc<ColdFile>>,
+        layout: ColdLayout,
+    ) -> io::Result<ColdMerger> {
+        let writer =
+            ColdWriter::create(file_system, number, files.iter().map(|file| file.index.record_count).sum(), layout)?;
+        let create_input =
+            |file| Input { file, cursor: BlockCursor::default(), block: ColdBlock::default(), record_index: 0 };
         Ok(ColdMerger { inputs: files.into_iter().rev().map(create_input).collect(), writer })
     }
 

@@ -1,10 +1,12 @@
 //! Cold files: immutable tables of records in the order of their name hashes.
 //!
-//! A cold file has the layout of a checkpoint. Its first chunks are blocks of records, and the others hold its index,
-//! which stays in memory. A block that cannot be read or fails its checksum is an error, and never an absent record.
+//! A cold file has the chunks of a checkpoint. It is divided into **partitions**, each with an equal range of hashes, whose
+//! blocks of records are found through one page of the filter and one list of blocks. Only the index of those stays in
+//! memory. A chunk that cannot be read or fails its checksum is an error, and never an absent record.
 
 mod filter;
 mod index;
+mod lookup;
 mod merger;
 mod reader;
 mod record;
@@ -12,11 +14,12 @@ mod writer;
 
 use std::io;
 
+pub use lookup::ColdLookup;
 pub use merger::ColdMerger;
-pub use reader::{ColdFile, ColdLookup};
+pub use reader::{BlockCursor, ColdFile};
 pub use record::{ColdBlock, ColdRecord};
 use serde::{Deserialize, Serialize};
-pub use writer::ColdWriter;
+pub use writer::{ColdLayout, ColdWriter};
 
 use crate::FileSystem;
 use crate::header::Magic;

@@ -328,6 +328,7 @@ impl Store {
             cell: cell.clone(),
             recent_mask: keyspace.find_recent_mask(entry),
             is_complete: residency.is_complete(),
+            may_have_record: residency != Residency::Unstored || keyspace.layout != Layout::Cell,
             group_indexes,
             can_leave,
             lost_trigger_indexes,
@@ -421,6 +422,7 @@ impl Store {
         let flush = Flush {
             disk: self.cold.disk.clone().expect("only a store with a disk is over its threshold"),
             file_number: self.cold.files.allocate_number(),
+            layout: self.cold.filter_cache.select_layout(&[]),
             series: Series::new(keyspace).with_stamps(&self.cold.stamps),
             triggers: keyspace.triggers.clone(),
             deferred_groups: self.cold.eviction.deferred_groups.clone(),
@@ -453,6 +455,7 @@ impl Store {
         }
         if let Some(file) = file.map(Arc::new) {
             self.cold.counters.flushed_bytes += file.get_size();
+            self.cold.filter_cache.count_new_file(&file);
             let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
             if keyspace.is_retired() {
                 self.cold.files.add_obsolete_files([file]);

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use latchdb_command::Timestamp;
-use latchdb_disk::{ColdError, ColdFile, ColdMerger};
+use latchdb_disk::{BlockCursor, ColdError, ColdFile, ColdMerger};
 
 use super::{ColdDisk, ColdLane, Task};
 use crate::Store;
@@ -48,13 +48,15 @@ impl Merge {
     }
 }
 
+/// The file number and the block to verify next.
+type ScrubPosition = (u64, BlockCursor);
+
 #[derive(Default)]
 struct Scrub {
-    /// The file number and the block index to verify next.
-    position: (u64, usize),
+    position: ScrubPosition,
     next_step_at: Timestamp,
-    /// Returns the free space of the disk.
-    task: Option<Task<u64>>,
+    /// Returns the free space of the disk, and the next `position` unless that is the start of the next file.
+    task: Option<Task<(u64, Option<ScrubPosition>)>>,
     /// Returns the damaged files that are readable again.
     retry_task: Option<Task<Vec<Arc<ColdFile>>>>,
     next_retry_at: Timestamp,
@@ -122,30 +124,58 @@ impl Store {
         let damaged_end =
             all_files.iter().rposition(|file| self.cold.jobs.is_file_damaged(file)).map(|index| index + 1);
         let files = &all_files[busy_ranges.map(|range| range.end).chain(damaged_end).max().unwrap_or(0)..];
-        let Some(disk) = self.cold.disk.clone() else { return };
-        let running_bytes: u64 = self.cold.files.merges.iter().map(|merge| sum_sizes(&merge.inputs)).sum();
-        // Merges may take half of the space, since their inputs stay until the next checkpoint.
-        let max_bytes = self.cold.files.available_bytes.unwrap_or(0).saturating_sub(disk.reserve_bytes) / 2;
+        let max_bytes = self.compute_max_merge_bytes();
         let is_due = |inputs: &&[Arc<ColdFile>]| {
-            let sizes = MERGE_FACTOR as u64 * inputs[0].get_size()..=max_bytes.saturating_sub(running_bytes);
+            let sizes = MERGE_FACTOR as u64 * inputs[0].get_size()..=max_bytes;
             inputs.len() >= MERGE_FACTOR && sizes.contains(&sum_sizes(inputs))
         };
         let recent_stamp = self.convert_to_stamp(self.cold.routine.get_idle_epoch(RECENT_PERIOD_COUNT));
         let old_count = files.iter().take_while(|file| file.get_newest_stamp() < recent_stamp).count();
         let list_inputs = |start| &files[start..if start < old_count { old_count } else { files.len() }];
-        let Some(inputs) = (0..files.len()).map(list_inputs).find(is_due) else { return };
-        let (number, job_inputs) = (self.cold.files.allocate_number(), inputs.to_vec());
+        if let Some(inputs) = (0..files.len()).map(list_inputs).find(is_due) {
+            self.begin_merge(keyspace_index, inputs.to_vec());
+        }
+    }
+
+    /// Merges may take half of the space, since their inputs stay until the next checkpoint.
+    fn compute_max_merge_bytes(&self) -> u64 {
+        let reserve_bytes = self.cold.disk.as_ref().map_or(u64::MAX, |disk| disk.reserve_bytes);
+        let running_bytes: u64 = self.cold.files.merges.iter().map(|merge| sum_sizes(&merge.inputs)).sum();
+        (self.cold.files.available_bytes.unwrap_or(0).saturating_sub(reserve_bytes) / 2).saturating_sub(running_bytes)
+    }
+
+    /// Rewrites the first of `candidates`, each a keyspace index and a file, that is intact, is in no merge and fits on the
+    /// disk. Only one file is rewritten at a time.
+    pub(super) fn rewrite_one_file(&mut self, candidates: Vec<(usize, Arc<ColdFile>)>) {
+        let (merges, max_bytes) = (&self.cold.files.merges, self.compute_max_merge_bytes());
+        let is_eligible = |(_, file): &(usize, Arc<ColdFile>)| {
+            file.get_size() <= max_bytes
+                && !self.cold.jobs.is_file_damaged(file)
+                && !merges.iter().flat_map(|merge| &merge.inputs).any(|input| Arc::ptr_eq(input, file))
+        };
+        if merges.iter().all(|merge| merge.inputs.len() > 1)
+            && let Some((keyspace_index, file)) = candidates.into_iter().find(is_eligible)
+        {
+            self.begin_merge(keyspace_index, vec![file]);
+        }
+    }
+
+    fn begin_merge(&mut self, keyspace_index: usize, inputs: Vec<Arc<ColdFile>>) {
+        let Some(disk) = self.cold.disk.clone() else { return };
+        let (number, job_inputs) = (self.cold.files.allocate_number(), inputs.clone());
+        let layout = self.cold.filter_cache.select_layout(&inputs);
         let task = self.cold.jobs.spawn_job(ColdLane::Background, move || {
             disk.check_space(sum_sizes(&job_inputs))?;
-            advance_merge(Box::new(ColdMerger::create(disk.file_system, number, job_inputs)?))
+            advance_merge(Box::new(ColdMerger::create(disk.file_system, number, job_inputs, layout)?))
         });
-        self.cold.files.merges.push(Merge { keyspace_index, inputs: inputs.to_vec(), task });
+        self.cold.files.merges.push(Merge { keyspace_index, inputs, task });
     }
 
     pub(super) fn maintain_files(&mut self) -> Option<usize> {
         self.scrub_files();
         self.retry_failed_reads();
         self.delete_obsolete_files();
+        self.maintain_filter_cache();
         if self.cold.pacing.is_deferring() {
             return None;
         }
@@ -159,6 +189,7 @@ impl Store {
             }
             MergeStep::Finished(file) => {
                 self.cold.counters.merged_bytes += file.get_size();
+                self.cold.filter_cache.count_new_file(&file);
                 let (file, files) = (Arc::new(file), &mut self.keyspaces[merge.keyspace_index].cold.files);
                 match merge.find_input_range(files) {
                     Some(range) => self.cold.files.add_obsolete_files(files.splice(range, [file])),
@@ -210,25 +241,28 @@ impl Store {
     pub(super) fn scrub_files(&mut self) {
         let FileUpkeep { scrub, available_bytes, .. } = &mut self.cold.files;
         if let Some(result) = scrub.task.as_ref().and_then(Task::take_result) {
-            (scrub.task, *available_bytes) = (None, result.ok().or(*available_bytes));
+            scrub.task = None;
+            if let Ok((byte_count, position)) = result {
+                *available_bytes = Some(byte_count);
+                position.into_iter().for_each(|position| scrub.position = position);
+            }
         }
         let is_due = scrub.task.is_none() && self.wall_clock >= scrub.next_step_at;
         let Some(disk) = self.cold.disk.as_ref().filter(|_| is_due).cloned() else { return };
-        let (number, block_index) = scrub.position;
+        let (number, cursor) = std::mem::take(&mut scrub.position);
         let files = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.cold.files);
         let range = files.min_by_key(|file| file.get_id().number.wrapping_sub(number)).map(|file| {
-            let start = if file.get_id().number == number { block_index } else { 0 };
-            let end = file.get_block_count().min(start + SCRUB_BLOCK_COUNT);
-            scrub.position =
-                if end < file.get_block_count() { (file.get_id().number, end) } else { (file.get_id().number + 1, 0) };
-            (file.clone(), start..end)
+            scrub.position.0 = file.get_id().number + 1;
+            (file.clone(), if file.get_id().number == number { cursor } else { BlockCursor::default() })
         });
         scrub.next_step_at = self.wall_clock.saturating_add(SCRUB_INTERVAL);
         scrub.task = Some(self.cold.jobs.spawn_job(ColdLane::Background, move || {
-            if let Some((file, mut block_indexes)) = range {
-                block_indexes.try_for_each(|index| file.read_block(index).map(drop))?;
+            let mut position = None;
+            if let Some((file, mut cursor)) = range {
+                file.verify_blocks(&mut cursor, SCRUB_BLOCK_COUNT)?;
+                position = (!file.is_at_end(&cursor)).then(|| (file.get_id().number, cursor));
             }
-            Ok(disk.file_system.get_available_bytes()?)
+            Ok((disk.file_system.get_available_bytes()?, position))
         }));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It joins each key with its previous record. That removes the repeated events of a tally, and makes the new record whole.
 
-use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
+use latchdb_disk::{ColdError, ColdFile, ColdLayout, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Trigger;
 
@@ -28,6 +28,8 @@ pub struct Victim {
     pub recent_mask: Option<RecentMask>,
     /// Whether `cell` contains the previous record.
     pub is_complete: bool,
+    /// If `false`, the lookup of a previous record is skipped.
+    pub may_have_record: bool,
     pub group_indexes: Vec<u32>,
     /// Whether the key may lose its entry, which needs it or its keyspace to be closed.
     pub can_leave: bool,
@@ -65,6 +67,7 @@ pub struct FlushResult {
 pub struct Flush {
     pub disk: ColdDisk,
     pub file_number: u64,
+    pub layout: ColdLayout,
     pub series: Series,
     pub triggers: Vec<Trigger>,
     pub deferred_groups: Vec<u32>,
@@ -88,17 +91,15 @@ impl Flush {
             mut cell,
             recent_mask,
             is_complete,
+            may_have_record,
             group_indexes,
             can_leave,
             lost_trigger_indexes,
         } in victims
         {
             let (mut record, mut previous) = (Record { name, stamp, group_indexes, payload: Vec::new() }, None);
-            let Ok(found) =
-                series.find_key(&mut lookup, hash, &record.name).map_err(|error| result.lookup_errors.push(error))
-            else {
-                continue;
-            };
+            let found = if may_have_record { series.find_key(&mut lookup, hash, &record.name) } else { Ok(None) };
+            let Ok(found) = found.map_err(|error| result.lookup_errors.push(error)) else { continue };
             if let Some((old_record, old_cell)) = found {
                 let old_digest = hasher.hash_record(&old_record, &old_cell);
                 record.stamp = record.stamp.max(old_record.stamp);
@@ -134,7 +135,12 @@ impl Flush {
                     Some(writer) => writer,
                     None => {
                         disk.check_space(0)?;
-                        writer.insert(ColdWriter::create(disk.file_system.clone(), self.file_number, victim_count)?)
+                        writer.insert(ColdWriter::create(
+                            disk.file_system.clone(),
+                            self.file_number,
+                            victim_count,
+                            self.layout,
+                        )?)
                     }
                 };
                 writer.write_record(ColdRecord { hash, name: &record.name, stamp: record.stamp, body: &body })?;

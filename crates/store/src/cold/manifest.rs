@@ -165,6 +165,7 @@ impl Store {
                 _ => return Err(reject_manifest().into()),
             }
         }
+        self.fill_filter_cache();
         Ok(())
     }
 }

@@ -18,6 +18,7 @@
 //! | `event_stamps` | When each event of a cold tally was added |
 //! | `read_cache` | Bounds the keys that requests have loaded |
 //! | `files` | Merges, verifies and deletes files |
+//! | `filter_cache` | Which filters of files stay in memory |
 //! | `manifest` | What a checkpoint records |
 //! | `pacing` | Whether a repair waits for eviction, or eviction for the repair |
 //! | `install_preview` | Which keys of a snapshot are final before its end |
@@ -32,6 +33,7 @@ mod deferred_increments;
 mod event_stamps;
 mod eviction;
 mod files;
+mod filter_cache;
 mod flush;
 mod install_preview;
 mod job;
@@ -53,6 +55,7 @@ use std::sync::Arc;
 pub use deferred_increments::{DeferredIncrements, KeyIncrements};
 use eviction::Eviction;
 use files::FileUpkeep;
+use filter_cache::FilterCache;
 pub use install_preview::InstallPreview;
 use install_preview::Installation;
 pub use job::{ColdDamage, ColdJob, ColdLane, Jobs, Task};
@@ -131,6 +134,7 @@ pub struct ColdTier {
     loads: Loads,
     pins: Pins,
     files: FileUpkeep,
+    filter_cache: FilterCache,
     sweeps: Sweeps,
     counters: ColdStatistics,
 }

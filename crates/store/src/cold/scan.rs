@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::task::Poll;
 
-use latchdb_disk::{ColdError, ColdLookup};
+use latchdb_disk::{BlockCursor, ColdError, ColdLookup};
 
 use super::{ColdLane, Jobs, Record, Series, Task};
 use crate::keyspace::cell::Cell;
@@ -18,7 +18,7 @@ type NameFilter = dyn Fn(&[u8]) -> bool + Send;
 struct Cursor<T> {
     /// The first file of the first series is being read. Finished files are removed.
     series: VecDeque<Series>,
-    block_index: usize,
+    position: BlockCursor,
     since: u64,
     includes_name: Box<NameFilter>,
     convert_records: Box<ConvertRecords<T>>,
@@ -30,12 +30,12 @@ impl<T> Cursor<T> {
             match series.files.first() {
                 _ if !series.partial_keys.is_empty() => return,
                 None => drop(self.series.pop_front()),
-                Some(file) if file.get_newest_stamp() >= self.since && self.block_index < file.get_block_count() => {
+                Some(file) if file.get_newest_stamp() >= self.since && !file.is_at_end(&self.position) => {
                     return;
                 }
                 Some(_) => drop(series.files.remove(0)),
             }
-            self.block_index = 0;
+            self.position = BlockCursor::default();
         }
     }
 
@@ -70,9 +70,10 @@ impl<T> Cursor<T> {
         let series = &self.series[0];
         let (file, mut newer_records) = (&series.files[0], ColdLookup::new(&series.files[1..]));
         let (mut records, mut byte_count) = (Vec::new(), 0);
-        while byte_count < STEP_BYTES && self.block_index < file.get_block_count() {
-            let block = file.read_block(self.block_index)?;
-            (self.block_index, byte_count) = (self.block_index + 1, byte_count + block.get_size());
+        while byte_count < STEP_BYTES
+            && let Some(block) = file.read_next_block(&mut self.position)?
+        {
+            byte_count += block.get_size();
             for record in block.iter_records().filter(|record| record.stamp >= self.since) {
                 if (self.includes_name)(record.name) && newer_records.find_record(record.hash, record.name)?.is_none() {
                     records.push(series.decode_record(record)?);
@@ -104,7 +105,7 @@ impl<T: Send + 'static> ColdScan<T> {
     ) -> ColdScan<T> {
         let cursor = Cursor {
             series: series.into_iter().collect(),
-            block_index: 0,
+            position: BlockCursor::default(),
             since,
             includes_name: Box::new(|_| true),
             convert_records: Box::new(convert_records),

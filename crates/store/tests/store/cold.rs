@@ -18,7 +18,7 @@ use crate::harness::{
 const RESULT: &str = "a result that is long enough to take more memory than the entry of its key";
 const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "round_sealed", group: "brackets" };
 
-fn create_replica(threshold_bytes: u64) -> (Replica, Arc<MemoryFileSystem>) {
+pub fn create_replica(threshold_bytes: u64) -> (Replica, Arc<MemoryFileSystem>) {
     let (mut replica, disk) = (Replica::new(0), Arc::new(MemoryFileSystem::new(0)));
     replica.enable_eviction(disk.clone(), threshold_bytes, 1000);
     (replica, disk)
@@ -34,7 +34,7 @@ fn close_rounds(replica: &mut Replica, rounds: Range<u64>) {
     fills.concat().chunks(10_000).for_each(|updates| drop(replica.commit_updates(updates, rounds.end)));
 }
 
-fn complete_rounds(replica: &mut Replica, rounds: Range<u64>) {
+pub fn complete_rounds(replica: &mut Replica, rounds: Range<u64>) {
     close_rounds(replica, rounds.clone());
     replica.finalize_keys(rounds.end);
     replica.commit_updates(&list_updates(rounds.clone(), ACKNOWLEDGEMENT), rounds.end);

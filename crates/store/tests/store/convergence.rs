@@ -289,6 +289,9 @@ impl Cluster {
                     replica.enable_closed_counter_eviction();
                     replica.enable_stamped_records();
                     replica.enable_event_stamps();
+                    replica.enable_paged_files();
+                    // Node 2 loads every key that is not in its memory.
+                    replica.limit_filter_cache(if index == 2 { 0 } else { u64::MAX });
                 }
                 replica.enable_routine_eviction(0);
             }

@@ -7,6 +7,7 @@ mod corruption;
 mod counter_moves;
 mod event_hashes;
 mod feeds;
+mod filter_cache;
 mod harness;
 mod keyspace_seal;
 mod large_deltas;
