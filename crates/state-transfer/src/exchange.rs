@@ -11,6 +11,7 @@ use crate::history::{EpochHistory, SavedHistory};
 use crate::host::Host;
 use crate::keepalive::KeepaliveSender;
 use crate::message::{ChunkContent, DeltaMessage};
+use crate::pacing::{RepairPacer, RepairShare, is_busy_origin};
 use crate::receiver::{DeltaCounters, DeltaReceiver};
 use crate::source::DeltaSource;
 use crate::stripe::{Reply, StripeCache};
@@ -22,6 +23,7 @@ pub struct DeltaExchange {
     stripes: StripeCache,
     forecast: RepairForecast,
     keepalives: KeepaliveSender,
+    pacer: RepairPacer,
     /// Whether installation waits for eviction or for a scan, whose progress causes turns.
     is_install_waiting: bool,
 }
@@ -34,6 +36,7 @@ impl DeltaExchange {
             stripes: StripeCache::default(),
             forecast: RepairForecast::default(),
             keepalives: KeepaliveSender::default(),
+            pacer: RepairPacer::default(),
             is_install_waiting: false,
         }
     }
@@ -139,7 +142,10 @@ impl DeltaExchange {
     }
 
     pub fn run_turn(&mut self, host: &mut impl Host) {
-        self.source.run_turn(host);
+        // A scan for one replica of this region paces itself.
+        let is_paced = is_busy_origin(host) && self.has_priority(host.get_time());
+        let share = self.pacer.take_share(host.get_time(), is_paced);
+        self.source.run_turn(host, share);
         self.receiver.advance_overflows(host);
         let is_scanning = self.has_urgent_scan(host.get_time());
         let requests = self.receiver.plan_requests(host, is_scanning).into_iter();
@@ -148,7 +154,7 @@ impl DeltaExchange {
         self.deliver_messages(host, messages.collect());
         host.defer_eviction(self.has_priority(host.get_time()));
         self.is_install_waiting = is_scanning || host.get_store().is_eviction_behind();
-        if !self.is_install_waiting && self.receiver.install_chunks(host) {
+        if !self.is_install_waiting && share != RepairShare::Nothing && self.receiver.install_chunks(host) {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(host);
         }
@@ -157,10 +163,8 @@ impl DeltaExchange {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        if self.receiver.has_installable_chunks() && !self.is_install_waiting {
-            Some(0)
-        } else {
-            self.source.snapshot_shards.get_deadline()
-        }
+        let is_install_due = self.receiver.has_installable_chunks() && !self.is_install_waiting;
+        let deadline = if is_install_due { Some(0) } else { self.source.snapshot_shards.get_deadline() };
+        deadline.map(|deadline| self.pacer.delay_deadline(deadline))
     }
 }

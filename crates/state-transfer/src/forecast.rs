@@ -1,4 +1,5 @@
-//! Prepares for the state deltas after a partition: estimates their memory, and keeps their keys out of cold files.
+//! Prepares for the state deltas after a partition: estimates their memory, tracks their events, and keeps their keys out
+//! of cold files.
 
 use latchdb_replication::{Micros, SECOND};
 
@@ -8,11 +9,14 @@ use crate::host::Host;
 const STORE_DIVISOR: u64 = 4;
 /// Bounds the growth of checkpoints in a longer partition. See `journal/parallel-repair.md`.
 const MAX_EVICTION_DEFERRAL: Micros = 15 * 60 * SECOND;
+/// Events are tracked for this long after a heal, since a failed delta is requested again.
+const TRACKING_EXTENSION: Micros = 30 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct RepairForecast {
     /// When every region was last reachable, or the start, and the size of all applied batches then.
     last_connected: Option<(Micros, u64)>,
+    tracking_end: Micros,
     /// 0 unless a region is unreachable.
     pub expected_bytes: u64,
 }
@@ -20,8 +24,13 @@ pub(crate) struct RepairForecast {
 impl RepairForecast {
     pub fn run_timers(&mut self, host: &mut impl Host) {
         let applied_bytes: u64 = host.get_table().get_region_bytes().iter().sum();
-        if !host.get_replicator().has_unreachable_region() {
-            *self = RepairForecast { last_connected: Some((host.get_time(), applied_bytes)), expected_bytes: 0 };
+        let is_partitioned = host.get_replicator().has_unreachable_region();
+        if is_partitioned {
+            self.tracking_end = host.get_time() + TRACKING_EXTENSION;
+        }
+        host.track_recent_events(host.get_time() < self.tracking_end);
+        if !is_partitioned {
+            (self.last_connected, self.expected_bytes) = (Some((host.get_time(), applied_bytes)), 0);
             return host.defer_routine_eviction(false);
         }
         let (connected_at, connected_bytes) = *self.last_connected.get_or_insert((host.get_time(), applied_bytes));

@@ -37,15 +37,15 @@ pub trait Host {
     fn defer_eviction(&mut self, is_repairing: bool);
     /// See `Store::defer_routine_eviction`.
     fn defer_routine_eviction(&mut self, is_delta_expected: bool);
+    /// See `Store::track_recent_events`.
+    fn track_recent_events(&mut self, is_tracking: bool);
     /// Makes session tokens cover `visible`. Call it before installing a chunk that may have those updates.
     fn cover_positions(&mut self, visible: &Frontier);
     /// Whether `try_begin_install` has succeeded, and `finish_install` was not called yet.
     fn is_installing(&self) -> bool;
     /// Returns `false` instead while cold keys are being loaded that a merge with `position` needs.
     fn try_begin_install(&mut self, position: &SnapshotPosition) -> bool;
-    /// Joins `chunk`, with the counter columns and dots of the regions `adopted`, which is empty unless `is_installing`.
-    fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
-    /// See `Store::install_in_parallel`.
+    /// Joins `work`, with the counter columns and dots of the regions `adopted`, which is empty unless `is_installing`.
     fn install_in_parallel(&mut self, work: &ParallelInstall<'_>, adopted: RegionSet) -> Result<(), DecodeError>;
     /// Adopts the stream positions of the regions `adopted`. `file_number` names the file of a saved delta.
     fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet, file_number: Option<u64>);

@@ -25,6 +25,7 @@ mod installation;
 mod keepalive;
 mod message;
 mod overflow;
+mod pacing;
 mod position;
 mod receiver;
 mod saving;

@@ -13,6 +13,7 @@ use latchdb_store::{
 use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, SnapshotShardBounds};
+use crate::pacing::RepairShare;
 use crate::selection::MAX_SECONDARY_SOURCE_COUNT;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -315,7 +316,7 @@ impl SnapshotShardServer {
             .any(|snapshot_shard| snapshot_shard.is_awaited(self.buffer_length) && snapshot_shard.is_urgent(now))
     }
 
-    pub fn produce_chunks(&mut self, host: &mut impl Host) {
+    pub fn produce_chunks(&mut self, host: &mut impl Host, share: RepairShare) {
         self.buffer_length = get_buffer_length(host) as u32;
         self.snapshot_shards.values_mut().for_each(|snapshot_shard| snapshot_shard.update_disk_wait(host));
         let (now, version) = (host.get_time(), host.get_table().get_version());
@@ -323,13 +324,17 @@ impl SnapshotShardServer {
             self.table_version = (version, now);
         }
         let is_paced = now < self.table_version.1 + ROUND_TRIP && !self.has_urgent_scan(now);
-        if is_paced && now < self.next_step_at {
+        if is_paced && now < self.next_step_at || share == RepairShare::Nothing {
             return;
         }
         let interval = if host.is_busy() { BUSY_STEP_INTERVAL } else { PACED_STEP_INTERVAL };
         // Under load, a turn can take longer than the interval.
         let due_count = 1 + now.saturating_sub(self.next_step_at) / interval;
-        let step_count = if is_paced { MAX_PACED_STEPS_PER_TURN.min(due_count as usize) } else { STEPS_PER_TURN };
+        let step_count = match share {
+            _ if is_paced => MAX_PACED_STEPS_PER_TURN.min(due_count as usize),
+            RepairShare::Full => STEPS_PER_TURN,
+            _ => MAX_PACED_STEPS_PER_TURN,
+        };
         self.next_step_at = if is_paced { self.next_step_at + due_count * interval } else { now };
         for (&id, snapshot_shard) in
             self.snapshot_shards.iter_mut().filter(|(_, snapshot_shard)| snapshot_shard.has_work(self.buffer_length))

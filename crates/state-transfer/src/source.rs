@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, ShardAssignment};
+use crate::pacing::RepairShare;
 use crate::selection::{select_delegate, select_secondary_sources};
 use crate::snapshot_shard::SnapshotShardServer;
 use crate::timing::{EVENT_SPREAD, REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
@@ -207,11 +208,11 @@ impl DeltaSource {
         self.snapshots.retain(|snapshot| self.snapshot_shards.has_snapshot_shard(snapshot.offer.id));
     }
 
-    pub fn run_turn(&mut self, host: &mut impl Host) {
+    pub fn run_turn(&mut self, host: &mut impl Host, share: RepairShare) {
         if self.snapshot_shards.count_snapshots() < MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count() {
             self.snapshot_shards.begin_assigned_scan(host, &self.history);
         }
-        self.snapshot_shards.produce_chunks(host);
+        self.snapshot_shards.produce_chunks(host, share);
     }
 
     pub fn run_timers(&mut self, host: &mut impl Host) {

@@ -132,13 +132,9 @@ impl Loader<'_> {
         self.remove_other_cold_files(&cold_numbers)?;
         state.begin_install(&header.position);
         reader.visit_chunks(is_deterministic, |chunk| {
-            state.install_chunk(chunk, RegionSet::ALL).map_err(build_mismatch_error)?;
             // A restored backup can exceed the memory limit. A checkpoint with cold files was in memory before, and none
             // of its keys may be loaded before its marks are installed.
-            if cold_numbers.is_empty() {
-                state.finish_cold_work();
-            }
-            Ok(())
+            state.load_chunk(chunk, RegionSet::ALL, cold_numbers.is_empty()).map_err(build_mismatch_error)
         })?;
         state.finish_install(&header.position, RegionSet::ALL);
         state.load_recent_batches(&recent_batches);

@@ -87,6 +87,10 @@ impl Host for RepairHost<'_> {
         self.state.defer_routine_eviction(is_delta_expected);
     }
 
+    fn track_recent_events(&mut self, is_tracking: bool) {
+        self.state.track_recent_events(is_tracking);
+    }
+
     fn cover_positions(&mut self, visible: &Frontier) {
         self.state.cover_positions(visible);
     }
@@ -103,15 +107,9 @@ impl Host for RepairHost<'_> {
         is_loaded
     }
 
-    fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
-        self.state.install_chunk(chunk, adopted)?;
-        // Installation waits for eviction, and can add tens of megabytes between two runs of the timers.
-        self.state.measure_memory();
-        Ok(())
-    }
-
     fn install_in_parallel(&mut self, work: &ParallelInstall<'_>, adopted: RegionSet) -> Result<(), DecodeError> {
         self.state.install_in_parallel(work, adopted)?;
+        // Installation waits for eviction, and can add tens of megabytes between two runs of the timers.
         self.state.measure_memory();
         Ok(())
     }

@@ -30,6 +30,11 @@ impl ReplicatedState {
         self.store.defer_routine_eviction(is_delta_expected);
     }
 
+    /// See `Store::track_recent_events`.
+    pub fn track_recent_events(&mut self, is_tracking: bool) {
+        self.store.track_recent_events(is_tracking);
+    }
+
     /// See `Store::begin_snapshot_sections`.
     pub fn begin_snapshot_sections(
         &mut self,
@@ -43,10 +48,16 @@ impl ReplicatedState {
         SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() }
     }
 
-    pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
+    /// Installs a chunk of a checkpoint, a restored backup or a saved state delta at a start. If it `may_evict`, it blocks until
+    /// the store is within its memory limit.
+    pub fn load_chunk(&mut self, chunk: &[u8], adopted: RegionSet, may_evict: bool) -> Result<(), DecodeError> {
         assert!(self.is_installing || adopted.is_empty(), "counter columns were adopted before begin_install");
         self.read_merged_chunk(chunk)?;
-        self.store.install_chunk(chunk, adopted)
+        self.store.install_chunk(chunk, adopted)?;
+        if may_evict {
+            self.finish_cold_work();
+        }
+        Ok(())
     }
 
     /// See `Store::install_in_parallel`.

@@ -20,6 +20,10 @@ const NUMBER_EVICTION_WIRE_VERSION: u16 = 6;
 /// From this one on, the record of an open tally can have acknowledgements in any keyspace, a large record has stamped
 /// pieces, and a key with counters can have a record before it is final.
 const TALLY_EVICTION_WIRE_VERSION: u16 = 7;
+/// From this one on, cold files are paged, and the record of a tally has the stamps of its events.
+const PAGED_FILE_WIRE_VERSION: u16 = 8;
+/// The filters and indexes of cold files may take this fraction of the memory limit: 171 MiB of 4 GiB.
+const FILTER_CACHE_DIVISOR: u64 = 24;
 /// A smaller store is checkpointed and loaded within a fraction of a second, so it gains nothing from cold files.
 const MIN_ROUTINE_EVICTION_BYTES: u64 = 64 << 20;
 /// About 25,000 keys a second, for 6% of the engine thread. See `journal/background-pacing.md`.
@@ -42,6 +46,8 @@ impl ReplicatedState {
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
         self.store.enable_eviction(file_system, settings.get_eviction_threshold(), settings.get_disk_reserve());
         self.store.set_max_install_bytes(settings.memory_limit_bytes.unwrap_or(0) / 100 * MAX_INSTALL_PERCENT);
+        self.store
+            .limit_filter_cache(settings.memory_limit_bytes.map_or(u64::MAX, |limit| limit / FILTER_CACHE_DIVISOR));
         let is_default = settings.eviction_threshold_bytes.is_none();
         if is_default {
             self.store.enable_routine_eviction(MIN_ROUTINE_EVICTION_BYTES);
@@ -159,6 +165,10 @@ impl ReplicatedState {
             self.store.enable_stamped_records();
             self.store.enable_closed_counter_eviction();
             self.store.enable_presumed_loser_eviction();
+        }
+        if self.catalog.get_activated_wire_version() >= PAGED_FILE_WIRE_VERSION {
+            self.store.enable_paged_files();
+            self.store.enable_event_stamps();
         }
     }
 
