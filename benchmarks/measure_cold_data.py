@@ -48,8 +48,8 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def build_round(index: int, random_bytes: int) -> bytes:
-    return hashlib.shake_128(b"%d" % index).digest(random_bytes).ljust(ROUND_BYTES, b".")
+def build_round(index: int, random_bytes: int, round_bytes: int = ROUND_BYTES) -> bytes:
+    return hashlib.shake_128(b"%d" % index).digest(random_bytes).ljust(round_bytes, b".")
 
 
 def encode_command(*words: bytes) -> bytes:
@@ -61,12 +61,12 @@ def open_connection(address: str) -> socket.socket:
     return socket.create_connection((host, int(port)), timeout=60)
 
 
-def fill_rounds(address: str, indexes: range, random_bytes: int) -> None:
+def fill_rounds(address: str, indexes: range, random_bytes: int, round_bytes: int = ROUND_BYTES) -> None:
     """Repeats each update until it is acknowledged, since the log limits the rate."""
     with open_connection(address) as connection, connection.makefile("rb") as replies:
         for start in range(0, len(indexes), PIPELINE_LENGTH):
             commands = [
-                encode_command(b"FILL", b"history:%d" % index, b"0", build_round(index, random_bytes))
+                encode_command(b"FILL", b"history:%d" % index, b"0", build_round(index, random_bytes, round_bytes))
                 for index in indexes[start : start + PIPELINE_LENGTH]
             ]
             deadline = time.monotonic() + 300
