@@ -48,6 +48,7 @@ impl Host for RepairHost<'_> {
     }
 
     fn set_pause(&mut self, pause: Pause) {
+        self.state.set_delta_offer(!pause.positions.is_empty());
         self.state.set_pause(pause);
     }
 
