@@ -1,0 +1,92 @@
+# Heals of an aged store
+
+## Problem
+
+After a cut of 10 minutes at peak, replicas were identical after 14 s on a new store, and after about 35 s on an aged one. A delta of one hour had
+2.4 GB for 0.27 GB of new events. On 200 machines, the heal of a cut of 90 s delayed acknowledgements by 3.7 s, and answers were missed again 33 s later.
+
+## Only new events
+
+A delta had every event of each changed tally, from two places. A flush rewrote a record whole under one stamp, and a small tally in memory has no stamps.
+The receiver joined those old events into its stubs. Their totals then seemed to reach the threshold, so it loaded them, and then it evicted them again.
+
+| Option | Outcome |
+|---|---|
+| Records that append, joined at reads and merges | Not built. A flush would not read the old record, so it could not tell a repeated event from a new one. A stub would know only a range for its total, and every key with two records would cost a digest its reads. |
+| The stamped pieces of large values, for small tallies too | Not built. It needs no new format, but every load, backup and rebuild would join up to a dozen pieces for each tally. |
+| A stamp index for each event of a record (**chosen**) | A prefix that all other readers skip. |
+| A stamp for each event in memory | Not built. It would cost memory at all times. |
+| A second set of the events since the cut | Not built. By count, 400 MB after 10 minutes. |
+| A mask of 56 bits for each changed tally, only during a cut (**chosen**) | 8 bytes a tally. It selects all new events, and each old one with a probability of about their number in 56. |
+
+`measure_store --keys 1000000 --keyspaces wins --distribution zipf --partition-s 600 --earlier-wins 30 --threshold-mib 1800` runs two real stores in virtual time,
+and multiplies by 30. It has only the tallies, whose stubs take about 900 MB. Sizes and counts are deterministic. **Times are single runs on one core of a machine with a load of 70 to 200,**
+so they can differ twofold. Installation includes the loads, evictions and merges that it causes. "Events" is 8 bytes for each logged win, including those of tallies that then reach their cap.
+
+| Case | Variant | Delta, MB | Loads | Evicted, MB | Scan and packing, s | Installation, s |
+|---|---|---|---|---|---|---|
+| 10 minutes, aged; 184 MB of events | Before | 944 | 1,755,000 | 0 | 2.8 | 9.7 |
+| | Stamps alone | 414 | 213,000 | 0 | 7.7 | 5.9 |
+| | Masks alone | 672 | 1,165,000 | 0 | 4.6 | 10.6 |
+| | Both | **187** | **10,500** | 0 | 4.2 | **3.1** |
+| The same with `--threshold-mib 1100` | Before | 1,080 | 2,112,000 | 1,905 | 4.7 | 86 |
+| | Stamps alone | 238 | 14,000 | 1,404 | 6.7 | 39 |
+| | Masks alone | 866 | 1,646,000 | 1,591 | 6.5 | 137 |
+| | Both | **183** | **6,200** | 1,096 | 6.4 | **29** |
+| One hour with that threshold; 751 MB | Before | 2,621 | 5,077,000 | 3,908 | 10.8 | 311 |
+| | Both | **612** | **35,000** | 2,872 | 17.2 | **77** |
+| 10 minutes without earlier wins; 201 MB | Before | 262 | 0 | 0 | 1.1 | 2.2 |
+| | Both | 204 | 0 | 0 | 2.4 | 2.2 |
+
+The costs: the scan decodes and filters what it used to copy, which takes 1 to 6 s more of one core, divided among up to four sources. The files of tallies are 8% larger, and up to 35% where each
+flush has a single new event. The remaining loads are tallies with wins on both sides that may have reached their threshold.
+
+## Acknowledgements during a heal
+
+Two regions of three replicas, with one core each, showed the stall on one machine. Two causes were found by reading:
+
+- A scan for another region took about three quarters of the engine, and joins got the rest. An origin appends at most 1 MiB ahead of its joins, so its clients waited. At an origin with waiting joins, a scan or an installation now takes one step in 4 ms.
+- The batches that arrive during a delta are applied at its end. Unlike a replay, that backlog counted against the same window. A delta now starts the replay period too.
+
+`measure_repair.py heal --regions 2 --cores-per-replica 1 --keys 15000000 --rate 1400000 --query-rate 100000 --fault-s 42 --recovery-s 9 --region-weights us-east=4 --timeline`, on eight otherwise idle cores:
+
+| Build | Acknowledgement p99 in the worst second, ms | Refused | Last installation, s | All current, s |
+|---|---|---|---|---|
+| 0.5.0, after a cut of 45 s | 360 for wins; a miss for statistics | 75,769 | 2.5 | 3.1 |
+| 0.5.0 | 311 | 0 | 3.5 | 5.6 |
+| Now, two runs around that one | 238; 197 | 0 | 3.2; 3.4 | 4.4; 4.6 |
+
+In the last run, the phases ended at these times after the heal, for half of the replicas and for the last: offer 0.2 and 0.2 s, scan 0.5 and 1.9, download 0.7 and 1.9, installation 2.9 and 3.4.
+The last were those whose sources carry four fifths of the load.
+
+The two changes were not measured separately, and the builds differ in other changes too.
+
+## The relapse after 33 s
+
+A replica that has had bulk sections queued for 30 s stops applying until the queue is empty, so that it can write a checkpoint. A machine with little spare time needs longer than that to join the backlog of a heal.
+It then stops its urgent sections too, for as long as the rest of the backlog takes. The simulator shows it with engines that are 93% busy, in `tools/simulator/tests/slow_heal.rs`:
+
+| Seconds after the heal | 2 to 28 | 29 and 30 | 31 to 33 | Refused | Bulk joined after |
+|---|---|---|---|---|---|
+| Threshold p99 before, ms | 490 to 660 | 2,400 | Misses | 128,600 | 38 s |
+| With 120 s for a queue that shrinks | The same | 680 | 630 | 0 | 48 s |
+
+The same run shows why replicas stay behind: a backlog drains only in the spare time, and a replica is not routable meanwhile. On the 200 machines the slowest had lost 43 to 47% of their CPU
+to the host. That this was the cause there is an inference from the timing.
+
+## What stands in the way of 8 s
+
+- **Eviction during the installation.** If the delta does not fit between 75% and 88% of the memory limit, each evicted tally reads and rewrites its whole record: 29 s against 3. Only records that append would remove that.
+- **The installation still follows the download.** Keys that are installed earlier must be covered by tokens, so a second cut would strand every session, and the delta must be synced before an answer rests on it.
+  Files that are attached at the end avoid both, but every stub's total and every trigger must still see its key, which is the work of the installation.
+  On 200 machines the receivers had no idle time during the download, so an overlap would gain little there.
+- **Machines.** None of this has run on more than one.
+
+## Wrong guesses
+
+- I expected the stamps of records to be nearly enough. With room in memory they left 414 MB: the tallies that queries had loaded, and the events that wait in memory until they are worth a flush.
+- The simulator at the full rate, with 27 replicas, showed no relapse, because its engines were only 82% busy. With higher costs it took 45 GB of memory. A twentieth of the rate, with costlier joins, runs in seconds.
+
+## One load path
+
+A checkpoint, a restored backup and a saved delta now load through `ReplicatedState::load_chunk`. A move stays apart until `Keyspace::join_payloads`, because its keys are updates that every replica must log.
