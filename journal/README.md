@@ -176,6 +176,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Replaying short cuts](replay.md)
 - [State deltas](state-deltas.md)
 - [State deltas on two cores](parallel-repair.md)
+- [Heals of an aged store](aged-heals.md)
 
 <details><summary>Bugs</summary>
 
@@ -456,6 +457,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Cold data
 
 - [Cold data](cold-data.md)
+- [Paged cold files](paged-cold-files.md)
 - [Checkpoints on an old store](endurance.md)
 
 <details><summary>Bugs</summary>
