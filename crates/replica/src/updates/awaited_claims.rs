@@ -5,6 +5,8 @@
 
 use latchdb_command::{CommandError, ErrorCode, Operation};
 
+use super::UpdatePipeline;
+use super::waits::{WaitKind, WaitReason};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::open_requests::{OpenRequests, SubRequest};
@@ -15,14 +17,7 @@ const NOT_CLAIMED: CommandError = CommandError::new_static(
 );
 
 /// The offset and the key of each update of a sub-request that may still await a claim.
-type UnclaimedKeys = Vec<(u32, Vec<u8>)>;
-
-#[derive(Default)]
-pub(super) struct AwaitedClaims {
-    sub_requests: Vec<(SubRequest, UnclaimedKeys)>,
-    /// The versions of the store and the stream table, plus the load count, at the last check of all sub-requests.
-    checked_version: u64,
-}
+pub(super) type UnclaimedKeys = Vec<(u32, Vec<u8>)>;
 
 /// Makes the token of the acknowledgement of `sub_request` cover the claims of its keys. During a replay, that token
 /// omits other regions, one of which may have logged them.
@@ -46,13 +41,25 @@ fn is_awaiting_claim(state: &ReplicatedState, sub_request: &SubRequest, key: &[u
         }
 }
 
-impl AwaitedClaims {
+/// Fails the updates of `keys` that still await a claim, and acknowledges the rest of `sub_request`.
+pub(super) fn answer_claims(
+    state: &mut ReplicatedState,
+    outbox: &mut Outbox,
+    open: &mut OpenRequests,
+    sub_request: &SubRequest,
+    mut keys: UnclaimedKeys,
+) {
+    keys.retain(|(_, key)| is_awaiting_claim(state, sub_request, key));
+    cover_claims(state, sub_request);
+    open.resolve_sub_request(state, outbox, sub_request, keys.into_iter().map(|(offset, _)| (offset, NOT_CLAIMED)));
+}
+
+impl UpdatePipeline {
     /// Acknowledges `sub_request`, whose updates the store contains, once none of them awaits a claim.
-    pub fn acknowledge_sub_request(
+    pub(super) fn acknowledge_sub_request(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
-        open: &mut OpenRequests,
         sub_request: SubRequest,
     ) {
         let mut keys = Vec::new();
@@ -66,42 +73,24 @@ impl AwaitedClaims {
             keys.extend(awaiting.map(|(offset, update)| (offset, update.key.to_vec())));
         }
         if keys.is_empty() {
-            cover_claims(state, &sub_request);
-            open.resolve_sub_request(state, outbox, &sub_request, []);
+            answer_claims(state, outbox, &mut self.open, &sub_request, keys);
         } else {
-            self.sub_requests.push((sub_request, keys));
+            self.waits.insert_wait(sub_request, WaitReason::Claims(keys));
         }
     }
 
     /// Acknowledges the sub-requests whose claims have been applied.
-    pub fn resolve_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+    pub(super) fn resolve_claims(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let store = state.get_store();
         let version = store.get_version() + store.get_load_count() + state.get_table().get_version();
-        if std::mem::replace(&mut self.checked_version, version) == version {
+        if std::mem::replace(&mut self.claims_checked_version, version) == version {
             return;
         }
-        let claimed = self.sub_requests.extract_if(.., |(sub_request, keys)| {
-            while keys.pop_if(|(_, key)| !is_awaiting_claim(state, sub_request, key)).is_some() {}
+        let claimed = self.waits.take_waits(WaitKind::Claims, |wait| {
+            let WaitReason::Claims(keys) = &mut wait.reason else { unreachable!("the list has only waits for claims") };
+            while keys.pop_if(|(_, key)| !is_awaiting_claim(state, &wait.sub_request, key)).is_some() {}
             keys.is_empty()
         });
-        for (sub_request, _) in Vec::from_iter(claimed) {
-            cover_claims(state, &sub_request);
-            open.resolve_sub_request(state, outbox, &sub_request, []);
-        }
-    }
-
-    pub fn expire_sub_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
-        let now = state.get_time();
-        for (sub_request, mut keys) in self.sub_requests.extract_if(.., |(sub_request, _)| sub_request.is_expired(now))
-        {
-            keys.retain(|(_, key)| is_awaiting_claim(state, &sub_request, key));
-            cover_claims(state, &sub_request);
-            open.resolve_sub_request(
-                state,
-                outbox,
-                &sub_request,
-                keys.into_iter().map(|(offset, _)| (offset, NOT_CLAIMED)),
-            );
-        }
+        claimed.into_iter().for_each(|wait| self.answer_wait(state, outbox, wait));
     }
 }
