@@ -1,0 +1,60 @@
+# Replacing an origin that stalls
+
+## Problem
+
+Every seal waits for every origin. On 200 machines, one origin that lost 43% of its CPU time to the host caused 65% of the slowest seals, and was never demoted.
+Demotion needed round trips of 100 ms, or a sync that stayed slow for a second. A paused process sends no probes, so its round trips hide its pauses.
+
+## Decision
+
+Each replica keeps a 10 s average of the length of its current stall: the lateness of its timer, or twice the age of its running sync. A stall thus counts with the square of its
+length, as it does for a seal that arrives at a random time. Only its first 150 ms count, so a single pause changes nothing.
+The replica adds that average to the round trip in its status, which needs no new field.
+
+| Question | Rule |
+|---|---|
+| Who steps down | An origin whose average exceeds 4 ms, and whose delay is over twice that of the median origin |
+| When | Only if its failure group has a steady learner, and no other origin has stepped down for 10 s |
+| Who succeeds | The first learner within 1.5 times the median. Any other may after 6 s, since statuses can be outdated. |
+| When it returns | Only into a vacancy, like any learner |
+
+A region without learners keeps its roles.
+
+## Measurements
+
+One region of nine with syncs of 2 to 10 ms, at 50,000 updates a second. One origin without clients is impaired from second 1 of 16. Cells have the range of each second's
+seal p99 in ms from second 10 on, in one run. Before the fault it was 63 to 78.
+
+| Fault | Before | After | Replaced after |
+|---|---|---|---|
+| Pauses of 50 to 300 ms, once a second | 94 to 221 | 55 to 74 | 4 s |
+| Disk stalls of the same kind | 59 to 229 | 57 to 70 | 4 s |
+| Pauses of 15 ms on average, for 43% of the time | Not run | 57 to 106 | 11 s |
+
+After the last row, I lowered the tolerance for a late timer from 5 to 3 ms, and the margin above the median from 4 to 2.
+
+Each run with the change changed two roles: the origin's and its successor's. Acknowledgements and prizes did not change.
+
+## Rejected, without being built
+
+| Option | Why |
+|---|---|
+| Rating such a replica `Health::Slow` | It would move hubs and forwarders too, but state deltas avoid slow sources, and a heal makes every engine late. |
+| Setting `is_busy` | It adds origins in a noisy region, and leaves a vacancy open if every learner is busy. |
+| The mean lateness of timers | Timers are rescheduled after a pause, so a pause of 300 ms counts once, like one of 20. |
+
+## Left
+
+An idle learner syncs nothing, so a stalling disk shows only once it is an origin. It then steps down in turn, and the existing backoff limits how often it returns.
+
+## Not built: three counted streams a region
+
+With three origins a region in place of twelve, the median seal on 200 machines gained 30 to 70 ms, and the p99 nothing: that needs the right three.
+Leaving the other origins uncounted, and forwarding their sealable updates, looks like a policy of admission. By reading, these rely on every working stream being counted:
+
+- Increments of a sealable keyspace go to the stream that owns their writer, and the claim of a race goes into the batch of its finisher. Both need a counted stream.
+- A replica is ready only if its origin is admitted, and an origin with a counted stream outranks one without.
+- Early batches, and the evidence of a rollback, use the regional watermark as a bound on all batches of a region.
+- A successor inherits the count, so each `Close` can move it to a stream on any machine.
+
+It therefore needs a model first.
