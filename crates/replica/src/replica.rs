@@ -835,6 +835,13 @@ impl Replica {
         self.outbox.collect_outputs(&mut self.state);
     }
 
+    /// Runs only the part of a turn that evaluates queries. It suffices after `Input::Request` with queries, as long as
+    /// the deadline of the last turn has not passed.
+    pub fn run_query_turn(&mut self) {
+        self.queries.run_turn(&mut self.state, &mut self.outbox);
+        self.outbox.collect_outputs(&mut self.state);
+    }
+
     fn run_timers(&mut self) {
         self.state.update_deferral();
         self.state.run_loss_timers();

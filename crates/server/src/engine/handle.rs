@@ -119,7 +119,7 @@ pub(crate) enum Event {
         permit: OwnedSemaphorePermit,
     },
     Input(Input),
-    /// A turn on another thread has made the replica's deadline earlier.
+    /// A query on another thread has made the replica's deadline earlier.
     Wake,
 }
 
@@ -281,12 +281,12 @@ impl EngineHandle {
             Input::Request { request: Request::Queries { queries, .. }, .. } if try_charge_queries(queries.get_count())
         );
         let event = Event::Request { id, input, route };
-        // A sleeping engine has no work queued or due, so the turn does little besides the query.
+        // A sleeping engine has no work queued or due, so the caller evaluates no other request.
         if is_within_budget
             && self.mailbox.is_consumer_asleep()
             && let Some(Ok(mut driver)) = self.driver.get().map(Mutex::try_lock)
         {
-            driver.run_caller_turn(event);
+            driver.run_query_turn(event);
         } else {
             self.push_event(event);
         }
