@@ -18,6 +18,7 @@ the systems, repeat them. Latencies are p50/p99 in ms, and CPU time is that of t
 
 These choices favour the peers: Valkey receives a 64-bit hash of each ID, never rewrites its log, and can show an event
 before it is durable. Shards have equal loads. PostgreSQL takes no checkpoint, and its pipelines share no players.
+A leaderboard row of Valkey sometimes ends without a reply, for an unknown reason. The script then fails after 30 s.
 """
 
 import argparse
@@ -199,7 +200,9 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cores = (assign_single_replica_cores if arguments.single_replica else assign_cores)(arguments.cores_per_replica)
-    options = SystemOptions(os.path.abspath(arguments.latchdb), cores, arguments.base_port, arguments.capped)
+    options = SystemOptions(
+        os.path.abspath(arguments.latchdb), cores, arguments.base_port, arguments.capped, not arguments.single_replica
+    )
     for specification in arguments.systems:
         system, *settings = specification.split(",")
         print(f"[{specification}]", end=" ", flush=True)

@@ -78,12 +78,16 @@ create index on board (score);
 
 @dataclass(frozen=True)
 class SystemOptions:
-    """With `is_capped`, latchdb and Valkey stop counting a player at 100."""
+    """With `is_capped`, latchdb and Valkey stop counting a player at 100.
+
+    Without `spreads_primaries`, all of Valkey's primaries run on the first set of cores.
+    """
 
     latchdb: str
     cores: CoreAssignment
     base_port: int
     is_capped: bool
+    spreads_primaries: bool
 
 
 @dataclass(frozen=True)
@@ -156,17 +160,20 @@ def start_latchdb(options: SystemOptions, directory: Path, settings: list[str]) 
 
 @contextlib.contextmanager
 def start_valkey(options: SystemOptions, directory: Path, settings: list[str]) -> Iterator[PeerCluster]:
-    """`settings` has the shard count and the I/O thread count. The primaries are spread over the sets of cores."""
+    """`settings` has the shard count and the I/O thread count."""
     shard_count, io_thread_count = map(int, settings or ["1", "1"])
     function = VALKEY_FUNCTION.replace("if ", "if call('SCARD', key) < 100 and " if options.is_capped else "if ")
     cluster = PeerCluster([list_shard_ports(options, index) for index in range(shard_count)], [])
     with contextlib.ExitStack() as stack:
         for index, ports in enumerate(cluster.shards):
-            core_lists = [options.cores.replicas[(index + offset) % REPLICA_COUNT] for offset in range(REPLICA_COUNT)]
+            rotation = index if options.spreads_primaries else 0
+            core_lists = [
+                options.cores.replicas[(rotation + offset) % REPLICA_COUNT] for offset in range(REPLICA_COUNT)
+            ]
             pids = stack.enter_context(
                 start_valkey_shard(directory, ports, core_lists, f"io-threads {io_thread_count}")
             )
-            cluster.pids.append(pids[-index % REPLICA_COUNT])
+            cluster.pids.append(pids[-rotation % REPLICA_COUNT])
             run_command("valkey-cli", "-e", "-p", str(ports[0]), "FUNCTION", "LOAD", function)
         yield cluster
 

@@ -10,6 +10,9 @@ Prizes missed their target by 70 to 100 ms on 200 machines, and neither the gene
 | The state is global, and nothing reads it back. | The deterministic crates keep their interfaces, and the simulator never turns it on. |
 | Two files of 64 MiB, and a buffer of 10 MiB that drops and counts records | A forgotten trace or a stalled disk cannot fill a disk or the memory. |
 
+With the trace on, three alternating runs at 2 million updates a second on three replicas had the engine thread at 58 to 63% of a core against 56 to 58, and the peer thread at 15 to 17% against 13 to 14.
+The prizes' p99 was 10.0 to 11.1 ms against 9.5 to 10.5. Fifteen replicas with one batch in 16 each wrote about 25 kB a second. With the trace off, each hook loads one word; that cost was not measured.
+
 The rest is the first traced run: release 0.5.0 at the peak, on 200 two-core machines. Times are in ms, and pairs are p50 / p99.
 
 ## Threshold answers

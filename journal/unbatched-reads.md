@@ -1,0 +1,52 @@
+# Unbatched reads
+
+**Problem.** With 100 connections and one `ATLEAST` in flight on each, release 0.5.0 answered 0.26 times as many reads as Valkey on two cores, and 0.4 times on eight.
+A socket thread could already [run a turn itself](query-latency.md), but that was a whole turn: timers, updates, checkpoints and a system call for the CPU time.
+
+**Choice.** The socket thread runs only the query pipeline (`Replica::run_query_turn`). If any other work is due, the request goes to the engine thread.
+A separate evaluator for decided reads would have repeated the rules for sessions, withheld sections and outdated answers. This way there is still one.
+**It gains about 29% on two cores and nothing on eight, so the target of Valkey's rate is missed.**
+
+## Options
+
+`benchmarks/compare_peers.py` on an otherwise idle 32-core AMD EPYC virtual machine, with three replicas and runs of 1 s that alternated. The host disturbed two of the three rounds.
+Cells are thousands of reads a second, as the median and the worst. Two cores have six runs, except where marked, and eight cores have three.
+
+| Variant | 2 cores, 100 connections | 2,000 connections | Their p99, ms | 8 cores, 100 | 2,000 |
+|---|---|---|---|---|---|
+| A whole turn | 99 (80) | 134 (103) | 22 | 202 (89) | 427 (335) |
+| A. A reply does not wake its own task, and each connection polls its own shutdown token. | 88 (85) | 122 (107) | 23 | | |
+| **B. A, and only the query pipeline** | 128 (96) | 124 (104) | 23 | 194 (92) | 406 (240) |
+| C. B, and every small query on its socket thread, with a spinning lock (three runs) | 115 (98) | 103 (74) | **114** | 195 (150) | 272 (253) |
+| Valkey, with 3 or 8 shards (three runs) | 374 (256) | 431 (335) | 10 | 318 (254) | 535 (432) |
+
+With one connection, B takes 87 µs of CPU time for a read against 100, and Valkey 60. A gained nothing alone. It stays because B was measured with it.
+
+An earlier series on a quiet host, of three runs each, tried a second socket thread on two cores:
+
+| Variant | Reads, 100 connections | Batched wins | Prize beside a flood of reads, p50 / p99 ms | Socket threads at the peak |
+|---|---|---|---|---|
+| A whole turn | 101 (88) | 1,080 (1,040) | 3.3 / 8.4 | |
+| C | 123 (118) | 1,060 (1,050) | 4.9 / 8.8 | 13% of a core |
+| C with `network_threads = 2` | 193 (172) | 966 (873) | 3.8 / 14.7 | 16% |
+| Valkey | 377 (367) | 582 (559) | 6.7 / 13.3 | |
+
+Prizes come first, so the default stays at one thread. C is `experiments/query-turns/every-small-query-on-its-thread.patch`, on `8aa73f85`.
+
+## Wrong guesses
+
+- **The turn is most of the cost.** It was about a fifth. With one replica loaded alone, omitting it changed the rate by less than the noise.
+- **A busy socket thread should never hand a small query over.** The engine thread evaluates hundreds in one turn, on the other core. C gives that up.
+  Its long tail probably comes from the runtime, whose local queue of 256 tasks overflows into a global one that it polls less often. That was not confirmed.
+- **Loading one replica spares cores and changes nothing else.** The driver's threads then sleep, and each reply has to wake one. That wake-up was 28% of the replica's samples.
+
+## A related handoff
+
+The four threads of a cold lane shared a receiver behind a mutex, so each job woke two of them, and every write of the remote log is such a job. A queue that wakes the last sleeper
+cut their context switches from 3.6 to 2.1 for a job, and their CPU time from 73 (84) to 48 (65) µs. Those are three alternating runs of six replicas on a busy machine, and include the sleep of a simulated sync.
+
+## What stands in the way
+
+A read costs about 26 µs of CPU time, and Valkey's 16. Under C, 47 to 60% of the samples are in the kernel, so the two system calls alone cost nearly what Valkey's whole read does.
+The rest is flat: no function has over 2%, and evaluation has about 5%. It is spread over the task, the pipeline's groups, the reply channel, the routes and their allocations, all on cold caches.
+Valkey also uses both cores for sockets. Its rate needs both, and under 3 µs outside the kernel: a loop for each core that reads all ready sockets, evaluates their queries under one lock, and then writes all replies.
