@@ -17,6 +17,7 @@ const MAX_YIELDING_ROUND_COUNT: u32 = 40;
 /// The congested rounds before the first decrease of `Priority::Live`, in which the others yield.
 const GRACE_ROUND_COUNT: u32 = 4;
 const MAX_RANDOM_LOSS: f64 = 0.2;
+const OVERFLOW_LOSS: f64 = 0.02;
 /// A round of fewer packets says little about loss.
 const MIN_LOSS_SAMPLE_BYTES: u64 = 64 << 10;
 /// `PathStatistics::loss_fraction` covers about this many bytes, or this much time if that is less.
@@ -26,7 +27,7 @@ const LOSS_HISTORY: Duration = Duration::from_secs(20);
 const MAX_BYTES_PER_SECOND: f64 = 40e6;
 const MIN_OPEN_WINDOW_BYTES: f64 = 4e6;
 /// The window of `Priority::Repair` starts here, because its sender has no rate of its own.
-const INITIAL_REPAIR_WINDOW_BYTES: f64 = 128e3;
+const INITIAL_REPAIR_WINDOW_BYTES: f64 = 256e3;
 /// The growth of the window in one round starts low after a decrease, and rises to this while no queue forms.
 const MAX_GROWTH: f64 = 1.0;
 const DECREASE_FACTOR: f64 = 0.85;
@@ -37,7 +38,10 @@ pub enum Priority {
     Live,
     /// Live data that another sender carries too.
     SecondCopy,
+    /// A busy CPU delays packets too, so this tolerates much and keeps a useful rate.
     Repair,
+    /// Repair on a path on which live data has met congestion.
+    YieldingRepair,
 }
 
 struct Policy {
@@ -47,11 +51,16 @@ struct Policy {
 }
 
 impl Priority {
+    fn is_repair(self) -> bool {
+        matches!(self, Priority::Repair | Priority::YieldingRepair)
+    }
+
     fn get_policy(self) -> Policy {
         let (max_queue_ms, min_growth, min_window_bytes) = match self {
             Priority::Live => (30, 0.1, 32e3),
             Priority::SecondCopy => (14, 0.02, 3e3),
-            Priority::Repair => (10, 0.03, 3e3),
+            Priority::Repair => (25, 0.2, INITIAL_REPAIR_WINDOW_BYTES),
+            Priority::YieldingRepair => (10, 0.03, 3e3),
         };
         Policy { max_queue_delay: Duration::from_millis(max_queue_ms), min_growth, min_window_bytes }
     }
@@ -65,7 +74,7 @@ pub struct PathStatistics {
     pub loss_fraction: f64,
     /// The loss outside congestion, which parity compensates. The rest would only rise with more parity.
     pub random_loss_fraction: f64,
-    /// Whether a queue or excess loss has lasted for two rounds.
+    /// Whether a queue has lasted for two rounds, and has overflowed. Delay alone can be a busy CPU.
     pub is_congested: bool,
     /// The rate that the window allows, unless it is open.
     pub capacity_bytes_per_second: Option<f64>,
@@ -111,6 +120,8 @@ pub struct CongestionControl {
     /// The rounds in a row that have had a queue or excess loss, and the window before them.
     congestion: Option<(u32, Option<f64>)>,
     previous_queue_delay: Duration,
+    /// Whether the last round has lost much more than the random share.
+    has_overflowed: bool,
     all_loss: LossHistory,
     random_loss: LossHistory,
 }
@@ -119,13 +130,14 @@ impl CongestionControl {
     pub fn new(now: Instant, priority: Priority) -> CongestionControl {
         CongestionControl {
             priority,
-            window_bytes: (priority == Priority::Repair).then_some(INITIAL_REPAIR_WINDOW_BYTES),
+            window_bytes: priority.is_repair().then_some(INITIAL_REPAIR_WINDOW_BYTES),
             growth: MAX_GROWTH,
             base_round_trip: None,
             samples: VecDeque::new(),
             round: Round { started_at: now, acknowledged_bytes: 0, lost_bytes: 0 },
             congestion: None,
             previous_queue_delay: Duration::ZERO,
+            has_overflowed: false,
             all_loss: LossHistory::default(),
             random_loss: LossHistory::default(),
         }
@@ -159,6 +171,8 @@ impl CongestionControl {
         let (duration, sent_bytes) = (now - started_at, acknowledged_bytes + lost_bytes);
         let has_excess_loss =
             sent_bytes >= MIN_LOSS_SAMPLE_BYTES && lost_bytes as f64 > sent_bytes as f64 * MAX_RANDOM_LOSS;
+        self.has_overflowed =
+            lost_bytes as f64 > sent_bytes as f64 * (OVERFLOW_LOSS + 3.0 * self.random_loss.get_fraction());
         let was_congested = self.congestion.is_some();
         self.adjust_window(acknowledged_bytes as f64 / duration.as_secs_f64(), has_excess_loss);
         self.all_loss.add_round(lost_bytes, sent_bytes, duration);
@@ -181,9 +195,9 @@ impl CongestionControl {
             self.growth = (self.growth * (0.5 + headroom)).clamp(policy.min_growth, MAX_GROWTH);
             // A window that is four times what the application uses no longer limits it.
             let max_bytes = self.get_open_window_bytes().min(4.0 * used_bytes);
-            self.window_bytes = match self.priority {
-                Priority::Repair => grown_bytes.map(|bytes| bytes.min(max_bytes.max(window_bytes))),
-                _ => grown_bytes.filter(|&bytes| bytes < max_bytes),
+            self.window_bytes = match self.priority.is_repair() {
+                true => grown_bytes.map(|bytes| bytes.min(max_bytes.max(window_bytes)).max(policy.min_window_bytes)),
+                false => grown_bytes.filter(|&bytes| bytes < max_bytes),
             };
             return;
         }
@@ -205,6 +219,7 @@ impl CongestionControl {
             (Priority::Live, Some(_)) if is_draining => return,
             // The round after a decrease delivers little, because the sender first waits for the excess.
             (Priority::Live, Some(_)) => decreased_bytes.max(window_bytes * DECREASE_FACTOR.powi(2)),
+            (Priority::Repair, _) => decreased_bytes,
             _ if has_excess_loss || queue_delay > live_delay => decreased_bytes / 4.0,
             _ => decreased_bytes,
         };
@@ -239,7 +254,7 @@ impl CongestionControl {
             queue_delay: round_trip.saturating_sub(self.base_round_trip.unwrap_or_default()),
             loss_fraction: self.all_loss.get_fraction(),
             random_loss_fraction: self.random_loss.get_fraction(),
-            is_congested: self.congestion.is_some_and(|(round_count, _)| round_count >= 2),
+            is_congested: self.congestion.is_some_and(|(round_count, _)| round_count >= 2) && self.has_overflowed,
             capacity_bytes_per_second: self.window_bytes.map(|bytes| bytes / round_trip.as_secs_f64().max(1e-3)),
         }
     }

@@ -30,6 +30,7 @@ struct Outcome {
     mean_queue_ms: f64,
     mean_capacity_bytes_per_second: f64,
     max_backlog_count: u64,
+    has_reported_congestion: bool,
     statistics: PathStatistics,
 }
 
@@ -80,6 +81,7 @@ fn run_sources<const N: usize>(sources: [(Priority, u64); N], get_path: impl Fn(
             outcome.mean_queue_ms += weight * (queued_count / path.packets_per_ms) as f64;
             outcome.mean_capacity_bytes_per_second +=
                 weight * control.get_statistics().capacity_bytes_per_second.unwrap_or(0.0);
+            outcome.has_reported_congestion |= control.get_statistics().is_congested;
             outcome.max_backlog_count = outcome.max_backlog_count.max(*backlog_count * u64::from(is_measured));
         }
         queued_count = queued_count.saturating_sub(path.packets_per_ms);
@@ -129,7 +131,7 @@ fn second_copy_and_repair_yield_to_live_data() {
             max_queue_ms: 50,
             ..WIDE
         };
-        let outcomes = run_sources([LIVE, (Priority::SecondCopy, 10), (Priority::Repair, 100)], get_path);
+        let outcomes = run_sources([LIVE, (Priority::SecondCopy, 10), (Priority::YieldingRepair, 100)], get_path);
         let [live, second_copy, repair] = &outcomes;
         assert!(live.max_backlog_count == 0 && live.mean_queue_ms < 15.0, "{outcomes:#?}");
         let spare_per_ms = packets_per_ms as f64 - live.delivered_per_ms;
@@ -140,6 +142,15 @@ fn second_copy_and_repair_yield_to_live_data() {
 #[test]
 fn repair_fills_a_link_with_random_loss() {
     let [outcome] =
-        run_sources([(Priority::Repair, 100)], |_| Path { packets_per_ms: 20, loss_fraction: 0.01, ..WIDE });
+        run_sources([(Priority::YieldingRepair, 100)], |_| Path { packets_per_ms: 20, loss_fraction: 0.01, ..WIDE });
     assert!(outcome.delivered_per_ms > 15.0 && outcome.mean_queue_ms < 15.0, "{outcome:?}");
+}
+
+#[test]
+fn recurring_delay_without_loss_is_no_congestion_and_does_not_starve_repair() {
+    let get_path = |time_ms| Path { round_trip_ms: if time_ms % 2000 < 1200 { 160 } else { 200 }, ..WIDE };
+    let [live, repair] = run_sources([LIVE, (Priority::Repair, 100)], get_path);
+    assert!(!live.has_reported_congestion && repair.delivered_per_ms > 1.2, "{live:?}, {repair:?}");
+    let [live] = run_sources([LIVE], |_| Path { packets_per_ms: 5, ..WIDE });
+    assert!(live.has_reported_congestion);
 }

@@ -124,6 +124,8 @@ struct Gap {
     last_supplier: ReplicaId,
     /// The time and the sequence of the last entry that a frame carried, even if it was known.
     last_broadcast: Option<(Micros, u64)>,
+    /// When a frame last carried the first missing entry.
+    advanced_by_broadcast_at: Option<Micros>,
 }
 
 #[derive(Default)]
@@ -233,6 +235,9 @@ impl Repairer {
     pub fn record_broadcast(&mut self, now: Micros, stream: StreamId, sequence: u64, is_relay: bool) {
         if let Some(gap) = self.gaps.get_mut(&stream) {
             gap.last_broadcast = Some((now, sequence));
+            if sequence == gap.received + 1 {
+                gap.advanced_by_broadcast_at = Some(now);
+            }
             gap.is_relayed_here |= is_relay;
         }
     }
@@ -496,6 +501,12 @@ impl Gap {
         }
         // Frames that are late but complete will bring the entry. A fetch would double the traffic of a slow machine.
         if self.last_broadcast.is_some_and(|(time, sequence)| sequence <= received && view.now < time + get_grace(view))
+        {
+            return true;
+        }
+        // So will the first hub's, behind a narrow link on which only some of the second hub's frames have overtaken them.
+        if !view.is_local(stream.get_origin())
+            && self.advanced_by_broadcast_at.is_some_and(|time| view.now < time + get_grace(view))
         {
             return true;
         }

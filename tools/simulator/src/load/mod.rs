@@ -178,6 +178,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
         packet_bytes: options.packet_bytes as usize,
     });
     cluster.network.region_delays = build_site_delays();
+    cluster.network.uses_datagrams = !options.tcp_only;
     cluster.network.wide_area_loss = Some(TcpLoss {
         probability: f64::from(options.loss_per_mille) / 1000.0,
         packet_bytes: options.packet_bytes as usize,

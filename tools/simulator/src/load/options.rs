@@ -39,6 +39,9 @@ pub struct LoadOptions {
     /// The packets per thousand that are lost between regions.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(..=500))]
     pub loss_per_mille: u16,
+    /// Uses TCP between regions, and not datagrams with parity.
+    #[arg(long)]
+    pub tcp_only: bool,
     #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
     pub packet_bytes: u32,
     /// One simulated update, with a longer key, stands for this many updates of 10 bytes.

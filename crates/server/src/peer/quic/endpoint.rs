@@ -40,7 +40,7 @@ const MTU_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_INCOMING_COUNT: usize = 256;
 const INCOMING_BUFFER_BYTES: u64 = 16 << 10;
 /// How long a site counts as congested after a connection has reported that.
-const CONGESTION_DURATION: Duration = Duration::from_secs(10);
+const CONGESTION_DURATION: Duration = Duration::from_secs(5);
 
 type Offers = Arc<Mutex<HashMap<Ticket, oneshot::Sender<Incoming>>>>;
 
@@ -169,9 +169,9 @@ impl QuicEndpoint {
         options.mtu_discovery_config(Some(discovery)).congestion_controller_factory(Arc::new(controller));
         options.keep_alive_interval(Some(KEEPALIVE_INTERVAL));
         if lane != Lane::Control {
-            // An acknowledgement costs as much CPU as a packet.
+            // An acknowledgement costs as much CPU as a packet. But under a small window, its delay counts as a queue.
             let mut frequency = AckFrequencyConfig::default();
-            frequency.ack_eliciting_threshold(9u8.into()).max_ack_delay(Some(Duration::from_millis(10)));
+            frequency.ack_eliciting_threshold(9u8.into()).max_ack_delay(Some(Duration::from_millis(2)));
             options.ack_frequency_config(Some(frequency));
         }
         config

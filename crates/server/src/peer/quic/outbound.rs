@@ -108,10 +108,7 @@ pub(in crate::peer) async fn send_datagrams(
             Ok(connection) => {
                 (failure_count, *link.quic.failure.lock().unwrap()) = (0, None);
                 tracing::debug!(peer, ?lane, "peer is connected over QUIC");
-                let keeps_tcp = || {
-                    lane == Lane::Repair && transport.uses_bbr.load(Ordering::Relaxed) && !endpoint.is_congested(&site)
-                };
-                while keeps_tcp() && connection.close_reason().is_none() {
+                while prefers_tcp(link, transport, endpoint, &site) && connection.close_reason().is_none() {
                     sleep(REFRESH_INTERVAL).await;
                 }
                 if connection.close_reason().is_none()
@@ -127,8 +124,14 @@ pub(in crate::peer) async fn send_datagrams(
     std::future::pending().await
 }
 
-fn select_priority(link: &Link, transport: &Transport) -> Priority {
+/// Under BBR, TCP carries a large repair with less CPU. But it does not yield.
+fn prefers_tcp(link: &Link, transport: &Transport, endpoint: &QuicEndpoint, site: &str) -> bool {
+    link.lane == Lane::Repair && transport.uses_bbr.load(Ordering::Relaxed) && !endpoint.is_congested(site)
+}
+
+fn select_priority(link: &Link, transport: &Transport, is_congested: bool) -> Priority {
     match link.lane {
+        Lane::Repair if is_congested => Priority::YieldingRepair,
         Lane::Repair => Priority::Repair,
         Lane::Broadcast if transport.engine.get_frame_router().get_router().is_second_hub() => Priority::SecondCopy,
         _ => Priority::Live,
@@ -137,7 +140,7 @@ fn select_priority(link: &Link, transport: &Transport) -> Priority {
 
 /// A connection that opens on a congested path would take the queue for its length, so it starts from what others know.
 fn create_controller(link: &Link, transport: &Transport, is_congested: bool) -> SharedController {
-    let mut control = CongestionControl::new(Instant::now(), select_priority(link, transport));
+    let mut control = CongestionControl::new(Instant::now(), select_priority(link, transport, is_congested));
     if is_congested {
         let control_link = transport.find_control_link(link.destination);
         let statistics = control_link.and_then(|link| Some(link.quic.controller.borrow().as_ref()?.get_statistics()));
@@ -180,7 +183,7 @@ impl<'a> BlockWriter<'a> {
         BlockWriter { link, transport, connection, controller, sender, sent_frames, is_stalled: false }
     }
 
-    /// Returns `Ok` once the transport is shutting down, and the frames before that are delivered.
+    /// Returns `Ok` once repair prefers TCP, or once the transport shuts down and the live frames before that are delivered.
     async fn write_blocks(mut self, endpoint: &QuicEndpoint, site: &str) -> io::Result<()> {
         let (path, transport) = (&self.link.quic, self.transport);
         let mut shutdown = std::pin::pin!(transport.shutdown.cancelled());
@@ -189,11 +192,14 @@ impl<'a> BlockWriter<'a> {
         loop {
             let (now, statistics) = (Instant::now(), self.controller.get_statistics());
             if now >= refresh_at {
-                (priority, refresh_at) = (select_priority(self.link, transport), now + REFRESH_INTERVAL);
+                (priority, refresh_at) =
+                    (select_priority(self.link, transport, endpoint.is_congested(site)), now + REFRESH_INTERVAL);
                 self.controller.set_priority(priority);
-                if statistics.is_congested {
+                // A busy CPU alone can cause the short delay at which the other priorities yield.
+                if statistics.is_congested && priority == Priority::Live {
                     endpoint.record_congestion(site);
                 }
+                is_closing |= prefers_tcp(self.link, transport, endpoint, site);
             }
             if let (Priority::SecondCopy, Some(capacity)) = (priority, statistics.capacity_bytes_per_second) {
                 self.drop_late_frames(now, capacity);
@@ -207,7 +213,10 @@ impl<'a> BlockWriter<'a> {
                 if queue.get_byte_count() == 0 {
                     queue.mode = Mode::Tcp;
                 }
-                if self.is_stalled || (queue.mode == Mode::Tcp && self.sent_frames.is_empty()) {
+                if self.is_stalled
+                    || self.link.lane == Lane::Repair
+                    || (queue.mode == Mode::Tcp && self.sent_frames.is_empty())
+                {
                     return Ok(());
                 }
             }

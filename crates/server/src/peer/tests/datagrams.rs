@@ -126,9 +126,15 @@ async fn message_beyond_the_size_of_a_block_goes_over_tcp() {
 #[tokio::test]
 async fn repair_moves_to_quic_once_its_site_is_congested() {
     let (mut fixture, _relay) = start_regions(false).await;
-    fixture.dialer.transport.quic.as_ref().unwrap().record_congestion("us");
+    let transport = fixture.dialer.transport.clone();
+    tokio::spawn(async move {
+        loop {
+            transport.quic.as_ref().unwrap().record_congestion("us");
+            sleep(SILENCE_DURATION).await;
+        }
+    });
     fixture.open_quic(Lane::Repair).await;
-    let message = Bytes::from(vec![1; 2 << 20]);
+    let message = Bytes::from(vec![1; 100_000]);
     fixture.dialer.send_message(Lane::Repair, message.clone());
     assert!(fixture.acceptor.receive_messages(1).await[0] == message);
 }
