@@ -1,4 +1,4 @@
-//! When an origin logs the seal of `closes_at` or of `seal_after`. It polls the clocks of its peers, whose replies can be delayed.
+//! When an origin logs the seal of `closes_at` or of `seal_after`. Its own clock and that of one peer must each show that it is due.
 //!
 //! One clock is wrong, and can show any time at each reading. Clock 0 is that of the origin.
 
@@ -12,26 +12,19 @@ const SEAL_AFTER: u8 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Variant {
     Correct,
-    HighestClockIsTime,
-    LowestClockStartsWindow,
+    OwnClockDecides,
+    PeerClockDecides,
     EarlierPollStartsWindow,
-}
-
-#[derive(Clone, Copy, Hash)]
-struct Reading {
-    time: u8,
-    /// Whether the origin had seen the round full when it asked.
-    is_after_fill: bool,
 }
 
 #[derive(Clone, Default, Hash)]
 struct State {
     time: u8,
     filled_at: Option<u8>,
-    /// The newest reply of each clock. A delay only leaves an older one here.
-    readings: [Option<Reading>; CLOCK_COUNT],
-    /// The lowest upper bound on `filled_at` that any readings have given.
-    window_start: Option<u8>,
+    /// The newest reading of each clock. A delayed reply only leaves an older one here.
+    readings: [Option<u8>; CLOCK_COUNT],
+    /// The first reading of each clock that was requested after the origin had seen the round full.
+    window_starts: [Option<u8>; CLOCK_COUNT],
 }
 
 #[derive(Debug)]
@@ -43,7 +36,7 @@ enum Action {
         clock: usize,
         time: u8,
     },
-    /// The origin loses its readings and the start of the window.
+    /// The origin loses its readings.
     Restart,
 }
 
@@ -52,31 +45,26 @@ struct Clocks {
     wrong_clock: usize,
 }
 
-impl State {
-    fn list_sorted_times(&self, is_selected: impl Fn(&Reading) -> bool) -> Vec<u8> {
-        let readings = self.readings.iter().flatten().filter(|reading| is_selected(reading));
-        let mut times = Vec::from_iter(readings.map(|reading| reading.time));
-        times.sort_unstable();
-        times
-    }
-}
-
 impl Clocks {
+    fn is_confirmed(&self, is_due_by: impl Fn(usize) -> bool) -> bool {
+        (is_due_by(0) || self.variant == Variant::PeerClockDecides)
+            && ((1..CLOCK_COUNT).any(is_due_by) || self.variant == Variant::OwnClockDecides)
+    }
+
     /// Returns whether `closes_at` is due, and whether `seal_after` is.
     fn find_due_seals(&self, state: &State) -> [bool; 2] {
-        let rank = usize::from(self.variant != Variant::HighestClockIsTime);
-        let Some(time) = state.list_sorted_times(|_| true).into_iter().nth_back(rank) else { return [false; 2] };
-        [time >= CLOSES_AT, state.window_start.is_some_and(|start| time >= start + SEAL_AFTER)]
+        let has_window_ended = |clock: usize| {
+            state.window_starts[clock].is_some_and(|start| state.readings[clock] >= Some(start + SEAL_AFTER))
+        };
+        [self.is_confirmed(|clock| state.readings[clock] >= Some(CLOSES_AT)), self.is_confirmed(has_window_ended)]
     }
 
     fn read_clock(&self, state: &State, clock: usize, time: u8) -> State {
         let mut next = state.clone();
-        next.readings[clock] = Some(Reading { time, is_after_fill: state.filled_at.is_some() });
-        let times =
-            next.list_sorted_times(|reading| reading.is_after_fill || self.variant == Variant::EarlierPollStartsWindow);
-        let rank = usize::from(self.variant != Variant::LowestClockStartsWindow);
-        let bound = times.get(rank).copied().filter(|_| state.filled_at.is_some());
-        next.window_start = bound.into_iter().chain(state.window_start).min();
+        let earlier = next.readings[clock].replace(time).filter(|_| self.variant == Variant::EarlierPollStartsWindow);
+        if state.filled_at.is_some() {
+            next.window_starts[clock].get_or_insert(earlier.unwrap_or(time));
+        }
         next
     }
 }
@@ -93,7 +81,10 @@ impl Model for Clocks {
         let mut transitions = vec![
             (Action::AdvanceTime, State { time: MAX_TIME.min(state.time + 1), ..state.clone() }),
             (Action::FillRound, State { filled_at: state.filled_at.or(Some(state.time)), ..state.clone() }),
-            (Action::Restart, State { readings: Default::default(), window_start: None, ..state.clone() }),
+            (
+                Action::Restart,
+                State { readings: Default::default(), window_starts: Default::default(), ..state.clone() },
+            ),
         ];
         for clock in 0..CLOCK_COUNT {
             let times = if clock == self.wrong_clock { 0..=MAX_TIME + SEAL_AFTER } else { state.time..=state.time };
@@ -122,7 +113,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let safe = [("own_clock_is_wrong", 0), ("peer_clock_is_wrong", 1)].map(|(name, wrong_clock)| {
         Scenario::expect_safety(name, Clocks { variant: Variant::Correct, wrong_clock }, Search::Exhaustive)
     });
-    let mutants = [Variant::HighestClockIsTime, Variant::LowestClockStartsWindow, Variant::EarlierPollStartsWindow];
-    let mutants = mutants.map(|variant| Scenario::expect_violation(variant, Clocks { variant, wrong_clock: 0 }));
+    let mutants =
+        [(Variant::OwnClockDecides, 0), (Variant::PeerClockDecides, 1), (Variant::EarlierPollStartsWindow, 0)];
+    let mutants =
+        mutants.map(|(variant, wrong_clock)| Scenario::expect_violation(variant, Clocks { variant, wrong_clock }));
     safe.into_iter().chain(mutants).collect()
 }

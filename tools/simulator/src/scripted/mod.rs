@@ -11,6 +11,7 @@ mod cold_data;
 mod corrupt_store;
 mod corruption;
 mod counters;
+mod deadlines;
 mod delta_snapshot_shards;
 mod fences;
 mod final_changes;

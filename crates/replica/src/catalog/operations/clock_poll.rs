@@ -1,7 +1,8 @@
-//! Bounds the true time by the wall clocks of several failure groups, of which one may be wrong by any amount.
+//! Reads the wall clocks of other failure groups, which must confirm the own one. Of two clocks, at least one is right.
 //!
-//! Of two readings, at least one is right. The second highest is therefore not after the true time, and the second lowest is not
-//! before the time at which they were requested. The hybrid clock cannot serve here, because it follows the fastest replica.
+//! The hybrid clock cannot serve here, because it follows the fastest replica.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{ReplicaId, Timestamp};
 use latchdb_replication::{Micros, SECOND};
@@ -11,7 +12,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
-/// With the own clock, that leaves two right ones if one peer is silent and another is wrong.
+/// That leaves a right clock if one peer is silent and another is wrong.
 const PEER_COUNT: usize = 3;
 /// Clocks that were wrong at different times must not confirm each other.
 const READING_LIFETIME: Micros = 5 * SECOND;
@@ -21,37 +22,38 @@ const READING_LIFETIME: Micros = 5 * SECOND;
 pub(crate) struct ClockQuery {
     issuer: u64,
     /// By the monotonic clock of the process `issuer`.
-    pub sent_at: Micros,
+    sent_at: Micros,
 }
 
+#[derive(Clone, Copy)]
 struct Reading {
-    peer: ReplicaId,
     requested_at: Micros,
     wall_clock: Timestamp,
 }
 
 #[derive(Default)]
 pub(super) struct ClockPoll {
+    /// Those of the last query.
     peers: Vec<ReplicaId>,
-    /// The newest of each of `peers`.
-    readings: Vec<Reading>,
+    /// The readings of each peer, which ascend in both fields.
+    readings: BTreeMap<ReplicaId, VecDeque<Reading>>,
     next_query_at: Micros,
 }
 
-/// Returns peers that share a failure group neither with each other nor with this replica, nearest first.
+/// Returns peers of distinct failure groups that cannot have the clock of this replica, nearest first.
 fn select_peers(state: &ReplicatedState) -> Vec<ReplicaId> {
     let (membership, own_id) = (state.get_membership(), state.get_id());
-    // A spanning member can run on the machine of any other member of its site.
-    let may_share_clock = |left, right| {
-        membership.is_same_failure_group(left, right)
-            || membership.is_same_site(left, right) && membership.is_spanning(left) != membership.is_spanning(right)
-    };
     let mut candidates = state.get_replicator().list_connected_peers();
+    // A spanning member can run on the machine of any other member of its site.
+    candidates.retain(|&peer| {
+        !membership.is_same_site(peer, own_id) || !(membership.is_spanning(peer) || membership.is_spanning(own_id))
+    });
     candidates
         .sort_by_key(|&peer| (!state.get_replicator().is_responsive(peer), !membership.is_same_site(peer, own_id)));
     let mut peers = Vec::new();
     for candidate in candidates {
-        if peers.len() < PEER_COUNT && !peers.iter().chain([&own_id]).any(|&other| may_share_clock(other, candidate)) {
+        let is_independent = |&other: &ReplicaId| !membership.is_same_failure_group(other, candidate);
+        if peers.len() < PEER_COUNT && peers.iter().chain([&own_id]).all(is_independent) {
             peers.push(candidate);
         }
     }
@@ -66,47 +68,65 @@ impl ClockPoll {
     pub fn send_queries(&mut self, state: &ReplicatedState, outbox: &mut Outbox, interval: Micros) {
         self.next_query_at = state.get_time() + interval;
         self.peers = select_peers(state);
-        self.readings.retain(|reading| self.peers.contains(&reading.peer));
         if !self.peers.is_empty() {
             let query = ClockQuery { issuer: state.get_issuer(), sent_at: state.get_time() };
             outbox.multicast_message(state, self.peers.clone(), &PeerMessage::QueryClock(query));
         }
     }
 
-    /// Returns whether the reading is recorded.
     pub fn record_reading(
         &mut self,
         state: &ReplicatedState,
         peer: ReplicaId,
         query: ClockQuery,
         wall_clock: Timestamp,
-    ) -> bool {
-        let is_newer = |reading: &Reading| reading.peer != peer || reading.requested_at < query.sent_at;
-        let is_recorded =
-            query.issuer == state.get_issuer() && self.peers.contains(&peer) && self.readings.iter().all(is_newer);
-        if is_recorded {
-            self.readings.retain(|reading| reading.peer != peer);
-            self.readings.push(Reading { peer, requested_at: query.sent_at, wall_clock });
+    ) {
+        if query.issuer != state.get_issuer() {
+            return;
         }
-        is_recorded
+        let readings = self.readings.entry(peer).or_default();
+        if readings.back().is_none_or(|last| last.requested_at < query.sent_at) {
+            // A peer that has restarted can have an earlier time.
+            readings.truncate(readings.partition_point(|reading| reading.wall_clock <= wall_clock));
+            readings.push_back(Reading { requested_at: query.sent_at, wall_clock });
+        }
     }
 
-    /// Returns the own wall clock and the valid readings that were requested at `since` or later, in ascending order.
-    fn list_sorted_times(&self, state: &ReplicatedState, since: Micros) -> Vec<Timestamp> {
-        let since = since.max(state.get_time().saturating_sub(READING_LIFETIME));
-        let readings = self.readings.iter().filter(|reading| reading.requested_at >= since);
-        let mut times = Vec::from_iter(readings.map(|reading| reading.wall_clock).chain([state.read_wall_clock()]));
-        times.sort_unstable();
-        times
+    /// Keeps the readings that were requested at `instant` or later.
+    pub fn forget_readings(&mut self, instant: Micros) {
+        let instant = instant.min(self.next_query_at.saturating_sub(READING_LIFETIME));
+        self.readings.retain(|_, readings| {
+            readings.drain(..readings.partition_point(|reading| reading.requested_at < instant));
+            !readings.is_empty()
+        });
     }
 
-    /// Returns a time that has certainly passed.
-    pub fn find_passed_time(&self, state: &ReplicatedState) -> Option<Timestamp> {
-        self.list_sorted_times(state, 0).into_iter().nth_back(1)
+    /// Whether each peer of the last query has answered one that was sent at `instant` or later.
+    pub fn has_readings_since(&self, instant: Micros) -> bool {
+        let find_last = |peer| self.readings.get(peer)?.back();
+        !self.peers.is_empty()
+            && self.peers.iter().all(|peer| find_last(peer).is_some_and(|last| last.requested_at >= instant))
     }
 
-    /// Returns an upper bound on the true time at which the own monotonic clock showed `instant`.
-    pub fn find_time_after(&self, state: &ReplicatedState, instant: Micros) -> Option<Timestamp> {
-        self.list_sorted_times(state, instant).into_iter().nth(1)
+    /// Yields the readings of each peer that has a recent one, with the time that this shows.
+    fn iter_clocks(&self, now: Micros) -> impl Iterator<Item = (&VecDeque<Reading>, Timestamp)> {
+        self.readings.values().filter_map(move |readings| {
+            let last = readings.back().filter(|last| last.requested_at + READING_LIFETIME >= now)?;
+            Some((readings, last.wall_clock))
+        })
+    }
+
+    /// Whether the clock of a peer has reached `time`.
+    pub fn is_time_confirmed(&self, now: Micros, time: Timestamp) -> bool {
+        self.iter_clocks(now).any(|(_, wall_clock)| wall_clock >= time)
+    }
+
+    /// Returns the latest instant since which the clock of a peer has advanced by `duration`, whatever its offset is.
+    pub fn find_elapsed_instant(&self, now: Micros, duration: Micros) -> Option<Micros> {
+        let find_instant = |(readings, wall_clock): (&VecDeque<Reading>, Timestamp)| {
+            let count = readings.partition_point(|reading| reading.wall_clock.saturating_add(duration) <= wall_clock);
+            Some(readings[count.checked_sub(1)?].requested_at)
+        };
+        self.iter_clocks(now).filter_map(find_instant).max()
     }
 }

@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use latchdb_command::{CommandError, Operation, Path, ReplicaId, Timestamp, Update, UpdatePacker};
+use latchdb_command::{CommandError, Operation, Path, Update, UpdatePacker};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::{Keyspace, RuleWrites, SealState};
 use latchdb_store::format_close_key;
 use latchdb_stream::Scope;
 use rand_chacha::ChaCha8Rng;
 
-use super::clock_poll::{ClockPoll, ClockQuery};
+use super::clock_poll::ClockPoll;
 use super::keyspace_close::{can_close_by_timestamp, find_home_region};
 use super::seal_requests::find_unfilled_request_key;
 use super::task::Task;
@@ -31,13 +31,11 @@ struct Window {
     /// The end of `Store::get_full_round_range` at `observed_at`.
     end_sequence: u64,
     observed_at: Micros,
-    /// An upper bound on the true time of `observed_at`, or `Timestamp::MAX`. It never exceeds that of a later window.
-    started_by: Timestamp,
 }
 
 pub(super) struct DeadlineSealer {
     pub task: Task,
-    clocks: ClockPoll,
+    pub clocks: ClockPoll,
     /// By schema index, oldest first.
     windows: BTreeMap<u32, VecDeque<Window>>,
 }
@@ -105,10 +103,8 @@ impl DeadlineSealer {
         if self.clocks.is_query_due(state.get_time()) {
             self.poll_clocks(state, outbox);
         }
-        if self.task.poll_ready(state, outbox, updates)?
-            && let Some(passed_time) = self.clocks.find_passed_time(state)
-        {
-            let mut packer = self.pack_due_seals(state, passed_time)?;
+        if self.task.poll_ready(state, outbox, updates)? {
+            let mut packer = self.pack_due_seals(state)?;
             if packer.get_count() > 0 {
                 state.record_activity();
                 self.task.submit_updates(state, outbox, updates, packer.finish());
@@ -127,13 +123,15 @@ impl DeadlineSealer {
             let windows = self.windows.entry(keyspace.index).or_default();
             windows.drain(..windows.partition_point(|window| window.end_sequence <= range.start));
             if range.end > windows.back().map_or(range.start, |window| window.end_sequence) {
-                windows.push_back(Window { end_sequence: range.end, observed_at: now, started_by: Timestamp::MAX });
+                windows.push_back(Window { end_sequence: range.end, observed_at: now });
             }
-            is_needed |= windows.back().is_some_and(|window| window.started_by == Timestamp::MAX)
+            is_needed |= windows.back().is_some_and(|window| !self.clocks.has_readings_since(window.observed_at))
                 || windows.front().is_some_and(|window| window.observed_at + seal_after <= now)
                     && is_open(state, keyspace)
                     && can_log_update(state, keyspace);
         }
+        let oldest_windows = self.windows.values().filter_map(VecDeque::front);
+        self.clocks.forget_readings(oldest_windows.map(|window| window.observed_at).min().unwrap_or(now));
         if is_needed {
             let is_origin = state.get_replicator().get_own_stream().is_some();
             self.clocks.send_queries(
@@ -144,29 +142,13 @@ impl DeadlineSealer {
         }
     }
 
-    pub fn handle_reading(
-        &mut self,
-        state: &ReplicatedState,
-        peer: ReplicaId,
-        query: ClockQuery,
-        wall_clock: Timestamp,
-    ) {
-        if !self.clocks.record_reading(state, peer, query, wall_clock) {
-            return;
-        }
-        let Some(bound) = self.clocks.find_time_after(state, query.sent_at) else { return };
-        for windows in self.windows.values_mut() {
-            let earlier_count = windows.partition_point(|window| window.observed_at <= query.sent_at);
-            let lowered = windows.range_mut(..earlier_count).rev().take_while(|window| window.started_by > bound);
-            lowered.for_each(|window| window.started_by = bound);
-        }
-    }
-
     /// Deadlines have a request of their own, which thus waits behind at most one with rounds.
-    fn pack_due_seals(&self, state: &ReplicatedState, passed_time: Timestamp) -> Result<UpdatePacker, CommandError> {
-        let (store, mut packer) = (state.get_store(), UpdatePacker::default());
-        for keyspace in store.iter_timed_keyspaces().filter(|keyspace| keyspace.closes_at <= Some(passed_time)) {
-            if let Some((key, value)) = find_closing_fill(state, keyspace) {
+    fn pack_due_seals(&self, state: &ReplicatedState) -> Result<UpdatePacker, CommandError> {
+        let (store, now, mut packer) = (state.get_store(), state.get_time(), UpdatePacker::default());
+        for keyspace in store.iter_timed_keyspaces() {
+            if keyspace.closes_at.is_some_and(|time| self.clocks.is_time_confirmed(now, time))
+                && let Some((key, value)) = find_closing_fill(state, keyspace)
+            {
                 packer.push(&Update { key: &key, path: Path::ROOT, operation: Operation::Fill { index: 0, value } })?;
             }
         }
@@ -180,9 +162,9 @@ impl DeadlineSealer {
                 continue;
             }
             let delay = seal_after + if is_first_origin(state, keyspace) { 0 } else { TAKEOVER_DELAY };
+            let confirmed_instant = self.clocks.find_elapsed_instant(now, seal_after);
             let due_count = windows.partition_point(|window| {
-                window.observed_at + delay <= state.get_time()
-                    && window.started_by.saturating_add(seal_after) <= passed_time
+                window.observed_at + delay <= now && Some(window.observed_at) <= confirmed_instant
             });
             if let Some(window) = windows.range(..due_count).next_back() {
                 store.pack_round_seals(index, window.end_sequence, &mut packer);

@@ -202,7 +202,7 @@ impl Operations {
         query: ClockQuery,
         wall_clock: Timestamp,
     ) {
-        self.deadline_sealer.handle_reading(state, source, query, wall_clock);
+        self.deadline_sealer.clocks.record_reading(state, source, query, wall_clock);
     }
 
     fn iter_tasks(&mut self) -> impl Iterator<Item = &mut Task> {

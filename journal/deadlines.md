@@ -1,0 +1,44 @@
+# Deadlines
+
+One dead replica blocked `schema seal`, and so did a dark region, even for a keyspace that survives one. A key of the same keyspace
+sealed in 0.21 s. The schema had no time, so a season's end and an appeal window needed an external scheduler.
+
+## The seal
+
+| Option | Outcome |
+|---|---|
+| The barrier of [keyspace-seal.md](keyspace-seal.md) | It needs every member and a checkpoint. It remains for a keyspace that is not sealable, or whose home region is destroyed. |
+| A barrier of only the counted streams, and then a catalog change | Not built. It is the watermark again, and adds a catalog decision. |
+| A new record type with the keyspace's close timestamp | Not built. Checkpoints, deltas, digests, backups and the division into shards would each need code for it. |
+| A catalog key that only an origin of the keyspace's scope fills | Chosen. Its close timestamp is that of the keyspace, and every one of those paths already carries it. |
+
+The earlier model rejected a close timestamp because updates can use uncounted streams. Those of a sealable keyspace cannot. The mutant
+`UpdateNeedsNoAdmission` shows that this is the only reason, and so why a later `closes_at` cannot make a keyspace sealable.
+
+`SealState::Sealed` now depends on the frontier, which had three consequences:
+
+- `BeginMove` tested it, so replicas of one catalog version could have disagreed. Only the plan tests it now, and the destination of a
+  concurrent move inherits the close.
+- A restore reads from the backup's header which keyspaces need no home region. The header therefore gets a `FinishSeal` for each.
+- The barrier never finished while a group without backfill was inactive. A deadline can pass then, and the group would take the seal's
+  events for old ones. The close key lists such groups: the keyspace closes on time, and is final after their activation.
+
+## The clocks
+
+| Option | Outcome |
+|---|---|
+| The hybrid clock, and the timestamps of the slots | Rejected. It follows the fastest replica, and starts from the lower median, so one wrong clock can move it either way. |
+| The second highest of several wall clocks as the time, and the second lowest as the start of a window | Built, and safe in the model, but **never on time with only two clocks**, of which one is a day ahead. A dark region leaves two spanning members, so the first real run waited until its timeout of 60 s. The model has no liveness, and I had assumed three clocks. |
+| The own clock and one of another failure group must each reach `closes_at`, or each advance by `seal_after` | Chosen. An offset does not matter to a window, and the rule is shorter. |
+
+With only two failure groups left, a clock that is behind delays `closes_at`. Nothing can tell it from the other being ahead.
+
+Every origin closes the keyspace, so a region that is cut off stops on time. The first origin seals the rounds, and the others do so 0.6 s
+later. The clocks are polled only while a window starts or a seal is due.
+
+The start of a window is in memory. A logged start would be a third write for each round, and the slots' timestamps are hybrid. So a
+window starts again if every origin restarts during it. A small file of each replica's clock against its watermark could close that gap.
+
+## Measurements
+
+MEASUREMENTS
