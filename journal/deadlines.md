@@ -41,4 +41,12 @@ window starts again if every origin restarts during it. A small file of each rep
 
 ## Measurements
 
-MEASUREMENTS
+`tests/faults/regions/season_ends_on_time_without_region.py` has a round trip of 80 ms, a dark region, one more dead replica, and a clock
+that is a day ahead. Before the change, no keyspace sealed in that state. The goal was 2 s.
+
+| Three runs | Final after it was due | Worst |
+|---|---|---|
+| `closes_at` | 0.30, 0.29 and 0.26 s | 0.30 s |
+| `seal_after` | 0.49, 0.42 and 0.45 s | 0.49 s |
+
+All 332, 354 and 340 acknowledged wins counted. The last of them was sent 0.10 to 0.13 s after the deadline.

@@ -42,8 +42,26 @@ pub enum AdminRequest {
         #[serde(default)]
         discard_events: bool,
     },
-    /// Irreversibly closes every key of a keyspace. Returns `Done` once they are final, which needs every member.
+    /// Irreversibly closes every key of a keyspace. Returns `Done` once they are final. Unless it is sealable, that needs every
+    /// member.
     SealKeyspace { keyspace: String },
+    /// Irreversibly removes a consumer group, unless it has unacknowledged events and `discard_events` is false. Returns `Done`.
+    DropGroup {
+        trigger: String,
+        group: String,
+        #[serde(default)]
+        discard_events: bool,
+        #[serde(default)]
+        is_dry_run: bool,
+    },
+    /// Like `DropGroup`, for a trigger with all its groups and its updates.
+    DropTrigger {
+        trigger: String,
+        #[serde(default)]
+        discard_events: bool,
+        #[serde(default)]
+        is_dry_run: bool,
+    },
     /// Moves every key and trigger of `source` to the new keyspace `destination` of the TOML text `schema`, and retires
     /// `source`. Returns `Done`.
     MoveKeyspace { source: String, destination: String, schema: String },
@@ -148,7 +166,12 @@ impl AdminRequest {
     pub fn needs_shard_index(&self) -> bool {
         use AdminRequest::{CancelMove, MoveKeyspace, RetireKeyspace, SealKeyspace};
         matches!(self, SealKeyspace { .. } | RetireKeyspace { .. } | MoveKeyspace { .. } | CancelMove { .. })
+            || self.is_drop()
             || self.is_loss_acceptance()
+    }
+
+    pub fn is_drop(&self) -> bool {
+        matches!(self, AdminRequest::DropGroup { .. } | AdminRequest::DropTrigger { .. })
     }
 
     pub fn is_loss_acceptance(&self) -> bool {

@@ -83,6 +83,29 @@ enum Action {
         #[arg(long)]
         discard_events: bool,
     },
+    /// Irreversibly remove a consumer group from a trigger. Its name cannot be used there again.
+    DropGroup {
+        trigger: String,
+        group: String,
+        #[command(flatten)]
+        options: DropOptions,
+    },
+    /// Irreversibly remove a trigger, with its groups and its updates. Its name cannot be used again.
+    DropTrigger {
+        trigger: String,
+        #[command(flatten)]
+        options: DropOptions,
+    },
+}
+
+#[derive(Args)]
+struct DropOptions {
+    /// Do not ask for confirmation.
+    #[arg(long)]
+    yes: bool,
+    /// Also delete the feed events that are not acknowledged. They are never delivered.
+    #[arg(long)]
+    discard_events: bool,
 }
 
 pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
@@ -139,6 +162,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 require_confirmation(&warning, &keyspace)?;
             }
             AdminRequest::RetireKeyspace { keyspace, discard_events }
+        }
+        Action::DropGroup { trigger, group, options: DropOptions { yes, discard_events } } => {
+            if !yes {
+                require_confirmation(
+                    &format!("group {group:?} will never get an event of trigger {trigger:?} again"),
+                    &group,
+                )?;
+            }
+            AdminRequest::DropGroup { trigger, group, discard_events, is_dry_run: false }
+        }
+        Action::DropTrigger { trigger, options: DropOptions { yes, discard_events } } => {
+            if !yes {
+                require_confirmation(&format!("trigger {trigger:?} will never fire again"), &trigger)?;
+            }
+            AdminRequest::DropTrigger { trigger, discard_events, is_dry_run: false }
         }
     };
     send_request(&Shards::discover(&arguments.connection)?, &request)

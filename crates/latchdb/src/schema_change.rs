@@ -67,7 +67,7 @@ pub fn change_schema(
     let mut requests = ShardRequests { original: request, resolved: BTreeMap::new() };
     if has_several_shards && !pending.is_empty() {
         let is_move = matches!(request, AdminRequest::MoveKeyspace { .. } | AdminRequest::CancelMove { .. });
-        let needs_every_shard = is_move || matches!(request, AdminRequest::RetireKeyspace { .. });
+        let needs_every_shard = is_move || request.is_drop() || matches!(request, AdminRequest::RetireKeyspace { .. });
         let needs_arbiter = is_move || matches!(request, AdminRequest::ApplySchema { .. });
         let (mut schemas, mut selected) = (fetch_shard_schemas(shards), shards.list_selected());
         // A shard from a fallback backup can be several moves behind the others, which would reject the repetition.
@@ -273,6 +273,12 @@ fn check_change(connection: &Connection, request: &AdminRequest, is_selected: bo
         }
         AdminRequest::MoveKeyspace { source, destination, schema } => {
             connection.retry_request(&AdminRequest::PlanMove { source, destination, schema })?;
+        }
+        AdminRequest::DropGroup { trigger, group, discard_events, .. } if is_selected => {
+            connection.retry_request(&AdminRequest::DropGroup { trigger, group, discard_events, is_dry_run: true })?;
+        }
+        AdminRequest::DropTrigger { trigger, discard_events, .. } if is_selected => {
+            connection.retry_request(&AdminRequest::DropTrigger { trigger, discard_events, is_dry_run: true })?;
         }
         AdminRequest::RetireKeyspace { keyspace: name, discard_events: false } if is_selected => {
             let schema = connection.fetch_schema()?;

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::backup::BackupSource;
 use crate::catalog::genesis::StartError;
 use crate::catalog::join_catalog::JoinCatalog;
-use crate::catalog::operations::{Operations, describe_join};
+use crate::catalog::operations::{Operations, describe_join, has_open_appeal_window};
 use crate::catalog::shard_requests::unwrap_shard_request;
 use crate::interface::{Input, Output, RequestId};
 use crate::membership::fences::Fences;
@@ -253,6 +253,11 @@ impl Replica {
     /// Whether this replica has applied every update that the `frontier` of a session token covers or implies.
     pub fn covers_session_frontier(&self, frontier: &Frontier) -> bool {
         frontier.get_positions().iter().all(|&position| self.state.covers_position(position))
+    }
+
+    /// Whether `seal_after` is yet to make this replica seal a full round.
+    pub fn has_open_appeal_window(&self) -> bool {
+        has_open_appeal_window(&self.state)
     }
 
     /// Returns the number of race finishers that can get no claim, because their home region has no member.
@@ -511,6 +516,8 @@ impl Replica {
             | AdminRequest::CheckKeyspace { .. }
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::SealKeyspace { .. }
+            | AdminRequest::DropGroup { .. }
+            | AdminRequest::DropTrigger { .. }
             | AdminRequest::MoveKeyspace { .. }
             | AdminRequest::PlanMove { .. }
             | AdminRequest::PrepareMove { .. }

@@ -130,6 +130,15 @@ pub enum SchemaChange {
         keyspace: String,
         seal_after: u64,
     },
+    /// Since wire version 8.
+    DropGroup {
+        trigger: String,
+        group: String,
+    },
+    /// Since wire version 8. It also drops the groups and the rule of `trigger`.
+    DropTrigger {
+        trigger: String,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -194,6 +203,8 @@ impl fmt::Display for SchemaChange {
             Self::SetSealAfter { keyspace, seal_after } => {
                 write!(formatter, "set seal_after = {} on keyspace {keyspace}", format_duration(*seal_after))
             }
+            Self::DropGroup { trigger, group } => write!(formatter, "dropped group {group} of trigger {trigger}"),
+            Self::DropTrigger { trigger } => write!(formatter, "dropped trigger {trigger}"),
             Self::FinishSeal { keyspace } => write!(formatter, "sealed keyspace {keyspace}"),
             Self::BeginRetirement { keyspace } | Self::BeginSeal { keyspace } => {
                 write!(formatter, "stopped updates to keyspace {keyspace}")

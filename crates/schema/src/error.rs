@@ -30,6 +30,8 @@ pub enum SchemaError {
     NotFound { kind: &'static str, name: String },
     #[error("keyspace {keyspace:?} is retired, and its name cannot be used again")]
     Retired { keyspace: String },
+    #[error("{kind} {name:?} was dropped, and its name cannot be used again")]
+    Dropped { kind: &'static str, name: String },
     #[error("{kind} {name:?} has {current}, which cannot change to {requested}: define a {kind} with another name{}", if *kind == "keyspace" { ", to which `schema move` can copy the keys" } else { "" })]
     Redefined { kind: &'static str, name: String, current: String, requested: String },
     #[error(

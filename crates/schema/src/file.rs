@@ -254,6 +254,7 @@ impl Schema {
         self.get_keyspaces()
             .iter()
             .map(|keyspace| self.format_keyspace(keyspace, has_spanning_keyspace, requested_seals))
+            .chain(self.format_dropped_names())
             .collect::<Vec<_>>()
             .join("\n")
     }

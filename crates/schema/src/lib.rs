@@ -26,6 +26,7 @@
 mod amount_limit;
 mod change;
 mod deadline;
+mod dropping;
 mod error;
 mod file;
 mod hash_tag;

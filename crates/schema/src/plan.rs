@@ -341,6 +341,7 @@ impl Planner {
                 self.existing_group_indexes.push(existing.index);
                 continue;
             }
+            self.planned.check_not_dropped(trigger, Some(group))?;
             let (trigger, group) = (trigger.to_owned(), group.clone());
             self.add_change(match backfill {
                 // A new keyspace has no old events, so its groups start active whatever the choice.

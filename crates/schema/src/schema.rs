@@ -16,21 +16,23 @@ use crate::{
 pub struct Schema {
     pub(crate) keyspaces: Vec<Keyspace>,
     pub(crate) triggers: Vec<Trigger>,
-    groups: Vec<Group>,
+    pub(crate) groups: Vec<Group>,
     keyspace_indexes: BTreeMap<Box<[u8]>, u32>,
     pub(crate) trigger_indexes: BTreeMap<String, u32>,
-    retired_counts: RetiredCounts,
+    pub(crate) retired_counts: RetiredCounts,
+    /// Each is `trigger` or `trigger/group`.
+    pub(crate) dropped_names: BTreeSet<String>,
     /// The triggers that have had a rule.
     pub(crate) rule_trigger_indexes: Vec<u32>,
     pub(crate) rerun_loss_ids: BTreeSet<u64>,
 }
 
-/// The definitions in retired keyspaces, which do not count toward `Schema::DEFINITION_LIMIT`.
+/// The definitions that are dropped or in retired keyspaces, which do not count toward `Schema::DEFINITION_LIMIT`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct RetiredCounts {
+pub(crate) struct RetiredCounts {
     keyspace_count: usize,
-    trigger_count: usize,
-    group_count: usize,
+    pub trigger_count: usize,
+    pub group_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,6 +100,8 @@ pub struct Group {
     /// Whether the group receives the events that fired before it was added, or `None` if its keyspace was new.
     pub backfill: Option<bool>,
     pub is_active: bool,
+    /// Whether `Trigger::group_indexes` no longer has it.
+    pub is_dropped: bool,
 }
 
 impl Trigger {
@@ -162,7 +166,7 @@ impl Schema {
 
     /// Returns the trigger and group names of every inactive group, except in retired keyspaces.
     pub fn list_inactive_groups(&self) -> Vec<(String, String)> {
-        let inactive_groups = self.groups.iter().filter(|group| !group.is_active);
+        let inactive_groups = self.groups.iter().filter(|group| !group.is_active && !group.is_dropped);
         inactive_groups
             .map(|group| (&self.triggers[group.trigger_index as usize], group))
             .filter(|(trigger, _)| !self.keyspaces[trigger.keyspace_index as usize].is_retired)
@@ -215,6 +219,8 @@ impl Schema {
             SchemaChange::RequireSeal { keyspace } => self.get_modifiable_keyspace(keyspace)?.add_seal_slot(),
             SchemaChange::SetHashTag { keyspace, hash_tag } => self.set_hash_tag(keyspace, hash_tag),
             SchemaChange::LimitAmount { keyspace, max_amount } => self.limit_amount(keyspace, *max_amount),
+            SchemaChange::DropGroup { trigger, group } => self.drop_definition(trigger, Some(group)),
+            SchemaChange::DropTrigger { trigger } => self.drop_definition(trigger, None),
             SchemaChange::FinishRekeying => Ok(()),
             SchemaChange::SetClosesAt { keyspace, closes_at } => self.set_closes_at(keyspace, *closes_at),
             SchemaChange::SetSealAfter { keyspace, seal_after } => self.set_seal_after(keyspace, *seal_after),
@@ -285,6 +291,7 @@ impl Schema {
             return Err(SchemaError::TriggerNameInUse { trigger: name.to_owned(), keyspace });
         }
         check_name("trigger", name)?;
+        self.check_not_dropped(name, None)?;
         let index = allocate_index("trigger", name, self.triggers.len(), self.retired_counts.trigger_count)?;
         let (keyspace_index, TriggerDefinition { path, condition }) = (keyspace.index, definition.clone());
         let trigger = Trigger {
@@ -317,6 +324,7 @@ impl Schema {
             return Err(SchemaError::Duplicate { kind: "group", name: format!("{trigger_name}/{name}") });
         }
         check_name("group", name)?;
+        self.check_not_dropped(trigger_name, Some(name))?;
         self.push_group(trigger.index, name, backfill)
     }
 
@@ -334,6 +342,7 @@ impl Schema {
             trigger_index,
             backfill,
             is_active: backfill != Some(false),
+            is_dropped: false,
         });
         self.triggers[trigger_index as usize].group_indexes.push(index);
         Ok(())

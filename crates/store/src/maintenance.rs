@@ -63,6 +63,15 @@ impl Maintenance {
         self.backfilled_triggers.insert(trigger_index, RaceWait::Evaluating);
     }
 
+    /// Ends the evaluation of a trigger that has lost its last group, and frees `events`.
+    pub fn release_trigger(&mut self, trigger_index: u32, events: Option<Events>) {
+        self.backfills.retain(|backfill| backfill.trigger_index != trigger_index);
+        self.backfilled_triggers.remove(&trigger_index);
+        let build_garbage =
+            |events| Garbage { table: KeyTable::default(), cells: Slab::default(), events: vec![events] };
+        self.garbage.extend(events.filter(|events| events.get_table().get_key_count() > 0).map(build_garbage));
+    }
+
     pub fn release_value(&mut self, value: Value) {
         self.releaser.push(value);
     }
@@ -251,9 +260,11 @@ impl Store {
             return false;
         }
         let keyspace = &mut self.keyspaces[keyspace_index];
-        let event_tables =
-            keyspace.triggers.iter().map(|trigger| self.observers.feeds.begin_compaction(trigger.index, divisor));
-        event_tables.fold(keyspace.table.begin_compaction(divisor), BitOr::bitor)
+        let has_work = keyspace.table.begin_compaction(divisor);
+        let event_tables = keyspace
+            .iter_stored_triggers()
+            .map(|trigger| self.observers.feeds.begin_compaction(trigger.index, divisor));
+        event_tables.fold(has_work, BitOr::bitor)
     }
 
     /// Frees some memory of evicted keys. Returns `false` if that is finished, or has to be resumed later.
@@ -265,7 +276,9 @@ impl Store {
         let (feeds, mut budget) = (&mut self.observers.feeds, LARGE_STEP_COST);
         keyspace.cold.table_generation += 1;
         !(keyspace.advance_compaction(hasher, &mut budget)
-            && keyspace.triggers.iter().all(|trigger| feeds.advance_compaction(trigger.index, hasher, &mut budget)))
+            && keyspace
+                .iter_stored_triggers()
+                .all(|trigger| feeds.advance_compaction(trigger.index, hasher, &mut budget)))
     }
 
     fn release_garbage(&mut self) -> Option<usize> {
@@ -290,10 +303,13 @@ impl Store {
             if self.observers.scans.is_keyspace_needed(&self.keyspaces[keyspace_index]) {
                 return true;
             }
-            let Keyspace { table, cells, triggers, cold, .. } = self.keyspaces.evict_keyspace(keyspace_index);
+            let Keyspace { table, cells, triggers, dropped, cold, .. } = self.keyspaces.evict_keyspace(keyspace_index);
             self.cold.discard_files(cold.files);
-            let events: Vec<_> =
-                triggers.iter().map(|trigger| self.observers.feeds.take_events(trigger.index)).collect();
+            let events: Vec<_> = triggers
+                .iter()
+                .chain(&dropped.triggers)
+                .map(|trigger| self.observers.feeds.take_events(trigger.index))
+                .collect();
             if events.iter().map(Events::get_table).chain([&table]).any(|table| table.get_key_count() > 0) {
                 self.maintenance.garbage.push(Garbage { table, cells, events });
             }

@@ -205,6 +205,10 @@ impl Store {
             }
             // The trigger has no group yet, so no keyspace has a copy of it.
             SchemaChange::LimitTrigger { .. } => {}
+            SchemaChange::DropGroup { .. } | SchemaChange::DropTrigger { .. } => {
+                self.apply_drop();
+                self.refresh_definitions();
+            }
             SchemaChange::FinishRekeying => self.rekeying_phase = RekeyingPhase::Finished,
             SchemaChange::FinishSeal { keyspace } => {
                 self.refresh_definitions();
@@ -283,6 +287,7 @@ impl Store {
             Ok(index) => keyspace.triggers[index].clone_from(trigger),
             Err(index) => keyspace.triggers.insert(index, trigger.clone()),
         }
+        keyspace.dropped.triggers.retain(|other| other.index != trigger.index);
         self.observers.feeds.add_group(trigger.index);
         if trigger.group_indexes.len() == 1 && trigger.winner_count.is_some() {
             self.observers.decisions.begin_race_backfill(trigger.index);
@@ -335,6 +340,8 @@ impl Store {
         is_privileged: bool,
     ) -> Result<(&Group, &Keyspace), CommandError> {
         let Some(definition) = self.schema.find_group(trigger, group) else {
+            (self.schema.check_not_dropped(trigger, Some(group)))
+                .map_err(|error| CommandError::new(ErrorCode::Retired, error.to_string()))?;
             return Err(self.keyspaces.reject_unknown_name(CommandError::new_malformed(
                 match self.schema.find_trigger(trigger) {
                     Some(_) => format!("trigger {trigger:?} has no group {group:?}"),
@@ -397,7 +404,7 @@ impl Store {
 
     pub fn get_statistics(&self) -> StoreStatistics {
         let live_keyspaces = || self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired());
-        let triggers = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.triggers);
+        let triggers = self.keyspaces.iter_resident().flat_map(Keyspace::iter_stored_triggers);
         let memory_bytes = self.keyspaces.iter_resident().map(Keyspace::get_memory_bytes).sum::<usize>()
             + triggers.map(|trigger| self.observers.feeds.get_memory_bytes(trigger.index)).sum::<usize>()
             + self.inactive_groups.iter().map(|group| group.marked_keys.get_heap_size()).sum::<usize>()

@@ -1,6 +1,7 @@
 """Rounds that fill under a memory limit are all sealed by `seal_after`, and leave memory.
 
-Steps: under a memory limit of 48 MiB, fill the first slot of 300,000 rounds, so that most move to disk, and then their second slot.
+Steps: under a memory limit of 32 MiB, fill the first slot of 300,000 rounds with 64 bytes, so that many move to disk.
+Then fill their second slot.
 Kill one replica half-way through the second pass, and start it at the end.
 Promise: Q49.
 Expected: every round fires its event, and the replicas have one digest.
@@ -11,10 +12,11 @@ Tags: hang, slow, no_control
 import time
 
 from convergence import measure_convergence
-from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks
+from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 from scale_support import BATCH_LENGTH, encode_acknowledgement, encode_fill, load_updates
 
 ROUND_COUNT = 300_000
+FIRST_VALUE = b"player-1" * 8
 SCHEMA = """
 [keyspaces.rounds]
 type = "slots(2)"
@@ -24,10 +26,11 @@ triggers.decided = { outcome = "decided", groups = ["brackets"] }
 
 
 def check_rounds(cluster: Cluster) -> Verdict:
-    cluster.start_regions("eu", "--no-proxy", "--set", f"settings.memory_limit_bytes={48 << 20}", schema=SCHEMA)
+    cluster.start_regions("eu", "--no-proxy", "--set", f"settings.memory_limit_bytes={32 << 20}", schema=SCHEMA)
     address, keys = cluster.get_address("eu-2"), [b"rounds:%d" % index for index in range(ROUND_COUNT)]
-    load_updates(address, (encode_fill(key, 0, b"player-1") for key in keys), timeout_seconds=120)
-    require_equal(cluster.get_counter("eu-2", "cold_flushed_bytes") > 0, True, "eviction of incomplete rounds")
+    load_updates(address, (encode_fill(key, 0, FIRST_VALUE) for key in keys), timeout_seconds=120)
+    has_evicted = wait_until(lambda: cluster.get_counter("eu-2", "cold_flushed_bytes") > 1 << 20, 30)
+    require_equal(has_evicted, True, "eviction of incomplete rounds")
     for start in range(0, ROUND_COUNT, BATCH_LENGTH):
         if start == ROUND_COUNT // 2:
             cluster.kill_replicas("eu-1")

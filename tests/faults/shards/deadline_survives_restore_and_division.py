@@ -55,7 +55,7 @@ def check_restore(cluster: Cluster) -> Verdict:
     wait_until(lambda: read_totals("wins") == {2}, 5)
     rounds = [shards.execute_command("FINAL", key) for key in ("results:1", "results:2")]
     codes = [reply.code if isinstance(reply, Error) else reply for reply in (late_reply, *rounds)]
-    cluster.run_latchdb("export", "--output", "season.jsonl", at=shards.first_names[0])
+    cluster.run_latchdb("export", "--output-file", "season.jsonl", at=shards.first_names[0])
     rows = (cluster.directory / "season.jsonl").read_text().splitlines()
     final_count = sum('"wins:' in row and '"state":"final"' in row for row in rows)
     actual = held, codes, read_totals("wins"), final_count >= len(PLAYERS)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_checker::history::{Event, GroupAddition, KeyspaceSeal, Outcome, Retirement};
+use latchdb_checker::history::{DroppedFeed, Event, GroupAddition, KeyspaceSeal, Outcome, Retirement};
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_replica::RequestId;
@@ -13,7 +13,7 @@ use crate::scenario::define_member;
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, ensure};
 use crate::workload::Clients;
-use crate::workload::keyspaces::{ADDED_FEED_GROUP, Keyspace, RIVAL_KEYSPACES};
+use crate::workload::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, KEYSPACES, Keyspace, RIVAL_KEYSPACES};
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
 /// Several clocks can be wrong in a schedule, and this time has passed on all of them.
@@ -30,6 +30,8 @@ pub enum OperationKind {
     RetireKeyspace,
     /// Retires every keyspace with triggers, unless it has an unacknowledged event.
     RetireTriggeredKeyspaces,
+    /// Drops a trigger, or one of its groups.
+    DropFeed,
 }
 
 pub const OPERATION_KINDS: &[OperationKind] = &[
@@ -39,6 +41,7 @@ pub const OPERATION_KINDS: &[OperationKind] = &[
     OperationKind::AddFeedGroup,
     OperationKind::SealKeyspace,
     OperationKind::RetireKeyspace,
+    OperationKind::DropFeed,
 ];
 
 /// A request, and what follows from its success.
@@ -84,7 +87,34 @@ impl Task {
         match (&self.request, self.extended_keyspace) {
             (AdminRequest::RetireKeyspace { keyspace, discard_events }, _) => {
                 let (keyspace, preserves_events) = (keyspace.clone(), !discard_events);
-                vec![Event::Retirement(Retirement { keyspace, preserves_events, invoke_us, complete_us, outcome })]
+                let dropped_feed = None;
+                vec![Event::Retirement(Retirement {
+                    keyspace,
+                    dropped_feed,
+                    preserves_events,
+                    invoke_us,
+                    complete_us,
+                    outcome,
+                })]
+            }
+            (
+                AdminRequest::DropGroup { trigger, discard_events, .. }
+                | AdminRequest::DropTrigger { trigger, discard_events, .. },
+                _,
+            ) => {
+                let group =
+                    if let AdminRequest::DropGroup { group, .. } = &self.request { Some(group.clone()) } else { None };
+                let has_trigger = |keyspace: &&Keyspace| keyspace.triggers.iter().any(|(name, _)| name == trigger);
+                let keyspace =
+                    KEYSPACES.iter().map(|entry| entry.0).find(has_trigger).expect("a keyspace has the trigger");
+                vec![Event::Retirement(Retirement {
+                    keyspace: keyspace.name.to_owned(),
+                    dropped_feed: Some(DroppedFeed { trigger: trigger.clone(), group }),
+                    preserves_events: !discard_events,
+                    invoke_us,
+                    complete_us,
+                    outcome,
+                })]
             }
             (AdminRequest::SealKeyspace { keyspace }, _) => {
                 vec![Event::KeyspaceSeal(KeyspaceSeal { keyspace: keyspace.clone(), invoke_us, complete_us, outcome })]
@@ -200,6 +230,17 @@ impl Operator {
                 let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
                 AdminRequest::RetireKeyspace { keyspace: keyspace.name.to_owned(), discard_events: true }
             }
+            OperationKind::DropFeed => {
+                let triggers = clients.list_keyspaces().flat_map(|keyspace| keyspace.triggers);
+                let Some(&(trigger, _)) = self.random.choose_from(triggers) else { return Vec::new() };
+                let (trigger, discard_events, is_dry_run) = (trigger.to_owned(), self.random.draw_percent(60), false);
+                match self.random.choose_item(&[None, Some(FEED_GROUP), Some(ADDED_FEED_GROUP)]) {
+                    Some(group) => {
+                        AdminRequest::DropGroup { trigger, group: group.to_owned(), discard_events, is_dry_run }
+                    }
+                    None => AdminRequest::DropTrigger { trigger, discard_events, is_dry_run },
+                }
+            }
             // Few of these succeed, because clients leave events unacknowledged.
             OperationKind::RetireKeyspace | OperationKind::RetireTriggeredKeyspaces => {
                 let create_task = |keyspace: &Keyspace| {
@@ -308,6 +349,7 @@ impl Operator {
             AdminRequest::AddReplicas { .. } => "operator.replica_added",
             AdminRequest::RetireKeyspace { .. } => "operator.keyspace_retired",
             AdminRequest::SealKeyspace { .. } => "operator.keyspace_sealed",
+            _ if task.request.is_drop() => "operator.feed_dropped",
             _ if task.closed_keyspace.is_some() => "operator.deadline_added",
             AdminRequest::RemoveReplica { .. } => "operator.replica_removed",
             AdminRequest::DeclareDestroyed { .. } => "operator.declared_destroyed",

@@ -121,6 +121,7 @@ impl Workload {
         let outcome = if outcomes.len() == 1 { outcomes.remove(0) } else { convert_error_code("UNKNOWN") };
         let is_acknowledged = outcome == Outcome::Acknowledged;
         log.append_event(&Event::Retirement(Retirement {
+            dropped_feed: None,
             preserves_events: false,
             keyspace,
             invoke_us,

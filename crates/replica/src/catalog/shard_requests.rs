@@ -13,7 +13,7 @@ pub(crate) fn unwrap_shard_request(
     let own_index = state.get_catalog().get_shard().map(|shard| shard.index);
     let message = match (request, own_index) {
         (AdminRequest::InShard { inner, .. }, _) if !inner.needs_shard_index() => {
-            "in_shard takes only a request that seals, retires or moves a keyspace, or accepts a loss".to_owned()
+            "in_shard takes only a request that seals, retires or moves a keyspace, drops a definition, or accepts a loss".to_owned()
         }
         (AdminRequest::InShard { shard, inner }, _) if shard == own_index.unwrap_or(0) => return Ok(*inner),
         (AdminRequest::InShard { shard, .. }, _) => {

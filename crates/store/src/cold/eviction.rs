@@ -100,7 +100,7 @@ impl Store {
 
     /// A repair brings the keys of a sealed keyspace before its seal takes effect here.
     fn can_open_keys_leave(&self, keyspace: &Keyspace) -> bool {
-        let is_sealed = match keyspace.definition.seal_state {
+        let is_sealed = match keyspace.get_seal_state() {
             SealState::Open => false,
             SealState::Sealing if self.is_sealed_in_snapshot(keyspace) => true,
             SealState::Sealing => self.cold.pacing.is_recovering() && !keyspace.get_type().has_counter(),
@@ -132,7 +132,7 @@ impl Store {
     /// Whether the open tally `entry` may leave to free its acknowledged events, which a stub would keep in the feeds.
     fn can_acknowledged_tally_leave(&self, keyspace: &Keyspace, entry: Entry<'_>) -> bool {
         self.cold.can_evict_acknowledged_tallies
-            && !keyspace.triggers.is_empty()
+            && keyspace.count_groups() > 0
             && self.cold.is_over_threshold()
             && self.is_open_key_idle(keyspace, entry.epoch)
             && keyspace.iter_acknowledgements(self.keyspaces.hash_name(entry.name), &self.observers.feeds).count() > 0

@@ -90,7 +90,7 @@ impl Keyspace {
 
     /// Returns the groups in the order in which `SeriesTotals::swept_group_count` counts them.
     fn list_groups(&self) -> Vec<u32> {
-        let mut indexes = Vec::from_iter(self.triggers.iter().flat_map(|trigger| &trigger.group_indexes).copied());
+        let mut indexes = Vec::from_iter(self.iter_stored_groups());
         indexes.sort_unstable();
         indexes
     }
@@ -213,6 +213,7 @@ impl Store {
     /// Returns the groups of `keyspace` whose events eviction may defer, once it has called `reopen_sweeps`.
     pub(super) fn list_deferrable_groups(&self, keyspace: &Keyspace) -> Vec<u32> {
         let (unswept_groups, mut group_indexes) = (self.list_unswept_groups(keyspace), keyspace.list_groups());
+        group_indexes.retain(|index| !keyspace.dropped.group_indexes.contains(index));
         group_indexes.retain(|&index| {
             unswept_groups.contains(&index) && self.has_excess_events(index) || self.must_reopen_sweep(index)
         });
@@ -266,6 +267,10 @@ impl Store {
     fn advance_sweep(&mut self, group_index: u32) -> Option<usize> {
         let keyspace_index = self.observers.feeds.get_feed(group_index).keyspace_index;
         let keyspace = &self.keyspaces[keyspace_index];
+        if keyspace.dropped.group_indexes.contains(&group_index) {
+            self.complete_sweep(keyspace_index, group_index);
+            return Some(REQUEST_COST);
+        }
         if self.is_sweep_paused(group_index)
             || keyspace.lacks_keys
             || keyspace.cold.requests.borrow().count_trigger_loads() >= WINDOW_KEY_COUNT

@@ -6,6 +6,7 @@
 mod acknowledgements;
 mod activation;
 mod cursor;
+mod dropping;
 mod events;
 mod hash_sums;
 mod lazy_box;
@@ -20,6 +21,7 @@ use std::ops::Range;
 use acknowledgements::Acknowledgements;
 pub use activation::{InactiveGroup, MARK_PAYLOAD};
 pub use cursor::{Cursor, find_redelivery_time};
+pub use dropping::DroppedFeeds;
 pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition, count_events_through};
 use latchdb_command::Timestamp;

@@ -22,7 +22,7 @@ use residency::ColdKeys;
 pub use residency::{Requirement, Residency, Summary};
 
 use crate::Epoch;
-use crate::feed::Feeds;
+use crate::feed::{DroppedFeeds, Feeds};
 use crate::finality::full_rounds::FullRounds;
 use crate::finality::keyspace_close::KeyspaceClose;
 use crate::finality::outcome::can_fire_for_round;
@@ -70,6 +70,7 @@ pub struct Keyspace {
     pub definition: Definition,
     /// The triggers that have a group.
     pub triggers: Vec<Trigger>,
+    pub dropped: DroppedFeeds,
     /// `None` if the definition names no home region, or one that has not been added.
     pub home_region: Option<RegionId>,
     /// The finality watermark of the keyspace's scope.
@@ -130,6 +131,7 @@ impl Keyspace {
             index,
             definition,
             triggers: Vec::new(),
+            dropped: DroppedFeeds::default(),
             home_region: None,
             watermark: 0,
             is_moving: false,
@@ -212,7 +214,7 @@ impl Keyspace {
 
     /// Yields each group that has acknowledged `key`, with the epoch of that acknowledgement.
     pub fn iter_acknowledgements(&self, key: HashedName<'_>, feeds: &Feeds) -> impl Iterator<Item = (u32, Epoch)> {
-        self.triggers.iter().flat_map(move |trigger| feeds.iter_acknowledgements(trigger.index, key))
+        self.iter_stored_triggers().flat_map(move |trigger| feeds.iter_acknowledgements(trigger.index, key))
     }
 
     #[inline(always)]

@@ -146,7 +146,7 @@ impl Keyspace {
     }
 
     pub fn count_groups(&self) -> usize {
-        self.triggers.iter().map(|trigger| trigger.group_indexes.len()).sum()
+        self.iter_stored_groups().count()
     }
 
     pub fn get_tally_cap(&self) -> i64 {

@@ -197,7 +197,7 @@ impl Keyspace {
     pub fn evict_key(&mut self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) -> Value {
         self.preserve_evicted_entry(id, observers);
         observers.scans.preserve_acknowledgements(self, key, &observers.feeds);
-        self.triggers.iter().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
+        self.iter_stored_triggers().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
         self.cold.absent_names.0.remove(key.name);
         self.cold.overlap_count -= 1;
         if let Some(close_timestamp) = self.read_entry(self.table.get_entry(id)).get_close_timestamp() {

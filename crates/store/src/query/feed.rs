@@ -96,15 +96,22 @@ impl Store {
     /// add an event: a group is inactive, a trigger is being evaluated, an outcome is not final, or a proposal is undecided.
     pub fn find_complete_backlogs(&self, schema_index: u32) -> Option<Vec<FeedBacklog>> {
         let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
-        let is_complete = |trigger: &Trigger| {
-            self.schema.iter_groups(trigger).all(|group| group.is_active)
-                && !self.maintenance.is_backfilling(trigger.index)
-                && !keyspace.has_unevaluated_keys()
-                && (!trigger.condition.is_outcome() || keyspace.closed_keys.is_empty())
-                && keyspace.get_seal_state() != SealState::Sealing
-                && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_none()
-        };
-        keyspace.triggers.iter().all(is_complete).then(|| self.list_keyspace_backlogs(schema_index))
+        keyspace
+            .triggers
+            .iter()
+            .all(|trigger| self.has_fired_all_events(trigger))
+            .then(|| self.list_keyspace_backlogs(schema_index))
+    }
+
+    /// Whether the applied updates can add no further event of `trigger`.
+    pub fn has_fired_all_events(&self, trigger: &Trigger) -> bool {
+        let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
+        self.schema.iter_groups(trigger).all(|group| group.is_active)
+            && !self.maintenance.is_backfilling(trigger.index)
+            && !keyspace.has_unevaluated_keys()
+            && (!trigger.condition.is_outcome() || keyspace.closed_keys.is_empty())
+            && keyspace.get_seal_state() != SealState::Sealing
+            && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_none()
     }
 
     /// Returns whether every event of the keyspace is acknowledged, or `None` if that depends on events that can still be

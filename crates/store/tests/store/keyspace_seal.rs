@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, QueryPacker, RegionId, Threshold};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::SchemaChange;
-use latchdb_store::ValidationOutcome;
+use latchdb_store::{LossWatermarks, ValidationOutcome, format_close_key};
 
 use crate::harness::{
     Outcome, Replica, create_feed_query, create_fill, create_final_query, create_increment, create_tally,
@@ -34,6 +34,33 @@ fn seal_in_a_sealed_keyspace_waits_for_a_forwarded_update_of_its_key() {
     ];
     let expected = [(0, ValidationOutcome::Forward(RegionId(0))), (1, ValidationOutcome::Blocked)];
     assert_eq!(replica.prepare_batch(&updates, 2).1, expected);
+}
+
+#[test]
+fn closed_keyspace_accepts_a_replay_only_above_the_limit_of_a_loss_or_a_restore() {
+    for (limit, expected) in [(4, Outcome::Added), (5, Outcome::Rejected(ErrorCode::Refused))] {
+        for is_restored in [false, true] {
+            let mut replica = Replica::new(0);
+            let close_key = format_close_key(replica.get_schema().find_keyspace(b"prizes").unwrap());
+            replica.context.is_privileged = true;
+            replica.commit_updates(&[create_update(close_key, create_fill(0, ""))], 5);
+            replica.context.is_privileged = false;
+            if is_restored {
+                let keyspace_count = replica.get_schema().get_keyspaces().len();
+                replica.suspend_finality(1, vec![limit; keyspace_count]);
+            } else {
+                replica.set_loss_watermarks(Some(LossWatermarks {
+                    global: limit,
+                    regional: Vec::new(),
+                    may_finish_seals: false,
+                    may_finish_moves: false,
+                    may_finish_retirements: false,
+                }));
+            }
+            replica.finalize_keys(3);
+            assert_eq!(replica.validate_update(create_update("prizes:ada", create_tally("lost"))), expected);
+        }
+    }
 }
 
 /// Unlike `run_query`, this runs no deferred work.

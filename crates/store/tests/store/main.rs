@@ -5,6 +5,7 @@ mod cold_harness;
 mod convergence;
 mod corruption;
 mod counter_moves;
+mod dropping;
 mod event_hashes;
 mod feeds;
 mod filter_cache;

@@ -136,7 +136,7 @@ impl<'a> Checker<'a> {
         winners.check_positions(self.schema, self.shared_records, &mut report);
         firings.retain(|firing| added_groups.is_required(firing) && !winners.may_have_lost(self.schema, firing));
         firings.iter().for_each(|firing| self.retirements.check_firing(firing, &mut report));
-        firings.retain(|firing| !self.retirements.may_be_retired(&firing.key));
+        firings.retain(|firing| !self.retirements.may_be_removed(firing));
         self.feeds.check_completeness(&firings, &mut report);
         convergence::check_convergence(self.shared_records, update_intervals, &mut report);
         report

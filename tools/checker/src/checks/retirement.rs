@@ -1,8 +1,9 @@
-//! Checks that keyspaces answer `RETIRED` after their retirement, and only then, and that it loses no event.
+//! Checks that keyspaces answer `RETIRED` after their retirement, and only then, and that it loses no event. The same holds
+//! for the feeds of a dropped trigger or group.
 
 use super::feeds::Firing;
 use crate::claim::get_single_key;
-use crate::history::{Answer, Condition, Event, Outcome, Query, Request, Retirement, Update};
+use crate::history::{Answer, Condition, Event, Operation, Outcome, Query, Request, Retirement, Update};
 use crate::record::Record;
 use crate::{Check, Report, Schema};
 
@@ -26,13 +27,20 @@ impl<'a> Retirements<'a> {
         !self.attempts.is_empty()
     }
 
-    pub fn may_be_retired(&self, key: &str) -> bool {
-        self.attempts.iter().any(|(_, retirement)| is_key_in(key, &retirement.keyspace))
+    pub fn may_be_removed(&self, firing: &Firing) -> bool {
+        self.attempts.iter().any(|(_, retirement)| removes_firing(retirement, firing))
     }
 
-    pub fn check_firing(&self, Firing { trigger, group, key, acknowledged_us, .. }: &Firing, report: &mut Report) {
-        let mut attempts = self.attempts.iter().filter(|(_, retirement)| is_key_in(key, &retirement.keyspace));
-        if attempts.clone().all(|(_, retirement)| retirement.preserves_events)
+    pub fn check_firing(&self, firing: &Firing, report: &mut Report) {
+        let Firing { trigger, group, key, acknowledged_us, settled_us, .. } = firing;
+        let mut attempts = self.attempts.iter().filter(|(_, retirement)| removes_firing(retirement, firing));
+        // Updates continue during a drop, so it preserves only the events that preceded it.
+        let is_preserved = |(record, retirement): &(Record, &Retirement)| {
+            retirement.preserves_events
+                && (retirement.dropped_feed.is_none()
+                    || settled_us.is_some_and(|time_us| time_us < record.get_start_us()))
+        };
+        if attempts.clone().all(is_preserved)
             && let Some((record, _)) = attempts.find(|(_, retirement)| retirement.outcome == Outcome::Acknowledged)
         {
             report.count_observation(Check::RetirementPreservesEvents);
@@ -53,8 +61,7 @@ impl<'a> Retirements<'a> {
         if !is_retired_reply && (error_code.is_some() || !record.is_final_read()) {
             return;
         }
-        let mut attempts =
-            self.attempts.iter().filter(|(_, retirement)| self.concerns_keyspace(record.event, &retirement.keyspace));
+        let mut attempts = self.attempts.iter().filter(|(_, retirement)| self.is_removed_by(record.event, retirement));
         if is_retired_reply {
             report.count_observation(Check::RetirementIsJustified);
             report.count_observation_if(Check::RetirementPersists, record.is_final_read());
@@ -72,6 +79,17 @@ impl<'a> Retirements<'a> {
         }
     }
 
+    fn is_removed_by(&self, event: &Event, retirement: &Retirement) -> bool {
+        match event {
+            _ if retirement.dropped_feed.is_none() => self.concerns_keyspace(event, &retirement.keyspace),
+            Event::Query(Query { request: Request::Feed { trigger, group, .. }, .. })
+            | Event::Update(Update { operation: Operation::FeedAck { trigger, group }, .. }) => {
+                removes_feed(retirement, trigger, group)
+            }
+            _ => false,
+        }
+    }
+
     fn concerns_keyspace(&self, event: &Event, name: &str) -> bool {
         match event {
             Event::Query(Query { request: Request::Feed { trigger, .. }, .. }) => {
@@ -81,6 +99,16 @@ impl<'a> Retirements<'a> {
             _ => get_single_key(event).is_some_and(|key| is_key_in(key, name)),
         }
     }
+}
+
+/// The feed is one of the keyspace of `retirement`.
+fn removes_feed(retirement: &Retirement, trigger: &str, group: &str) -> bool {
+    (retirement.dropped_feed.as_ref())
+        .is_none_or(|feed| feed.trigger == trigger && feed.group.as_ref().is_none_or(|name| name == group))
+}
+
+fn removes_firing(retirement: &Retirement, firing: &Firing) -> bool {
+    is_key_in(&firing.key, &retirement.keyspace) && removes_feed(retirement, &firing.trigger, &firing.group)
 }
 
 fn is_key_in(key: &str, keyspace_name: &str) -> bool {

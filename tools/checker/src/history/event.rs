@@ -72,11 +72,23 @@ impl SessionOrder {
     }
 }
 
-/// A request to retire a keyspace.
+/// What `schema drop-trigger` or, with a `group`, `schema drop-group` removes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DroppedFeed {
+    pub trigger: String,
+    #[serde(default)]
+    pub group: Option<String>,
+}
+
+/// A request to retire a keyspace, or to drop one of its triggers or groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Retirement {
     pub keyspace: String,
+    /// Set if only this is removed, and not the keyspace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_feed: Option<DroppedFeed>,
     /// Whether the request must fail while a group has an unacknowledged event.
     #[serde(default)]
     pub preserves_events: bool,

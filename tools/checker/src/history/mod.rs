@@ -9,7 +9,9 @@ mod query;
 mod update;
 mod writer;
 
-pub use event::{Digest, Event, FORMAT_VERSION, GroupAddition, Header, KeyspaceSeal, Retirement, SessionOrder};
+pub use event::{
+    Digest, DroppedFeed, Event, FORMAT_VERSION, GroupAddition, Header, KeyspaceSeal, Retirement, SessionOrder,
+};
 pub use query::{Answer, Condition, FeedEvent, FinalValue, Query, Request, StandingsQuery, Threshold};
 pub use update::{Dot, Operation, Outcome, Update};
 pub use writer::HistoryWriter;

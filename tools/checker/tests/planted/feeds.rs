@@ -1,5 +1,7 @@
 use latchdb_checker::Check;
-use latchdb_checker::history::{Answer, Event, FeedEvent, GroupAddition, Operation, Outcome, Request, Retirement};
+use latchdb_checker::history::{
+    Answer, DroppedFeed, Event, FeedEvent, GroupAddition, Operation, Outcome, Request, Retirement,
+};
 
 use crate::builder::*;
 
@@ -24,7 +26,21 @@ fn add_two_wins(history: History, key: &str) -> History {
 fn add_retirement(history: History, preserves_events: bool) -> History {
     let (keyspace, outcome, (_, invoke_us, complete_us)) =
         ("wins".into(), Outcome::Acknowledged, history.get_next_position());
-    history.add_event(Event::Retirement(Retirement { keyspace, preserves_events, invoke_us, complete_us, outcome }))
+    history.add_event(Event::Retirement(Retirement {
+        keyspace,
+        dropped_feed: None,
+        preserves_events,
+        invoke_us,
+        complete_us,
+        outcome,
+    }))
+}
+
+fn add_group_drop(history: History, group: &str, preserves_events: bool) -> History {
+    let mut history = add_retirement(history, preserves_events);
+    let Some(Event::Retirement(retirement)) = history.events.last_mut() else { unreachable!("it was just added") };
+    retirement.dropped_feed = Some(DroppedFeed { trigger: PAYER.0.into(), group: Some(group.into()) });
+    history
 }
 
 fn add_payer_group(history: History, has_backfill: bool, outcome: Outcome) -> History {
@@ -54,6 +70,18 @@ fn rejects_event_or_acknowledgement_before_trigger_fires() {
     add_page(&history, PAYER, &[("best:a", "e1")]).assert_violates(Check::FeedEventsAreJustified);
     history.clone().add_acknowledged("wins:a", build_feed_ack()).assert_violates(Check::FeedEventsAreJustified);
     add_page(&add_two_wins(history, "wins:a"), PAYER, &[("wins:a", "e1")]).assert_passes(Check::FeedEventsAreJustified);
+}
+
+#[test]
+fn drop_removes_only_its_group_and_keeps_earlier_events() {
+    let (fired, retired) = (add_two_wins(History::default(), "wins:a"), || Answer::Error("RETIRED".into()));
+    add_group_drop(fired.clone(), "payer", true).assert_violates(Check::RetirementPreservesEvents);
+    add_two_wins(add_group_drop(History::default(), "payer", true), "wins:a").assert_valid();
+    let dropped = add_group_drop(fired.clone(), "payer", false);
+    dropped.clone().add_refused("wins:a", build_feed_ack(), "RETIRED").assert_passes(Check::RetirementIsJustified);
+    dropped.add_final("wins:a", retired()).assert_violates(Check::RetirementIsJustified);
+    add_final_scan(&dropped, &[]).assert_violates(Check::RetirementPersists);
+    add_final_scan(&add_group_drop(fired, "auditor", false), &[]).assert_violates(Check::FeedsAreComplete);
 }
 
 #[test]

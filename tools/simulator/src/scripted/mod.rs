@@ -13,6 +13,7 @@ mod corruption;
 mod counters;
 mod deadlines;
 mod delta_snapshot_shards;
+mod dropping;
 mod fences;
 mod final_changes;
 mod forwards;

@@ -15,7 +15,8 @@ use crate::violation::{Violation, ensure, violation};
 use crate::workload::keyspaces::{Keyspace, Leaf};
 
 /// The reasons for which a move may be rejected: a limit of the scenario, or a change by another operator.
-const EXPECTED_REJECTIONS: [&str; 4] = ["memory_limit_bytes", "is not active yet", "sealed", "closes_at"];
+const EXPECTED_REJECTIONS: [&str; 5] =
+    ["memory_limit_bytes", "is not active yet", "sealed", "closes_at", "was dropped"];
 
 impl Simulation {
     fn find_definition(&self, name: &str) -> Option<&Definition> {
@@ -66,6 +67,7 @@ impl Simulation {
                 .map_err(|error| violation!("schema_change_stalled", "{request:?} fails with {error}"))?;
             self.clients.history.push(Event::Retirement(Retirement {
                 keyspace: keyspace.name.to_owned(),
+                dropped_feed: None,
                 preserves_events: false,
                 invoke_us,
                 complete_us: self.cluster.get_time(),

@@ -91,6 +91,8 @@ impl Simulation {
                 ))
             } else if let Some(description) = find_unfinished_work(replica, &status) {
                 Some(violation!("rule_stalled", "{name}: {description}"))
+            } else if replica.has_open_appeal_window() {
+                Some(violation!("seals_stalled", "{name} has a full round that seal_after has not sealed"))
             } else if status.is_repairing {
                 Some(violation!("still_repairing", "{name} is repairing"))
             } else {

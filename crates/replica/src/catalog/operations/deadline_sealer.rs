@@ -56,6 +56,15 @@ fn is_open(state: &ReplicatedState, keyspace: &Keyspace) -> bool {
     keyspace.seal_state == SealState::Open && state.get_store().find_awaited_close_timestamp(keyspace).is_none()
 }
 
+/// Whether this replica will log the `SEAL` of a full round once its appeal window has ended.
+pub(crate) fn has_open_appeal_window(state: &ReplicatedState) -> bool {
+    state.get_store().iter_timed_keyspaces().any(|keyspace| {
+        !state.get_store().get_full_round_range(keyspace.index).is_empty()
+            && is_open(state, keyspace)
+            && can_log_update(state, keyspace)
+    })
+}
+
 fn is_first_origin(state: &ReplicatedState, keyspace: &Keyspace) -> bool {
     let replicator = state.get_replicator();
     !state.get_membership().list_members().take_while(|&member| member != state.get_id()).any(|member| {

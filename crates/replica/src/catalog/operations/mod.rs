@@ -8,6 +8,7 @@ mod checkpoint_barrier;
 mod clock_poll;
 mod completion;
 mod deadline_sealer;
+mod dropping;
 mod key_move;
 mod keyspace_close;
 mod keyspace_seal;
@@ -34,6 +35,7 @@ use rand_chacha::ChaCha8Rng;
 pub(crate) use self::clock_poll::ClockQuery;
 use self::completion::Completion;
 use self::deadline_sealer::DeadlineSealer;
+pub(crate) use self::deadline_sealer::has_open_appeal_window;
 use self::key_move::{KeyMover, plan_move_cancellation, plan_named_cancellation};
 use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
@@ -353,7 +355,13 @@ impl CatalogOperation {
         match step {
             Step::Done => {
                 self.task.report.extend(self.awaited_changes.iter().map(ToString::to_string));
-                if matches!(self.request, AdminRequest::ApplySchema { .. } | AdminRequest::SealKeyspace { .. }) {
+                if matches!(
+                    self.request,
+                    AdminRequest::ApplySchema { .. }
+                        | AdminRequest::SealKeyspace { .. }
+                        | AdminRequest::DropGroup { is_dry_run: false, .. }
+                        | AdminRequest::DropTrigger { is_dry_run: false, .. }
+                ) {
                     self.collector = Some(ReportCollector::new(random, |_| true));
                     self.deadline = self.deadline.min(state.get_time() + CONFIRMATION_TIMEOUT);
                 }
@@ -447,6 +455,12 @@ impl CatalogOperation {
                 self.plan_move(state, outbox, [&source, &destination], &schema)
             }
             AdminRequest::SealKeyspace { keyspace } => self.plan_seal(state, outbox, keyspace.clone()),
+            &AdminRequest::DropGroup { ref trigger, ref group, discard_events, is_dry_run } => {
+                self.plan_drop(state, outbox, (&trigger.clone(), Some(&group.clone())), discard_events, is_dry_run)
+            }
+            &AdminRequest::DropTrigger { ref trigger, discard_events, is_dry_run } => {
+                self.plan_drop(state, outbox, (&trigger.clone(), None), discard_events, is_dry_run)
+            }
             AdminRequest::CancelMove { source } => {
                 plan_move_cancellation(state, source, self.deadline - OPERATION_TIMEOUT)
             }

@@ -15,6 +15,8 @@ fn find_new_setting(change: &SchemaChange) -> Option<&'static str> {
         SchemaChange::AddRule { .. } => Some("updates"),
         SchemaChange::SetClosesAt { .. } => Some("closes_at"),
         SchemaChange::SetSealAfter { .. } => Some("seal_after"),
+        SchemaChange::DropGroup { .. } => Some("drop-group"),
+        SchemaChange::DropTrigger { .. } => Some("drop-trigger"),
         _ => None,
     }
 }

@@ -39,6 +39,8 @@ pub(super) fn depends_on_catalog(request: &AdminRequest, error: &CommandError) -
             AdminRequest::SealKeyspace { .. }
             | AdminRequest::CheckKeyspace { .. }
             | AdminRequest::RetireKeyspace { .. }
+            | AdminRequest::DropGroup { .. }
+            | AdminRequest::DropTrigger { .. }
             | AdminRequest::CancelMove { .. }
             | AdminRequest::PlanMoveCancellation { .. }
             | AdminRequest::CancelNamedMove { .. } => true,
@@ -105,6 +107,14 @@ fn is_change_of_request(change: &SchemaChange, request: &AdminRequest) -> bool {
         | (SchemaChange::CancelMove { source: proposed }, AdminRequest::CancelMove { source: keyspace }) => {
             proposed == keyspace
         }
+        (
+            SchemaChange::DropGroup { trigger: proposed_trigger, group: proposed_group },
+            AdminRequest::DropGroup { trigger, group, is_dry_run: false, .. },
+        ) => proposed_trigger == trigger && proposed_group == group,
+        (
+            SchemaChange::DropTrigger { trigger: proposed },
+            AdminRequest::DropTrigger { trigger, is_dry_run: false, .. },
+        ) => proposed == trigger,
         _ => false,
     }
 }

@@ -173,7 +173,7 @@ impl Keyspace {
     ) -> Option<()> {
         let (name, Proposal { trigger_index, timestamp, content }) = (key.name, proposal);
         let winner_count = match trigger_index {
-            Some(index) => self.triggers.iter().find(|trigger| trigger.index == index)?.winner_count?,
+            Some(index) => self.iter_stored_triggers().find(|trigger| trigger.index == index)?.winner_count?,
             None => Ruling::parse(content).and(self.definition.get_slot_count()).and(Some(0))?,
         };
         let selection = observers.decisions.selections.entry((self.index, trigger_index)).or_default();

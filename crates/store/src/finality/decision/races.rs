@@ -124,6 +124,14 @@ impl Decisions {
         self.find_position(trigger, name).is_some()
     }
 
+    /// Logs no further claim for `trigger`, which is dropped.
+    pub fn end_race(&mut self, trigger: &Trigger) {
+        self.race_backfills.remove(&trigger.index);
+        self.selections
+            .entry(get_subject(trigger))
+            .and_modify(|selection| selection.candidates = Candidates::default());
+    }
+
     /// Records that the cold key `name`, of which `cell` is in memory, may have met the condition of `trigger`. No later
     /// candidate gets a claim before `resolve_reservations`, so the caller must request its load.
     pub fn reserve_candidacy(&mut self, trigger: &Trigger, name: &[u8], cell: &Cell) {

@@ -87,6 +87,9 @@ impl Store {
         payload: &mut Vec<u8>,
     ) -> Option<&[u8]> {
         for (&(_, trigger_index), selection) in self.observers.decisions.iter_keyspace_selections(source.index) {
+            if source.dropped.triggers.iter().any(|trigger| Some(trigger.index) == trigger_index) {
+                continue;
+            }
             if let Some(proposal) = selection.proposals.get_proposal(index) {
                 let mut pairs = source.triggers.iter().zip(&destination.triggers);
                 let copy = pairs.find(|(trigger, _)| Some(trigger.index) == trigger_index);

@@ -40,7 +40,7 @@ pub struct KeyHasher {
 
 impl KeyHasher {
     pub fn new(schema: &Schema, keyspace: &Keyspace) -> KeyHasher {
-        let groups = keyspace.triggers.iter().flat_map(|trigger| schema.iter_groups(trigger));
+        let groups = keyspace.iter_stored_groups().map(|index| &schema.get_groups()[index as usize]);
         let group_seeds = groups.map(|group| (group.index, compute_group_seed(schema, group))).collect();
         KeyHasher { layout: keyspace.layout, keyspace_seed: xxh3_64(keyspace.definition.name.as_bytes()), group_seeds }
     }
@@ -143,7 +143,7 @@ impl Sink for DigestSink {
             Residency::Stub(Summary::Tally { total })
                 if cell.is_bottom() || i64::from(total) == keyspace.get_tally_cap() =>
             {
-                if keyspace.triggers.is_empty() {
+                if keyspace.count_groups() == 0 {
                     return ENTRY_COST;
                 }
                 // The record can have acknowledgements that memory has too. It is read only if memory has any.
