@@ -259,6 +259,7 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Moving keys to another keyspace](keyspace-move.md)
 - [Sealing a keyspace](keyspace-seal.md)
+- [Deadlines](deadlines.md)
 - [Rules and derived keyspaces](rules.md)
 - [The catalog's home](catalog-home.md)
 
@@ -437,6 +438,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Feeds
 
 - [Groups without backfill, and retirement](backfill.md)
+- [Dropping a group or a trigger](dropping.md)
 - [Feed events and cursors](feed-events.md)
 
 <details><summary>Bugs</summary>

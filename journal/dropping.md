@@ -20,4 +20,5 @@ everything that was acknowledged before the request, through the same barrier, a
 
 The last group of a race cannot be dropped alone. No order is recorded without a group, so a later one would get wrong positions.
 
-MEASUREMENTS
+In one run of `tests/faults/cold/abandoned_group_exhausts_memory.py`, an unread group filled 64 MiB with 400,000 rounds, and updates were
+refused. After its drop, another 400,000 were accepted under the same limit.

@@ -30,7 +30,9 @@ def play_rounds(cluster: Cluster, batch_indexes: range, timeout_seconds: float) 
     """Returns the number of batches that were accepted before a refusal at the memory limit."""
     address = cluster.get_address("eu-1")
     for count, index in enumerate(batch_indexes):
-        keys = [b"rounds:%d" % number for number in itertools.islice(itertools.count(index * BATCH_LENGTH), BATCH_LENGTH)]
+        keys = [
+            b"rounds:%d" % number for number in itertools.islice(itertools.count(index * BATCH_LENGTH), BATCH_LENGTH)
+        ]
         try:
             load_updates(address, (encode_fill(key, 0, b"player-1") for key in keys), timeout_seconds)
         except RuntimeError as error:
