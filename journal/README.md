@@ -15,6 +15,11 @@ A file in this directory records one design decision: the problem, each option w
 - [Datagrams with parity between regions](datagram-transport.md)
 - [Dialing](dialing.md)
 - [Few origins](few-origins.md)
+- [Rotating connections only under BBR](connection-rotation.md)
+- [Frames that skip their tick](early-frames.md)
+- [A lagging link closes no local stream](remote-lag.md)
+- [Replacing an origin that stalls](stalling-origins.md)
+- [Waiting for the remote log](remote-log-waits.md)
 - [An old copy of `peer_logs`](outdated-peer-logs.md)
 - [A crate for the safety rules, and its model check](safety-core.md)
 - [Slow is failed](slow-is-failed.md)
