@@ -142,18 +142,18 @@ impl KafkaSource {
             QueueRole::Source => &self.source,
             QueueRole::Retries => &self.retries,
         };
-        let (inspector, producer) =
-            (TopicInspector::new(consumer_config, topic.clone())?, create_producer(&self.producer_config)?);
+        let inspector = TopicInspector::new(consumer_config, topic.clone())?;
         let preparation = async {
             if reader.role == QueueRole::Retries {
                 inspector.provide_topic(self.source.topic.clone(), &self.producer_config).await?;
-                reader
-                    .retry_queue
-                    .set_publisher(Publisher::Kafka { producer: producer.clone(), topic: topic.to_string() });
             }
             inspector.fetch_leaders().await
         };
         let Some(leaders) = shutdown.run_until_cancelled(preparation).await.transpose()? else { return Ok(()) };
+        let producer = create_producer(&self.producer_config)?;
+        if reader.role == QueueRole::Retries {
+            reader.retry_queue.set_publisher(Publisher::Kafka { producer: producer.clone(), topic: topic.to_string() });
+        }
         let consumer = consumer_config.create_with_context(HealthReporter(reader.health.clone()));
         let consumer: Arc<StreamConsumer<_>> = Arc::new(consumer.context("cannot create the Kafka consumer")?);
         let subscription = Arc::new(Subscription {

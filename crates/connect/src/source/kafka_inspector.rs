@@ -11,8 +11,8 @@ use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::Client;
-use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 
 use super::offsets::{CommittedOffset, Offsets, SharedOffsets};
@@ -45,15 +45,26 @@ fn fetch_layout(client: &Client<impl ClientContext>, topic: &str) -> anyhow::Res
     layout.with_context(|| format!("cannot find topic {topic:?}"))
 }
 
+/// The library reports each failed attempt to connect as an error, and also logs the first with its cause.
+struct QuietContext;
+
+impl ClientContext for QuietContext {
+    fn error(&self, error: KafkaError, reason: &str) {
+        tracing::debug!("{error}: {reason}");
+    }
+}
+
+impl ConsumerContext for QuietContext {}
+
 #[derive(Clone)]
 pub struct TopicInspector {
-    consumer: Arc<BaseConsumer>,
+    consumer: Arc<BaseConsumer<QuietContext>>,
     topic: Arc<str>,
 }
 
 impl TopicInspector {
     pub fn new(consumer_config: &ClientConfig, topic: Arc<str>) -> anyhow::Result<TopicInspector> {
-        let consumer = consumer_config.clone().set("statistics.interval.ms", "0").create();
+        let consumer = consumer_config.clone().set("statistics.interval.ms", "0").create_with_context(QuietContext);
         Ok(TopicInspector { consumer: Arc::new(consumer.context("cannot create the Kafka consumer")?), topic })
     }
 
@@ -81,7 +92,7 @@ impl TopicInspector {
         let layout = match self.fetch_topic_layout(topic.clone()).await {
             Ok(layout) => layout,
             Err(_) => {
-                let admin: AdminClient<_> = producer_config.create()?;
+                let admin: AdminClient<_> = producer_config.create_with_context(QuietContext)?;
                 let new_topic =
                     NewTopic::new(topic, leaders.len() as i32, TopicReplication::Fixed(expected_count as i32));
                 let options = AdminOptions::new().request_timeout(Some(REQUEST_TIMEOUT));
