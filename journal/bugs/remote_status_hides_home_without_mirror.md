@@ -9,3 +9,7 @@
   among the same members by the same flag. `has_working_origin` would give false reports for a large region, whose probed members can all be learners.
 - **Cost:** none.
 - **Test:** `availability/remote_status_hides_home_without_mirror`.
+
+**A home at its memory limit** was missed too, because such a member still accepts the updates that allocate nothing. It now sends `AnnounceMemoryLimit`
+before each probe reply to another region, which then reports `home_region_full`. The member's service level cannot replace that: it is also degraded by a slow
+disk, and does not say which keyspaces are refused. The test is `limits/remote_status_hides_full_home`.

@@ -46,6 +46,7 @@ pub use member_poll::MemberPoll;
 pub use message::{Hop, Lane, Message};
 pub use outbox::{Output, SyncTicket};
 pub use replicator::{
-    CheckpointProvenance, Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions, VoterChange,
+    CheckpointProvenance, FullKeyspaces, Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions,
+    VoterChange,
 };
 pub use settings::ReplicationSettings;

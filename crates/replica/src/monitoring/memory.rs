@@ -1,5 +1,6 @@
 //! Compares the size of the store with `memory_limit_bytes`.
 
+use latchdb_replication::FullKeyspaces;
 use latchdb_store::MemoryPressure;
 
 use crate::monitoring::alarms::Alarms;
@@ -35,6 +36,11 @@ pub(crate) fn check_memory(
     let log_percent = (100 - OVERHEAD_PERCENT).saturating_sub(compute_percent(data_bytes)).max(MIN_LOG_PERCENT);
     state.set_log_memory_budget(MIN_LOG_BYTES.max(limit / 100 * log_percent));
     let percent = compute_percent(data_bytes.saturating_sub(state.get_store().get_read_cache_bytes()));
+    state.set_full_keyspaces(match percent {
+        100.. => Some(FullKeyspaces::All),
+        RESERVE_PERCENT.. => Some(FullKeyspaces::Bulk),
+        _ => None,
+    });
     let (pressure, description) = match percent {
         100.. => (
             MemoryPressure::Exhausted,

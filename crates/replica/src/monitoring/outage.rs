@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::RegionId;
+use latchdb_replication::FullKeyspaces;
+use latchdb_schema::Keyspace;
 use latchdb_stream::{Scope, StreamState};
 
 use crate::state::ReplicatedState;
@@ -26,6 +28,17 @@ pub(super) fn has_working_origin(state: &ReplicatedState, region: RegionId) -> b
 /// Whether a member of `region` to which this replica can forward updates appends them, or forwards them to an origin.
 pub(super) fn has_accepting_member(state: &ReplicatedState, region: RegionId) -> bool {
     state.list_reachable_members(region).into_iter().any(|member| state.get_replicator().is_accepting_updates(member))
+}
+
+/// Whether the keys of `keyspace` can grow at no member of its remote home `region` that accepts updates.
+pub(super) fn is_home_full(state: &ReplicatedState, region: RegionId, keyspace: &Keyspace) -> bool {
+    let (replicator, members) = (state.get_replicator(), state.list_reachable_members(region));
+    let members = members.into_iter().filter(|member| replicator.is_accepting_updates(*member));
+    match members.map(|member| replicator.find_full_keyspaces(member)).min().flatten() {
+        Some(FullKeyspaces::All) => true,
+        Some(FullKeyspaces::Bulk) => !state.get_store().is_key_urgent(format!("{}:_", keyspace.name).as_bytes()),
+        None => false,
+    }
 }
 
 /// Whether another ordinary `region` may accept updates to the sealable keys of which it is the home.

@@ -10,7 +10,7 @@ use latchdb_schema::{Keyspace, SealState};
 use latchdb_store::{GrowthHistory, KeyState};
 
 use super::outage::{
-    has_accepting_member, has_admitted_origin, has_regionally_admitted_origin, has_working_origin,
+    has_accepting_member, has_admitted_origin, has_regionally_admitted_origin, has_working_origin, is_home_full,
     list_unreachable_regions,
 };
 use crate::WireVersions;
@@ -123,6 +123,10 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
         state.get_membership().get_spanning_region().is_some_and(|region| !has_working_origin(state, region));
     let is_spanning_region_unadmitted =
         state.get_membership().get_spanning_region().is_some_and(|region| !has_admitted_origin(state, region));
+    let is_full = |name: &String, keyspace: &Keyspace| {
+        let mut regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
+        regions.any(|(region, region_name)| region_name == name && is_home_full(state, region, keyspace))
+    };
     let find_reason = |keyspace: &Keyspace| match keyspace {
         _ if keyspace.is_retired => None,
         _ if keyspace.is_receiving_keys() || keyspace.moved_to.is_some() => Some("moving"),
@@ -141,6 +145,7 @@ fn list_refusing_keyspaces(state: &ReplicatedState) -> BTreeMap<String, String> 
             (unreachable_regions.contains(&name).then_some("home_region_unreachable"))
                 .or(refusing_regions.contains(&name).then_some("home_region_refusing"))
                 .or((unadmitted_regions.contains(&name) && needs_admission(keyspace)).then_some("not_admitted"))
+                .or(is_full(name, keyspace).then_some("home_region_full"))
         }
         _ => None,
     };

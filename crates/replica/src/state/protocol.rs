@@ -111,6 +111,10 @@ impl ReplicatedState {
         self.replicator.set_reached_limit(limit);
     }
 
+    pub fn set_full_keyspaces(&mut self, keyspaces: Option<latchdb_replication::FullKeyspaces>) {
+        self.replicator.set_full_keyspaces(keyspaces);
+    }
+
     pub fn set_pause(&mut self, pause: Pause) {
         self.replicator.set_pause(pause);
     }

@@ -49,6 +49,7 @@ impl Replicator {
             }
             Message::ProbeReply { unreachable, .. } => unreachable.is_empty() || !self.view.is_local(source),
             Message::Gossip(_)
+            | Message::AnnounceMemoryLimit { .. }
             | Message::ReportMemberChanges { .. }
             | Message::QueryCheckpoint { is_urgent: false, .. } => true,
             _ => false,
@@ -90,6 +91,7 @@ impl Replicator {
                     self.view.shutdown_records.observe_status(now, source, sent_at, &status);
                     members.inspect(|reports| self.view.handle_member_reports(reports.iter(), sent_at));
                     self.members.handle_reply(source, unreachable);
+                    self.memory_limits.handle_probe_reply(source, sent_at);
                     self.prober.record_round_trip(&self.view, source);
                     self.handle_clock_reading(source, &status, clock, sent_at);
                 }
@@ -194,6 +196,9 @@ impl Replicator {
             }
             Message::ReportWitness(reply) => self.handle_witness_reply(source, reply),
             Message::AddMergeDependency(merge_dependency) => self.add_merge_dependency(merge_dependency),
+            Message::AnnounceMemoryLimit { probed_at, keyspaces } => {
+                self.memory_limits.handle_announcement(source, probed_at, keyspaces)
+            }
             Message::AnnounceRotation { incarnation } => self.handle_rotation_announcement(source, incarnation),
             Message::ReportRegion { survey_id, report, batches } => {
                 self.handle_region_report(source, survey_id, *report, batches)

@@ -11,6 +11,7 @@ mod forgetting;
 mod history;
 mod holding;
 mod losses;
+mod memory_limits;
 mod merging;
 mod messages;
 mod minority;
@@ -43,6 +44,8 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::append::Refusal;
 use self::losses::LossRecovery;
+pub use self::memory_limits::FullKeyspaces;
+use self::memory_limits::MemoryLimits;
 use self::merging::MergeState;
 pub use self::provenance::CheckpointProvenance;
 use self::rotation::IncarnationRotation;
@@ -162,6 +165,7 @@ pub struct Replicator {
     peer_progress: PeerProgress,
     readiness: ReadinessMonitor,
     reached_limit: Option<Impairment>,
+    memory_limits: MemoryLimits,
     members: MemberMonitor,
     next_timer_at: Micros,
     /// See `record_activity`.
@@ -255,6 +259,7 @@ impl Replicator {
             peer_progress: PeerProgress::default(),
             readiness: ReadinessMonitor::default(),
             reached_limit: None,
+            memory_limits: MemoryLimits::default(),
             members: MemberMonitor::default(),
             next_timer_at: now,
             active_at: now,

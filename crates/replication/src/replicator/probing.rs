@@ -73,6 +73,7 @@ impl Replicator {
         let unreachable = list_unreachable_members(view);
         let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
         self.announce_rotation(source);
+        self.announce_memory_limit(source, sent_at);
         let (view, outbox) = (&self.view, &mut self.outbox);
         outbox.send_message(source, reply);
         if let Some(ReportRequest::Changes(base)) = request {
