@@ -29,6 +29,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Two hubs](two-hubs.md)
 - [Urgent sections first](urgent-first.md)
 - [The stages of validation](validation-stages.md)
+- [One table for waiting updates](update-waits.md)
 - [The interface of keyspaces that survive a region](spanning-interface.md)
 - [Replication in the spanning region](spanning-replication.md)
 
@@ -696,6 +697,7 @@ A file in this directory records one design decision: the problem, each option w
 - [First runs of outages, overload and age](outage-and-overload-runs.md)
 - [Runs of a long outage, of acknowledgements and of the cost of spanning members](dark-region-runs.md)
 - [Cheaper joins](cheaper-joins.md)
+- [Less engine time for wins, scores and validation](engine-time.md)
 - [The engine's cost, on a new store and on an old one](engine-cost.md)
 - [Where the time of the main job goes](time-shares.md)
 - [Release 0.5.0 at full size: where the time goes](full-size-0.5.0.md)
