@@ -713,6 +713,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Runs of 0.4.0 on many machines](release-runs.md)
 - [Probes of what the machines allow](probes.md)
 - [The cost of a small query request](query-latency.md)
+- [Unbatched reads](unbatched-reads.md)
 - [From RESP bytes to packed items](request-parsing.md)
 - [Threads and sockets of a replica process](threading.md)
 
