@@ -39,6 +39,9 @@ later. The clocks are polled only while a window starts or a seal is due.
 The start of a window is in memory. A logged start would be a third write for each round, and the slots' timestamps are hybrid. So a
 window starts again if every origin restarts during it. A small file of each replica's clock against its watermark could close that gap.
 
+The simulator at first reported `answers_persist` for a round that was pending after convergence. The answer was right: every replica had
+just restarted, and the round had no `SEAL` yet. Convergence now waits for those seals.
+
 ## Measurements
 
 `tests/faults/regions/season_ends_on_time_without_region.py` has a round trip of 80 ms, a dark region, one more dead replica, and a clock
