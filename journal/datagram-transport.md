@@ -28,15 +28,17 @@ One machine, with TLS, 1,500-byte packets and 425,000 updates/s over 160 ms. The
 | QUIC, CUBIC | 22; 210 | 27; 212 | 23; 208 | 31; 218 | 1.47 |
 | QUIC, BBR | 34; 222 | 38; 229 | 34; 224 | 165; 372 | 1.55 |
 | QUIC, CUBIC, again | 32; 220 | 26; 208 | 26; 213 | 25; 217 | 1.54 |
+| QUIC, BBR, final | 24; 208 | | 23; 207 | 25; 209 | |
 
 The cores are the sum of six replicas, so QUIC costs each about 0.05. An idle replica's peer thread used 46 ms/s against 12, on a busy machine, because a probe now has a copy and feedback.
-The last two runs had socket buffers of 212,992 bytes, which is Linux's default limit.
+The last three runs had socket buffers of 212,992 bytes, which is Linux's default limit.
 
 | Condition | Prize; seal without it | With it |
 |---|---|---|
 | A link with 94% of the traffic, two runs | 19; 130 and 24; 142 | 38; 153 and 44; 221 |
 | 60%, BBR | 19; 130 | 31 to 41; 139 to 156, from 2 s on |
 | 60%, CUBIC | 24; 142 | Up to 5 s late, and normal only after 6 s |
+| 60%, CUBIC, final, two runs | 22; 128 | Prizes 33 to 51 from 2 s on; in the other run about 3 s late for all 7 s |
 | Spanning members, CUBIC and 1% loss | 159; 325 | 162; 329 |
 | A cut of 3 s, CUBIC | 22; 135 | Normal about 3 s after the heal |
 | One link is cut, and the detour is 20 ms longer | 39; 234 | 70 to 90; 311 to 360, from 3 to 4 s on |
@@ -53,4 +55,5 @@ The last two runs had socket buffers of 212,992 bytes, which is Linux's default 
 - No statistics are refused for a link that cannot carry one copy. Without a detour, its backlog grows, and repair takes over beyond 8 MiB.
 - The first second of a cut is lost, and comes by fetches with their timeouts. A hub could repeat its recent frames on the detour.
 - Behind a deep queue that never overflows, repair under BBR does not yield.
-- The tables precede the last two entries under "What failed". No run is alternated three times, and none has used many machines.
+- A link with 60% is met in only two runs of four. One copy with its parity and the control traffic leaves about a tenth of that link, so a backlog from the first second drains slowly. The bad runs are not traced.
+- The rows that are not marked as final precede the last two entries under "What failed". No run is alternated three times, and none has used many machines.

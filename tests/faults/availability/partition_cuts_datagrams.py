@@ -15,6 +15,7 @@ from link_status import require_transport
 
 NAMES = (*EU_NAMES, *US_NAMES)
 SCHEMA = '[keyspaces]\nwins = { type = "tally", progress_cap = 1000 }'
+LINK_METRICS = ["uses_quic", "round_trip_seconds", "queue_delay_seconds", "loss_ratio"]
 CUTS = [("partition", "eu", "us"), ("partition", "eu", "us", "--one-way"), ("network", "--cut-link", "eu:us")]
 
 
@@ -26,6 +27,9 @@ def check_loss(cluster: Cluster) -> Verdict:
         cluster.write_updates("eu-1", ("TALLY", "wins:ada", index))
     if not (verdict := cluster.check_replies(US_NAMES, ("PROGRESS", "wins:ada"), 300)).holds:
         return verdict
+    metrics = cluster.send_http_request("eu-1", "/metrics")
+    if missing := [name for name in LINK_METRICS if f'\nlatchdb_link_{name}{{peer="us-' not in metrics]:
+        return Verdict(False, f"the link metrics {missing} are not exported")
     restored_count = sum(cluster.get_metric(name, "latchdb_restored_peer_blocks_total") for name in US_NAMES)
     round_trips = [link["round_trip_ms"] for link in cluster.get_status("eu-1")["links"] if link["transport"] == "quic"]
     summary = f"parity restored {restored_count:.0f} blocks, with round trips of {round_trips} ms"
