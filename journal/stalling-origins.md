@@ -23,17 +23,17 @@ A region without learners keeps its roles.
 ## Measurements
 
 One region of nine with syncs of 2 to 10 ms, at 50,000 updates a second. One origin without clients is impaired from second 1 of 16. Cells have the range of each second's
-seal p99 in ms from second 10 on, in one run. Before the fault it was 63 to 78.
+seal p99 in ms from second 10 on, in one run. Without a fault it was 61 to 78, and no role changed.
 
 | Fault | Before | After | Replaced after |
 |---|---|---|---|
-| Pauses of 50 to 300 ms, once a second | 94 to 221 | 55 to 74 | 4 s |
-| Disk stalls of the same kind | 59 to 229 | 57 to 70 | 4 s |
-| Pauses of 15 ms on average, for 43% of the time | Not run | 57 to 106 | 11 s |
+| Pauses of 50 to 300 ms, once a second | 94 to 221 | 57 to 70 | 4 s |
+| Disk stalls of the same kind | 59 to 229 | 57 to 66 | 4 s |
+| Pauses of 15 ms on average, for 43% of the time | 74 to 164 | 57 to 74 | 7 s |
 
-After the last row, I lowered the tolerance for a late timer from 5 to 3 ms, and the margin above the median from 4 to 2.
+With a tolerance of 5 ms for a late timer and a margin of 4 ms above the median, in place of 3 and 2, the first two rows were alike, and the last took 11 s.
 
-Each run with the change changed two roles: the origin's and its successor's. Acknowledgements and prizes did not change.
+Each replacement changed two roles: the origin's and its successor's. Acknowledgements and prizes did not change.
 
 ## Rejected, without being built
 
