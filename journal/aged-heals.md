@@ -41,6 +41,21 @@ so they can differ twofold. Installation includes the loads, evictions and merge
 The costs: the scan decodes and filters what it used to copy, which takes 1 to 6 s more of one core, divided among up to four sources. The files of tallies are 8% larger, and up to 35% where each
 flush has a single new event. The remaining loads are tallies with wins on both sides that may have reached their threshold.
 
+### Real replicas
+
+The example in `measure_repair.py --help`, with `--cores-per-replica 1 --query-rate 10000`, is a 1/16 model of an aged store with a limit of 3 GiB and a cut of 10 minutes. It ran on eight idle cores,
+in the order now, 0.5.0, 0.5.0, now. The builds differ in other changes too.
+
+| Build | Larger delta, MB | Loads of six replicas | Downloaded, s | Converged, s | CPU of a replica, s | Refused and retried before the cut |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 33; 38 | 163,000; 195,000 | 0.8 in the first | 2.2; 2.4 | 1.7; 2.0 | 139,000; 79,000 |
+| Now | 20; 20 | 7,400; 10,200 | 0.7 in the first | 1.3; 1.4 | 0.9; 1.1 | 751,000; 10.6 million |
+
+After 0.2 s of detection, the times scale by 16: about 18 s instead of 33, with one core where a real machine has two. **The target of 8 s is missed.**
+
+The last column is a cost. The ageing sends 600,000 wins a second, about 100 times the scaled peak, and eviction kept up with it less well: the second run reached 80% of its limit, and took 13 s longer.
+The likely cause is that a flush now sorts the stamps of each tally. That was not profiled. No update was refused during a cut or a heal.
+
 ## Acknowledgements during a heal
 
 Two regions of three replicas, with one core each, showed the stall on one machine. Two causes were found by reading:

@@ -35,7 +35,8 @@ Files of earlier releases keep their layout and their memory. A merge converts t
 
 While 72,000 rounds a second arrived, one replica's store reached 22 MiB, probably because a round cannot leave memory before its load.
 
-The first version checked the cache after every flush, which visits every file. With 4,000 keyspaces, `many_keyspaces_delay_eviction` then failed. Small files now share a check.
+The first version checked the cache after every flush, which visits every file. `many_keyspaces_delay_eviction` failed on busy cores, and small files now share a check. It then held once.
+But release 0.5.0 failed on those cores too, so that change has no measured gain.
 
 ## What remains
 
