@@ -1,5 +1,5 @@
 apiVersion: v2
 name: latchdb
 description: The replicas of one latchdb region, and its connectors
-version: 0.5.0
-appVersion: 0.5.0
+version: 0.6.0
+appVersion: 0.6.0
