@@ -3,6 +3,8 @@
 
 It needs root, `ip`, `cc`, `curl` and /dev/net/tun, and creates its own network namespaces. Each scenario prints a RESULT
 line that compares a condition with the same cluster without it, and then checks the history of all its runs.
+If the extra client of redelivery or standings writes for 10 s beyond a run, that check reports a late convergence.
+Raise --duration-s then.
 """
 
 import argparse
