@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use latchdb_command::{Frontier, RegionSet};
 use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Counters};
-use latchdb_store::{ParallelInstall, unpack_chunk};
+use latchdb_store::{CATALOG_INDEX, ParallelInstall, unpack_chunk};
 
 use crate::host::Host;
 use crate::message::ChunkGroup;
@@ -142,17 +142,24 @@ impl InstallQueue {
         taken
     }
 
+    /// Returns the queue of the engine thread, which is in the lowest section. The catalog keyspace goes first, because the keys
+    /// of a closed keyspace cannot be evicted before its close key is installed.
+    fn select_engine_queue(&self) -> Option<QueueKey> {
+        let queues = self.queues.iter().map(|(&key, chunks)| (chunks.len(), key));
+        queues.max_by_key(|&(length, key)| (Reverse(key.0), key.1 == Some(CATALOG_INDEX), length)).map(|(_, key)| key)
+    }
+
     /// Returns the queues of the engine thread and of the worker thread. Each takes the longest that it may, which would
-    /// otherwise remain at the end, with no work for the other. The engine thread installs the lowest section first.
+    /// otherwise remain at the end, with no work for the other.
     fn select_queues(&self, host: &impl Host, last_section: SnapshotSection) -> [Option<QueueKey>; 2] {
-        let queues = || self.queues.iter().map(|(&key, chunks)| (chunks.len(), key));
-        let first = queues().max_by_key(|&(length, key)| (Reverse(key.0), length)).map(|(_, key)| key);
+        let (first, queues) =
+            (self.select_engine_queue(), self.queues.iter().map(|(&key, chunks)| (chunks.len(), key)));
         let is_parallel = |&(_, key): &(usize, QueueKey)| {
             first.is_some_and(|first| first != key && first.0 != Acknowledgements)
                 && key.0 <= last_section
                 && key.1.is_some_and(|index| host.get_store().can_install_in_parallel(index))
         };
-        [first, queues().filter(is_parallel).max().map(|(_, key)| key)]
+        [first, queues.filter(is_parallel).max().map(|(_, key)| key)]
     }
 
     /// Returns how many leading chunks of the queue `key` have about the cost `budget`. That is at least one, if it has any.
@@ -222,4 +229,27 @@ fn install_and_unpack(
     // Some columns may be raised already, so the only way back from a malformed chunk is the checkpoint.
     outcome.expect("a state delta chunk is malformed");
     next_chunks
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_store::SnapshotSection::UrgentLattices;
+
+    use super::*;
+
+    #[test]
+    fn catalog_keyspace_is_installed_after_acknowledgements_and_before_longer_queues() {
+        let expected = [
+            (Acknowledgements, None),
+            (UrgentLattices, Some(CATALOG_INDEX)),
+            (UrgentLattices, Some(1)),
+            (UrgentLattices, Some(2)),
+        ];
+        let mut queue = InstallQueue::default();
+        for (key, chunk_count) in expected.into_iter().zip([1, 1, 3, 2]) {
+            (0..chunk_count).for_each(|_| queue.push_chunk(key, Bytes::new()));
+        }
+        let take_queue = || queue.select_engine_queue().inspect(|&key| drop(queue.take_chunks(key, usize::MAX)));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(take_queue)), expected);
+    }
 }

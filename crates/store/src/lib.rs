@@ -43,7 +43,7 @@ pub use finality::gate::{FinalityWatermarks, LossWatermarks};
 pub use finality::keyspace_close::format_close_key;
 pub use finality::outcome::RoundOutcome;
 pub use growth_history::GrowthHistory;
-pub use keyspace::{CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, find_unknown_name_error};
+pub use keyspace::{CATALOG_INDEX, CATALOG_KEYSPACE, SPANNING_CATALOG_PREFIX, find_unknown_name_error};
 pub use query::watch::WatchId;
 pub use query::{FeedWait, KeyReport, KeyState, PartialPage, QueryBudget, RenderError};
 pub use snapshot::column_merge::ColumnMerge;

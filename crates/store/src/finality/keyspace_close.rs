@@ -13,7 +13,7 @@ use latchdb_schema::{Keyspace as Definition, SchemaChange, SealState};
 
 use crate::Store;
 use crate::keyspace::cell::Cell;
-use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces};
+use crate::keyspace::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspace, Keyspaces};
 
 /// Precedes the schema index of a keyspace in its close key.
 pub(crate) const CLOSE_KEY_PREFIX: &str = "$catalog:close-";
@@ -33,6 +33,12 @@ pub fn format_close_key(keyspace: &Definition) -> Vec<u8> {
 }
 
 impl Keyspace {
+    /// Whether the key `name` of this keyspace is the close key of another.
+    #[inline(always)]
+    pub(crate) fn is_close_key(&self, name: &[u8]) -> bool {
+        self.index == CATALOG_INDEX && name.starts_with(&CLOSE_KEY_PREFIX.as_bytes()[CATALOG_KEYSPACE.len() + 1..])
+    }
+
     /// Unlike the definition, it also returns `Sealing` for a keyspace that is closed by its close key.
     #[inline(always)]
     pub fn get_seal_state(&self) -> SealState {

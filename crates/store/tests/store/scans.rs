@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::{Condition, Operation, Path, Query, RegionId, RegionSet, Threshold};
-use latchdb_store::{Epoch, ParallelInstall, Shard, SnapshotSection, SnapshotShard, Store};
+use latchdb_store::{Epoch, ParallelInstall, Shard, SnapshotSection, SnapshotShard, Store, format_close_key};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{Batch, Replica, create_increment, create_tally, create_update};
+use crate::harness::{Batch, Replica, create_fill, create_increment, create_tally, create_update};
 
 /// Writes to inline keys, small cells and two large values. Large amounts relocate counters.
 struct Writer {
@@ -82,6 +82,22 @@ fn sections_of_all_snapshot_shards_have_each_key_once_although_writes_continue()
     }
     assert_eq!((copy.compute_digest(), key_count), expected);
     assert!(copy.read_feed("prize", "auditor").contains(&"wins:a".to_owned()));
+}
+
+#[test]
+fn each_snapshot_shard_has_the_close_key_of_a_keyspace() {
+    let mut replica = Replica::new(0);
+    let keyspace = replica.get_schema().find_keyspace(b"prizes").unwrap().clone();
+    replica.context.is_privileged = true;
+    replica.commit_updates(&[create_update(format_close_key(&keyspace), create_fill(0, ""))], 5);
+    for index in 0..3 {
+        let mut chunks = Vec::new();
+        for (_, scan) in replica.begin_snapshot_sections(0, SnapshotShard::Lattices(Shard { index, count: 3 })) {
+            replica.finish_snapshot(scan, &mut chunks);
+        }
+        let copy = Replica::from_snapshot(1, &chunks);
+        assert_eq!(copy.find_awaited_close_timestamp(&keyspace), Some(5), "shard {index}");
+    }
 }
 
 fn take_delta(replica: &mut Replica, since: Epoch) -> Vec<Vec<u8>> {

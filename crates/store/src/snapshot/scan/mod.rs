@@ -51,6 +51,12 @@ trait Sink {
     fn includes_name(&self, _: &[u8]) -> bool {
         true
     }
+    /// Every snapshot shard has all close keys. A receiver can evict the keys of a closed keyspace only once it has its close key,
+    /// and one shard may arrive long before another.
+    #[inline(always)]
+    fn includes_key(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
+        self.includes_name(name) || keyspace.is_close_key(name)
+    }
     /// Precedes each `put`, with the epoch of its entry.
     fn set_epoch(&mut self, _: Epoch) {}
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize;
@@ -119,7 +125,7 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
         let (mut group, mut group_budget) = (ArrayVec::<_, GROUP_LENGTH>::new(), GROUP_LENGTH);
         let epochs = walk.since..walk.start_epoch;
         let is_last_group = keyspace.table.visit_entries(&mut walk.cursor, epochs, &mut group_budget, |id, entry| {
-            if !sink.includes_name(entry.name) {
+            if !sink.includes_key(keyspace, entry.name) {
                 return 0;
             }
             let cell = &keyspace.cells[get_cell_index(entry)];
@@ -213,7 +219,7 @@ impl<S: Sink> Scan<S> {
     fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) {
         if self.walk.is_entry_needed(keyspace.index, id, entry.epoch)
             && self.sink.includes_keyspace(keyspace)
-            && self.sink.includes_name(entry.name)
+            && self.sink.includes_key(keyspace, entry.name)
         {
             self.sink.set_epoch(entry.epoch);
             match keyspace.layout {

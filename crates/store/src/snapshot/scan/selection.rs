@@ -13,7 +13,8 @@ pub enum SnapshotShard {
     Everything,
     /// The writer tables and the keyspaces with counters. They are meaningful only together, at one frontier.
     Counters,
-    /// A shard of the keys of all other keyspaces. Every replica assigns a key to the same shard.
+    /// A shard of the keys of all other keyspaces. Every replica assigns a key to the same shard. Each shard has
+    /// all close keys.
     Lattices(Shard),
 }
 
