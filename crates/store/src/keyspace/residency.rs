@@ -96,10 +96,12 @@ impl ColdKeys {
         !self.files.is_empty()
     }
 
-    /// Returns `false` only if `key` has no record.
+    /// Returns `false` only if `key` has no record and no deferred increments. Only a load discards those of a key without a
+    /// record, and after a restart the filters may no longer match it.
     #[inline(always)]
     pub fn may_contain(&self, key: HashedName<'_>) -> bool {
         self.files.iter().any(|file| file.may_contain(key.hash)) && !self.absent_names.0.contains(key.name)
+            || !self.deferred_increments.is_empty() && self.deferred_increments.find_increments(key.name).is_some()
     }
 
     #[inline(always)]

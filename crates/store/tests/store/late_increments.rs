@@ -81,6 +81,28 @@ fn increments_of_a_damaged_key_survive_a_restart_and_count_once_it_is_readable()
     replica.assert_total("spend:a", 12);
 }
 
+/// While the filter is not cached, the increment of the new key `spend:b` is deferred. The restart loads the filter.
+#[test]
+fn deferred_increment_of_a_key_without_a_record_counts_once_after_a_restart() {
+    let ((mut replica, disk), mut origin) = (create_replica(0), Replica::new(1));
+    replica.enable_closed_counter_eviction();
+    replica.enable_paged_files();
+    replica.limit_filter_cache(0);
+    replica.commit_update("spend:a", Operation::Seal, 1);
+    replica.finish_eviction();
+    replica.advance_cold_clock();
+    replica.apply_batches([&origin.commit_update("spend:b", create_increment(1, 1, 5), 2)]);
+    let (checkpoint, mut replica) = (replica.take_checkpoint(Vec::new()), Replica::new(0));
+    assert!(!checkpoint.manifest.deferred_increments.is_empty());
+    replica.load_checkpoint(&disk, &checkpoint).unwrap();
+    replica.finish_cold_work();
+    replica.apply_batches([&origin.commit_update("spend:b", Operation::Seal, 3)]);
+    replica.finalize_keys(3);
+    replica.finish_eviction();
+    assert_eq!(replica.get_cold_statistics().key_count, 2);
+    replica.assert_total("spend:b", 5);
+}
+
 #[test]
 fn state_delta_has_the_increments_of_a_key_that_is_not_loaded_yet() {
     let (mut replica, _, mut origin) = evict_closed_key();
