@@ -90,8 +90,8 @@ define_tests! {
 /// Another release reads these formats from files, messages or its clients. See `docs/compatibility.md`.
 #[test]
 fn seeds_of_versioned_formats_keep_their_encoding() {
-    let names =
-        "packed_items session_token peer_frames batch_payloads snapshot_chunks log_segment cold_file checkpoint_file";
+    let names = "packed_items session_token peer_frames batch_payloads snapshot_chunks log_segment cold_file \
+        checkpoint_file peer_datagrams";
     let mut actual = String::new();
     for name in names.split(' ') {
         for seed in (find_target(name).build_seeds)() {
