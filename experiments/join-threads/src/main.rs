@@ -103,6 +103,7 @@ impl Shard {
             denied_creators: &[],
             is_baseline: false,
             is_import: false,
+            is_rule: false,
         };
         let mut exceptions = Vec::new();
         self.store.prepare_updates(&self.packer.finish(), &context, &mut self.builder, &mut exceptions);
