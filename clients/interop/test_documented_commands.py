@@ -131,7 +131,7 @@ def assert_redis_transcript(transcript: str, port: int | str, working_directory:
 @pytest.fixture
 def working_directory(tmp_path: Path) -> Iterator[Path]:
     """A directory with the manual's `schema.toml`. Afterwards, stops the clusters that an example started in it."""
-    (tmp_path / "schema.toml").write_text(find_code_block("docs/data-modelling.md", "[keyspaces.wins]"))
+    (tmp_path / "schema.toml").write_text(find_code_block("docs/data-modelling.md", "[keyspaces.players]"))
     yield tmp_path
     for manifest in tmp_path.glob("*/cluster.json"):
         LocalCluster(manifest.parent).run_action("stop")

@@ -115,7 +115,9 @@ def test_rendered_pods_pass_their_probes_and_pay_a_prize(tmp_path):
         with latchdb.Client(
             addresses, latchdb.ClientOptions(ca_file=production / "ca.pem", auth_token=token)
         ) as client:
-            client.submit_updates(latchdb.Tally("wins:ada", str(index)) for index in range(100))
+            # The rule `count_result` tallies each result in the derived keyspace `wins`.
+            results = [json.dumps({"winner": "ada", "round": index // 64, "match": index % 64}) for index in range(100)]
+            client.submit_updates(latchdb.Fill(f"results:{index}", 0, result) for index, result in enumerate(results))
         assert wait_until(webhook.list_keys, "the prize is paid") == ["wins:ada"]
         for process in processes:
             process.terminate()

@@ -28,12 +28,16 @@ def s3_port(tmp_path):
 
 @pytest.fixture
 def run_latchdb(tmp_path, s3_port):
-    """The cluster has 19 MiB of random values, which need three parts."""
+    """The cluster has 300 keys, with 18.6 MiB of random values, which need three parts."""
     with start_cluster(REPOSITORY / "examples/connect/schema.toml") as cluster:
         generator = random.Random(1)
         with latchdb.Client(cluster.list_addresses()) as client:
-            for index in range(300):
-                client.fill_slot(f"rounds:{index}", 0, generator.randbytes(65536))
+            for index in range(297):
+                client.fill_slot(f"verdicts:{index}", 0, generator.randbytes(65536))
+            # The rule `count_result` writes one key in each of the derived keyspaces `wins` and `rounds`.
+            client.fill_slot("results:m1", 0, '{"winner":"ada","round":"r1","match":0}')
+            assert client.check_at_least("wins:ada", 1, wait_seconds=60) == latchdb.YES
+            wait_until(lambda: client.get_filled_slots("rounds:r1"), "the rule fills rounds:r1")
 
         def run_command(*arguments, port=s3_port, secret="secret"):
             environment = {
