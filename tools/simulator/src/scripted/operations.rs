@@ -223,10 +223,22 @@ fn seal_that_has_taken_effect_is_not_reported_as_rejected_after_a_retirement() {
     });
 }
 
+/// Neither keyspace is sealable, so each region proposes a `BeginSeal`.
 #[test]
 fn seal_requests_in_a_partition_stop_updates_and_complete_after_their_conflict() {
+    check_seals_in_partition("fastest", Operation::Min(2));
+}
+
+#[test]
+fn seal_request_and_close_key_in_a_partition_stop_updates_and_complete_after_the_heal() {
+    check_seals_in_partition("rounds", build_fill("late"));
+}
+
+/// The first region seals `best` while the second seals `second_keyspace`, which must then refuse `second_operation`.
+fn check_seals_in_partition(second_keyspace: &str, second_operation: Operation<'_>) {
     run_scripts(&[3, 3], &Settings::default(), |script| {
-        let seals = [(FIRST_REGION, "best", Operation::Max(2)), (SECOND_REGION, "rounds", build_fill("late"))];
+        apply_schema(script, "keyspaces.fastest.type = 'min'");
+        let seals = [(FIRST_REGION, "best", Operation::Max(2)), (SECOND_REGION, second_keyspace, second_operation)];
         assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
         script.cut(&FIRST_REGION, &SECOND_REGION);
         for (region, keyspace, late_operation) in seals {

@@ -445,6 +445,11 @@ fn seal_whose_updates_are_lost_waits_until_the_loss_is_accepted() {
         script.cluster.pause_bulk_joins(3, false);
 
         script.wait_until(|script| count_loss_alarms(script) == 4);
+        // An open stream in the frontier of the seal would also delay it, so all three lost streams must be closed first.
+        let count_lossy_closes = |script: &Script, node| {
+            script.cluster.get_replica(node).unwrap().get_replicator().get_table().list_lossy_closes().count()
+        };
+        script.wait_until(|script| (0..4).all(|node| count_lossy_closes(script, node) == 3));
         script.run_for(3 * SECOND);
         assert!(script.list_statuses().all(|status| status.catalog_version == sealed_version));
         assert!((0..4).all(|node| !is_final(script, node)));
