@@ -129,3 +129,28 @@ with a unit test. One node of `convergence.rs` evicts as under wire version 6. `
 
 Nobody independent has checked these three either. The two scripts of a master change in ioredis delay the `TALLY` in the client, instead of freezing the master, which failed in 4 of 19 setups.
 `full_replica_becomes_a_learner_and_still_refuses_growth` has seven replicas instead of three, since the handover in smaller regions was undone.
+
+## Release 0.6.0
+
+The verdicts are model-labelled. They cover the existing tests that changed since `02290438`, and come from reading the changes. Nobody independent has checked the repairs.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `alert_rules_and_manual_name_only_exported_metrics` | Weaker without justification; repaired | The manual hid six link metrics by omitting their prefix. Three regions with a cut link now export five, and a unit test covers the capacity. |
+| `second_copy_hides_the_retransmissions_of_the_first`, and four other load tests with packet loss | Weaker without justification; repaired | They had lost TCP, which remains the fallback. They run over both transports. With the second hub disabled, the first one fails with 134 late answers. |
+| `seals_take_under_250_ms_in_the_second_after_a_heal` | As strict | It expects a known failure, now over the default transport. |
+| The simulator's `move_outcome` check | Weaker without justification; repaired | A dropped feed counted as the retirement of the source. |
+| `EXPECTED_REJECTIONS` | Weaker, justified | Deadlines and drops reject moves. The two entries now quote those errors, but nothing checks that the source has a deadline or a drop. |
+| The simulator's convergence checks and fingerprint | Stricter | Rules, deadlines and appeal windows must finish within the same limit. New draws change what each seed runs, and seeds with a rule omit moves and region removals. |
+| The checker's retirement checks | As strict | The exemptions apply only to a dropped feed. |
+| `follows_an_incomplete_round_through_the_seal_of_its_keyspace` | Weaker, justified | One stopped replica no longer blocks the seal, so a region stops. The error must name any replica of it, not an exact one. |
+| `ban_recipe_pays_quest_prize` | As strict | It sends the same win as the deleted clan recipe did. |
+| `test_recipe_counts_each_win_of_a_clan_once`, the recipe for two conditions | Deleted, and as strict | The manual has rules in place of the clan recipe and the relay. |
+| `retry_after_retirement_drops_win`, `check_moved_keyspace` of `late_result_counts_after_retirement` | Deleted, justified | A source cannot combine a fill with other updates, and the keyspace of a rule cannot move. |
+| `retired_round_drops_win_of_accepted_result` | Stricter | It is no longer an expected failure. It repeats the retirement, which waits for the rule. It does not assert the absence of dead letters, as the deleted script did. |
+| `test_late_result_is_a_dead_letter_and_no_win`, `test_first_attempt_after_the_retirement_of_its_round_is_no_win` | Weaker, justified | The late result now repeats the ID of a match, since that is its key. The advice to send wins by hand is gone. |
+| The other connector tests, and the tournament example | As strict | The assertions apply to rules. The invalid index moved to a new test, and three unit tests moved unchanged. |
+| The upgrade scripts, the session checks of both libraries, the unit tests of forwarding, `removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_checked`, `witness_that_was_cut_off_between_the_checks_of_a_removal_is_not_removed`, the mutation `minority_baseline_is_estimated` | Weaker or deleted, justified | They lost only cases of [wire versions 5 and 6](dropping-wire-versions-5-and-6.md). |
+| `interrupted_rekeying_refuses_replay`, `repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check` | As strict | The setups differ, and the outcomes are the same. The first waits 40 s in place of 20 s, for a start and two activations. |
+| The tests of cold files, store convergence, score counts and Kafka offsets, `rekeying_counts_each_event_once`, `rolling_upgrade_keeps_updates` | Stricter | They have more cases or assertions. One node of `convergence.rs` keeps the old formats. |
+| Six edited mutations, and all other changed tests | As strict | They follow renamed code. |

@@ -295,3 +295,28 @@ pub(crate) fn list_counters(status: &Status) -> impl Iterator<Item = (String, u6
     };
     fields.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn congested_link_exports_the_capacity_metric_of_the_manual() {
+        const NAME: &str = "latchdb_link_capacity_bytes_per_second";
+        let link = LinkStatus {
+            peer: "us-1".into(),
+            peer_region: "us".into(),
+            lane: "broadcast".into(),
+            transport: LinkTransport::Quic,
+            round_trip_ms: None,
+            queue_delay_ms: None,
+            loss_percent: None,
+            capacity_bytes_per_s: Some(5000),
+        };
+        let (mut registry, mut text) = (Registry::with_prefix("latchdb"), String::new());
+        register_links(&mut registry, &[link]);
+        encode_registry(&mut text, &registry).unwrap();
+        assert!(text.contains(&format!(r#"{NAME}{{peer="us-1",peer_region="us",lane="broadcast"}} 5000"#)), "{text}");
+        assert!(include_str!("../../../docs/monitoring.md").contains(&format!("`{NAME}`")));
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 use std::process::Stdio;
 
-use latchdb_cluster::{Cluster, wait_until};
+use latchdb_cluster::{Cluster, LinkConditions, wait_until};
 use tokio::process::Command;
 
 use crate::clients::HttpClient;
@@ -32,11 +32,29 @@ pub async fn wait_for_metric(cluster: &Cluster, name: &str, series: &str, expect
     .await
 }
 
+fn list_series_names(text: &str) -> BTreeSet<&str> {
+    text.lines().filter_map(|line| line.split(['{', ' ']).next()).collect()
+}
+
+/// Waits until a cluster with three regions and one cut link has exported each of `expected_names`.
+async fn wait_for_link_metrics(expected_names: Vec<&str>) {
+    let cluster = crate::common::start_cluster(&["eu", "us", "ap"]).await;
+    let cut_links = vec![["eu".into(), "ap".into()]];
+    cluster.set_conditions(LinkConditions { cut_links, ..LinkConditions::default() }).await.unwrap();
+    wait_until("eu exports every link metric of docs/monitoring.md", async || {
+        let text = ["eu-1", "eu-2", "eu-3"].map(|name| HttpClient::new(&cluster, name).get_text("/metrics").1).concat();
+        let series = list_series_names(&text);
+        let absent_names = Vec::from_iter(expected_names.iter().filter(|name| !series.contains(*name)));
+        absent_names.is_empty().then_some(()).ok_or(format!("{absent_names:?} are not exported"))
+    })
+    .await
+}
+
 #[tokio::test]
 async fn alert_rules_and_manual_name_only_exported_metrics() {
     let cluster = start_cluster().await;
     let (_, text) = HttpClient::new(&cluster, "eu-1").get_text("/metrics");
-    let series: BTreeSet<&str> = text.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
+    let series = list_series_names(&text);
 
     let limit_bytes = cluster.get_status("eu-1", false).await.unwrap().memory_limit_bytes.unwrap_or(0);
     let expected_line = format!("latchdb_store_memory_limit_bytes {limit_bytes}");
@@ -47,10 +65,16 @@ async fn alert_rules_and_manual_name_only_exported_metrics() {
     for name in alert_names {
         assert!(series.contains(name), "deploy/alerts.yml names {name}, which is not exported");
     }
-    for name in list_metric_names(MANUAL) {
+    let (mut link_names, other_names): (Vec<_>, Vec<_>) =
+        list_metric_names(MANUAL).into_iter().partition(|name| name.starts_with("latchdb_link_"));
+    for name in other_names {
         let is_exported = series.contains(name) || series.contains(&*format!("{name}_bucket"));
         assert!(is_exported, "docs/monitoring.md names {name}, which is not exported");
     }
+    // Only a congested link has this metric. A unit test of `latchdb_server::metrics` compares it with the manual.
+    link_names.retain(|&name| name != "latchdb_link_capacity_bytes_per_second");
+    assert!(!link_names.is_empty());
+    wait_for_link_metrics(link_names).await;
 }
 
 #[tokio::test]

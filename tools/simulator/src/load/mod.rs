@@ -362,16 +362,21 @@ mod tests {
 
     #[test]
     fn backlog_of_a_short_cut_crosses_regions_about_once() {
-        let get_rate = |report: &LoadReport, name| report.rates.iter().find(|rate| rate.0 == name).unwrap().1;
-        let arguments = "load --region-count 2 --region-size 7 --duration-s 7 --rate 400000 --update-weight 100 \
+        for tcp_only in [true, false] {
+            let get_rate = |report: &LoadReport, name| report.rates.iter().find(|rate| rate.0 == name).unwrap().1;
+            let arguments = "load --region-count 2 --region-size 7 --duration-s 7 --rate 400000 --update-weight 100 \
                          --probe-rate 5 --cache-mib 16 --cut-s";
-        let run_with_cut = |cut_s| run_load(&LoadOptions::parse_from(arguments.split(' ').chain([cut_s]))).unwrap();
-        let [connected, cut] = ["0", "4"].map(run_with_cut);
-        // Broadcast sends two copies for 3 of the 7 s, so 1.25 copies of the backlog give 11 / 14.
-        let name = "bytes received from other regions";
-        assert!(get_rate(&cut, name) < get_rate(&connected, name) * 11.0 / 14.0, "{connected}{cut}");
-        assert_eq!(get_rate(&cut, "state delta bytes"), 0.0, "{cut}");
-        assert!(cut.outcomes_by_second[6].seal_latencies.iter().all(|&latency| latency < SECOND), "{cut}");
+            let run_with_cut = |cut_s| {
+                run_load(&LoadOptions { tcp_only, ..LoadOptions::parse_from(arguments.split(' ').chain([cut_s])) })
+                    .unwrap()
+            };
+            let [connected, cut] = ["0", "4"].map(run_with_cut);
+            // Broadcast sends two copies for 3 of the 7 s, so 1.25 copies of the backlog give 11 / 14.
+            let name = "bytes received from other regions";
+            assert!(get_rate(&cut, name) < get_rate(&connected, name) * 11.0 / 14.0, "{connected}{cut}");
+            assert_eq!(get_rate(&cut, "state delta bytes"), 0.0, "{cut}");
+            assert!(cut.outcomes_by_second[6].seal_latencies.iter().all(|&latency| latency < SECOND), "{cut}");
+        }
     }
 
     #[test]
@@ -387,29 +392,34 @@ mod tests {
 
     #[test]
     fn seals_are_normal_from_two_seconds_after_the_cut_of_a_site() {
-        let arguments =
-            "load --region-size 3 --duration-s 4 --rate 5000 --probe-rate 20 --spanning --survives-region --cut-s 4";
-        for cut_region in [0, 1] {
-            let report =
-                run_load(&LoadOptions { cut_region, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap();
-            for (outcomes, limit_ms) in report.outcomes_by_second.iter().zip([2_000, 1_000, 520, 520]) {
-                assert_eq!(outcomes.refused_update_count, 0, "{report}");
-                assert!(outcomes.seal_latencies.iter().all(|&latency| latency < limit_ms * MILLISECOND), "{report}");
+        for tcp_only in [true, false] {
+            let arguments = "load --region-size 3 --duration-s 4 --rate 5000 --probe-rate 20 --spanning --survives-region --cut-s 4";
+            for cut_region in [0, 1] {
+                let report =
+                    run_load(&LoadOptions { cut_region, tcp_only, ..LoadOptions::parse_from(arguments.split(' ')) })
+                        .unwrap();
+                for (outcomes, limit_ms) in report.outcomes_by_second.iter().zip([2_000, 1_000, 520, 520]) {
+                    assert_eq!(outcomes.refused_update_count, 0, "{report}");
+                    assert!(
+                        outcomes.seal_latencies.iter().all(|&latency| latency < limit_ms * MILLISECOND),
+                        "{report}"
+                    );
+                }
             }
         }
     }
 
-    fn run_replay(seed: u64) -> LoadReport {
+    fn run_replay(seed: u64, tcp_only: bool) -> LoadReport {
         let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 2000000 --update-weight 100 \
                          --probe-rate 5 --cache-mib 32 --cut-s 2 --cost-percent 140";
-        run_load(&LoadOptions { seed, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap()
+        run_load(&LoadOptions { seed, tcp_only, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap()
     }
 
     /// A known issue: see `journal/bugs/relaxed_tests.md`.
     #[test]
     #[should_panic(expected = "a seal took over 250 ms")]
     fn seals_take_under_250_ms_in_the_second_after_a_heal() {
-        for report in (0..6).map(run_replay) {
+        for report in (0..6).map(|seed| run_replay(seed, false)) {
             let mut latencies = report.outcomes_by_second[3].seal_latencies.iter();
             assert!(latencies.all(|&latency| latency < 250 * MILLISECOND), "a seal took over 250 ms: {report}");
         }
@@ -417,22 +427,29 @@ mod tests {
 
     #[test]
     fn replay_refuses_no_update_and_seals_before_it_joins_the_bulk_sections() {
-        let report = run_replay(0);
-        assert!(report.outcomes_by_second.iter().all(|outcomes| outcomes.refused_update_count == 0), "{report}");
-        let after_heal = &report.outcomes_by_second[3];
-        assert!(after_heal.seal_latencies.iter().all(|&latency| latency < SECOND), "{report}");
-        assert!(after_heal.threshold_excesses.iter().all(|&excess| excess < 250 * MILLISECOND), "{report}");
-        assert!(after_heal.bulk_threshold_excesses.iter().any(|&excess| excess > 250 * MILLISECOND), "{report}");
+        for tcp_only in [true, false] {
+            let report = run_replay(0, tcp_only);
+            assert!(report.outcomes_by_second.iter().all(|outcomes| outcomes.refused_update_count == 0), "{report}");
+            let after_heal = &report.outcomes_by_second[3];
+            assert!(after_heal.seal_latencies.iter().all(|&latency| latency < SECOND), "{report}");
+            assert!(after_heal.threshold_excesses.iter().all(|&excess| excess < 250 * MILLISECOND), "{report}");
+            assert!(after_heal.bulk_threshold_excesses.iter().any(|&excess| excess > 250 * MILLISECOND), "{report}");
+        }
     }
 
     #[test]
     fn overload_by_bulk_updates_refuses_those_and_delays_no_seal() {
-        let arguments = "load --region-count 3 --region-size 3 --duration-s 3 --rate 500000 --update-weight 100 \
+        for tcp_only in [true, false] {
+            let arguments = "load --region-count 3 --region-size 3 --duration-s 3 --rate 500000 --update-weight 100 \
                          --probe-rate 10 --cost-percent 100 --join-cost-factor 12";
-        let report = run_load(&LoadOptions::parse_from(arguments.split(' '))).unwrap();
-        let mut outcomes = report.outcomes_by_second.iter();
-        assert!(outcomes.clone().any(|outcomes| outcomes.refused_update_count > 0), "{report}");
-        assert!(outcomes.all(|outcomes| outcomes.seal_latencies.iter().all(|&latency| latency < SECOND)), "{report}");
+            let report = run_load(&LoadOptions { tcp_only, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap();
+            let mut outcomes = report.outcomes_by_second.iter();
+            assert!(outcomes.clone().any(|outcomes| outcomes.refused_update_count > 0), "{report}");
+            assert!(
+                outcomes.all(|outcomes| outcomes.seal_latencies.iter().all(|&latency| latency < SECOND)),
+                "{report}"
+            );
+        }
     }
 
     #[test]
@@ -449,13 +466,16 @@ mod tests {
 
     #[test]
     fn second_copy_hides_the_retransmissions_of_the_first() {
-        let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 1000 --loss-per-mille 5";
-        let report = run_load(&LoadOptions::parse_from(arguments.split(' '))).unwrap();
-        let outcomes = report.outcomes_by_second.iter();
-        let excesses = outcomes.clone().flat_map(|outcomes| &outcomes.threshold_excesses);
-        let mut latencies = outcomes.flat_map(|outcomes| &outcomes.seal_latencies).chain(excesses.clone());
-        assert!(latencies.all(|&latency| latency != MISS), "{report}");
-        let late_count = excesses.clone().filter(|&&excess| excess > 40 * MILLISECOND).count();
-        assert!(100 * late_count < excesses.count(), "{late_count} answers were late: {report}");
+        // Parity hides nearly every loss of a datagram, so only the TCP case depends on the second copy.
+        for tcp_only in [true, false] {
+            let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 1000 --loss-per-mille 5";
+            let report = run_load(&LoadOptions { tcp_only, ..LoadOptions::parse_from(arguments.split(' ')) }).unwrap();
+            let outcomes = report.outcomes_by_second.iter();
+            let excesses = outcomes.clone().flat_map(|outcomes| &outcomes.threshold_excesses);
+            let mut latencies = outcomes.flat_map(|outcomes| &outcomes.seal_latencies).chain(excesses.clone());
+            assert!(latencies.all(|&latency| latency != MISS), "{report}");
+            let late_count = excesses.clone().filter(|&&excess| excess > 40 * MILLISECOND).count();
+            assert!(100 * late_count < excesses.count(), "{late_count} answers were late: {report}");
+        }
     }
 }

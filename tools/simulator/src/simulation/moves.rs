@@ -15,8 +15,13 @@ use crate::violation::{Violation, ensure, violation};
 use crate::workload::keyspaces::{Keyspace, Leaf};
 
 /// The reasons for which a move may be rejected: a limit of the scenario, or a change by another operator.
-const EXPECTED_REJECTIONS: [&str; 5] =
-    ["memory_limit_bytes", "is not active yet", "sealed", "closes_at", "was dropped"];
+const EXPECTED_REJECTIONS: [&str; 5] = [
+    "memory_limit_bytes",
+    "is not active yet",
+    "sealed",
+    "it has closes_at",
+    "was dropped, and its name cannot be used again",
+];
 
 impl Simulation {
     fn find_definition(&self, name: &str) -> Option<&Definition> {
@@ -126,8 +131,10 @@ impl Simulation {
         let is_live = |name| self.find_definition(name).is_some_and(|definition| !definition.is_retired);
         let is_finished = is_live(&destination);
         // The operator may still have been repeating the retirement of an earlier round.
-        let is_retirement =
-            |event: &Event| matches!(event, Event::Retirement(retirement) if retirement.keyspace == source);
+        let is_retirement = |event: &Event| match event {
+            Event::Retirement(retirement) => retirement.keyspace == source && retirement.dropped_feed.is_none(),
+            _ => false,
+        };
         let is_source_retired = !is_live(&source) && !is_finished && self.clients.history.iter().any(is_retirement);
         ensure!(
             is_live(&source) != is_finished || is_source_retired,
