@@ -600,3 +600,31 @@ fn select_successor(view: &ClusterView, random: &mut Random, origin: &mut Origin
     let current = origin.get_descriptor().filter(|current| current.generation > generation);
     current.unwrap_or_else(|| origin.open_stream(view, random, generation))
 }
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::SPANNING_REGION_NAME;
+
+    use super::*;
+    use crate::replicator::testing::build_view;
+
+    #[test]
+    fn only_a_spanning_stream_is_admitted_by_its_regional_watermark_alone() {
+        let expectation = Expectation { peer_watermarks: [100; 2], ..Expectation::default() };
+        let closer = Closer { expectations: [expectation].into(), ..Closer::default() };
+        for (region_name, is_spanning) in [("eu", false), (SPANNING_REGION_NAME, true)] {
+            let mut view = build_view(&[3, 3]);
+            view.membership.assign_sites(&[region_name, "us"]);
+            view.now = 60 * SECOND;
+            let descriptor = view.membership.get_genesis_descriptor(view.region);
+            let is_admissible_with_lag = |lagging_scope: Scope| {
+                let mut watermarks = expectation.peer_watermarks;
+                watermarks[lagging_scope.get_index()] -= 1;
+                closer.is_admissible(&view, descriptor, watermarks)
+            };
+            assert!(closer.is_admissible(&view, descriptor, expectation.peer_watermarks), "region {region_name}");
+            assert!(!is_admissible_with_lag(Scope::Regional), "region {region_name}");
+            assert_eq!(is_admissible_with_lag(Scope::Global), is_spanning, "region {region_name}");
+        }
+    }
+}

@@ -233,25 +233,75 @@ fn removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_c
     run_scripts(&[6], &Settings::default(), |script| check_timed_out_removal(script, |_| {}));
 }
 
+/// Returns once node 2 of a region of four has removed node 0, before node 1 can report to the second check.
+fn run_until_second_check(script: &mut Script) {
+    script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() });
+    let is_removed = (0..100_000).any(|_| {
+        script.run_for(20);
+        script.get_status(2).members.len() == 3
+    });
+    assert!(is_removed, "n2 has not removed n0 within 2 s");
+}
+
+/// Without node 3, only the second check confirms the removal. Node 1 reports to it after the request has timed out.
+#[test]
+fn unfenced_removal_is_confirmed_after_its_request_has_timed_out() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        for node in [0, 3] {
+            stop_nodes(script, &[node]);
+            script.run_for(5 * SECOND);
+        }
+        run_until_second_check(script);
+        stop_nodes(script, &[1]);
+        script.run_for(10 * SECOND);
+        start_nodes(script, &[1]);
+        script.run_for(5 * SECOND);
+
+        stop_nodes(script, &[1]);
+        wipe_disk(script, 1);
+        start_nodes(script, &[1]);
+        script.run_for(3 * SECOND);
+        start_nodes(script, &[3]);
+        script.run_for(15 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0, "a false alarm was raised");
+        script.time_seal(1);
+    });
+}
+
+/// Node 2 removes node 0 while node 3 is unreachable. Leaves every link cut, and node 1 stopped with an empty disk.
+fn wipe_witness_before_second_check(script: &mut Script) {
+    script.cut(&[0], &[1, 2, 3]);
+    script.run_for(5 * SECOND);
+    script.cut(&[3], &[1, 2]);
+    script.run_for(5 * SECOND);
+    run_until_second_check(script);
+    script.cluster.suspend_region_checks(0, true);
+    script.cut(&[1], &[2]);
+    stop_nodes(script, &[1]);
+    wipe_disk(script, 1);
+}
+
+/// Node 2 cannot tell whether node 1 has had another log in between, and has committed with node 0.
+#[test]
+fn unfenced_removal_raises_the_alarm_if_a_witness_loses_its_log_between_the_checks() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        wipe_witness_before_second_check(script);
+        script.destroy_node(0);
+        script.heal(&[1, 3], &[2]);
+        script.heal(&[1], &[3]);
+        start_nodes(script, &[1]);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
+        script.wait_until(|script| count_loss_alarms(script) == 3);
+    });
+}
+
 /// Without node 3, the fences confirm nothing: node 1 registers a new log there, and commits with the leaver.
 #[test]
 fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
     run_scripts(&[4], &Settings::default(), |script| {
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
-        script.cut(&[0], &[1, 2, 3]);
-        script.run_for(5 * SECOND);
-        script.cut(&[3], &[1, 2]);
-        script.run_for(5 * SECOND);
-        script.cluster.submit_admin_request(2, removal.clone());
-        let is_removed = (0..100_000).any(|_| {
-            script.run_for(20);
-            script.get_status(2).members.len() == 3
-        });
-        assert!(is_removed, "n2 has not removed n0 within 2 s");
-        script.cluster.suspend_region_checks(0, true);
-        script.cut(&[1], &[2]);
-        stop_nodes(script, &[1]);
-        wipe_disk(script, 1);
+        wipe_witness_before_second_check(script);
         script.heal(&[0, 1], &[3]);
         script.heal(&[0], &[1]);
         start_nodes(script, &[1]);
