@@ -61,4 +61,6 @@ regions of a cluster without spanning members can still wait for it.
 | 1095000356, 1095000624 | Catalog versions 2.3 to 2.8 s apart, after the addition of a replica. The cause of those pauses was not traced. |
 | 95001961 | After a double loss, empty batches filled a log of 22 kB faster than the checkpoints truncated it. |
 
-**At 839a7069,** seed 98002268 took 10.8 s to replace its streams after a split, and was not traced. The test `streams_are_replaced_within_10_s_after_a_split` runs it, and is expected to fail.
+**At 839a7069,** seed 98002268 took 10.8 s to replace its streams after a split, and was not traced. The test `streams_are_replaced_within_10_s_after_a_split` ran it, and was expected to fail.
+
+**With wire version 8,** that seed gives another schedule, which passes. Nothing shows that the cause is gone, so the issue stays open without a failing test.
