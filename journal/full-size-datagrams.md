@@ -36,7 +36,7 @@ Each column is one run. The new build had the stage trace on, and its run at hal
 
 My script stopped the new cluster before its last run had read the values back.
 
-**Neither build carries the peak on these machines.** The median machine handled 62,000 to 75,000 TCP segments a second, nearly all within its region, and forwarders up to 175,000.
+**Neither build carries the peak on these machines.** The median machine handled 62,000 to 75,000 TCP segments a second, nearly all within its region, and the busiest up to 175,000.
 At half the peak, the work outside the replica already takes 0.6 core, as much as at the whole peak with a 60,000-byte MTU.
 
 ### Where the time goes at half the peak
@@ -67,7 +67,7 @@ From the trace of the new build. The limit is 10 / 58 for a prize, and 238 / 260
 | Peer thread: computing; waiting for a core. At hubs. | 15%; 33%. 21%; 38%. |
 | Remote log: writing and syncing | 51%, with 178 syncs a second. The disk takes 15 MB/s. |
 
-**Why the last were last.** One reader, which lost 67% of its CPU time to its host, has 26% of the slowest prizes and 49% of the slowest seals. Its forwarders then queue for seconds before their socket writes,
+**Why the last were last.** One reader, which lost 67% of its CPU time to its host, has 26% of the slowest prizes and 49% of the slowest seals. Forwarders in its region and in one other queue for seconds before their socket writes,
 and others wait for fetches from overloaded suppliers. The hop between regions is the largest stage of none of the slowest prizes.
 
 ## A 60,000-byte MTU

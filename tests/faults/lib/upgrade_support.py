@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import harness
+from fault_steps import heal_without_bytes_in_flight
 from harness import Cluster, require_equal, wait_until
 
 
@@ -37,6 +38,12 @@ def start_executable(cluster: Cluster, binary: Path | str, *names: str) -> None:
 def replace_executable(cluster: Cluster, name: str, binary: Path | str) -> None:
     stop_for_restart(cluster, name)
     start_executable(cluster, binary, name)
+
+
+def replace_proxy(cluster: Cluster) -> None:
+    """Replaces the proxy of a cluster that an earlier release has started, because that one forwards no datagrams."""
+    heal_without_bytes_in_flight(cluster)
+    cluster.require_readiness(*cluster.replicas)
 
 
 def upgrade_without_member(cluster: Cluster, absent_name: str) -> None:

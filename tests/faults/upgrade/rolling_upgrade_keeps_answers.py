@@ -22,7 +22,14 @@ from contextlib import contextmanager, suppress
 from fault_steps import list_alarms
 from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, run_checks, wait_until
 from resp import Error
-from upgrade_support import list_race_positions, replace_executable, start_executable, stop_for_restart, use_executable
+from upgrade_support import (
+    list_race_positions,
+    replace_executable,
+    replace_proxy,
+    start_executable,
+    stop_for_restart,
+    use_executable,
+)
 
 OLD_BINARY = os.environ["LATCHDB_0_5_0"]
 AP_NAMES = ("ap-1", "ap-2", "ap-3")
@@ -185,6 +192,7 @@ def check_upgrade(cluster: Cluster) -> Verdict:
     with use_executable(OLD_BINARY):
         options = ("--round-trip-ms", 30, "--set", "settings.checkpoint_interval_ms=2000")
         cluster.start_regions("eu,us,ap", *options, schema=SCHEMA)
+    replace_proxy(cluster)
     stop, outages = threading.Event(), HomeOutages()
     sessions = [Session(cluster, outages, index) for index in range(SESSION_COUNT)]
     try:

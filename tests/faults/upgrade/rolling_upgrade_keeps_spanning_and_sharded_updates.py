@@ -20,7 +20,7 @@ from functools import partial
 
 from harness import BINARY, Cluster, Verdict, run_checks, wait_until
 from topology_fixtures import start_topology
-from upgrade_support import list_race_positions, replace_executable, use_executable
+from upgrade_support import list_race_positions, replace_executable, replace_proxy, use_executable
 
 OLD_BINARY, OLD_COMMIT, LIBRARY_PATH = os.environ["LATCHDB_0_5_0"], "02290438", "clients/python/src"
 SCHEMA = """
@@ -72,6 +72,7 @@ def replace_executables(cluster):
 def check_upgrade(topology: str, cluster: Cluster) -> Verdict:
     with use_executable(OLD_BINARY):
         shards = start_topology(cluster, topology, schema=SCHEMA)
+    replace_proxy(cluster)
     stop = threading.Event()
     with ThreadPoolExecutor(1) as executor:
         load = executor.submit(apply_load, cluster, stop)
