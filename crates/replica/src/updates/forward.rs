@@ -78,7 +78,7 @@ fn count_losses(state: &ReplicatedState) -> usize {
 }
 
 /// Returns the member of another region `home` to which a request is forwarded. Of the spanning members, the one in this
-/// site is preferred.
+/// site is preferred. A silent one ranks last: its status is outdated, and a refusal is better than `NOT_CONFIRMED`.
 pub(super) fn select_receiver(
     state: &ReplicatedState,
     home: RegionId,
@@ -90,7 +90,8 @@ pub(super) fn select_receiver(
     let is_spanning = membership.get_spanning_region() == Some(home);
     let rate_member = |&member: &ReplicaId| {
         let is_same_site = membership.is_same_site(member, state.get_id());
-        (replicator.rate_update_receiver(member), is_spanning.then(|| (replicator.is_responsive(member), is_same_site)))
+        let is_responsive = is_spanning.then(|| replicator.is_responsive(member));
+        (is_responsive, replicator.rate_update_receiver(member), is_spanning.then_some(is_same_site))
     };
     members.into_iter().max_by_key(rate_member).ok_or_else(|| {
         if is_spanning {
