@@ -317,6 +317,8 @@ mod tests {
         register_links(&mut registry, &[link]);
         encode_registry(&mut text, &registry).unwrap();
         assert!(text.contains(&format!(r#"{NAME}{{peer="us-1",peer_region="us",lane="broadcast"}} 5000"#)), "{text}");
-        assert!(include_str!("../../../docs/monitoring.md").contains(&format!("`{NAME}`")));
+        // It is read at run time, because the tree of `scripts/run-mutations` has no manual.
+        let manual = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md")).unwrap();
+        assert!(manual.contains(&format!("`{NAME}`")));
     }
 }
