@@ -90,4 +90,18 @@ Give a run no timeout of its own, and write the results before the wait for conv
 - **My guess was wrong: the hubs are not the limit.** Their peer threads compute for a fifth of a core. The datagrams cut the median replica's p99 from 831 to 156 ms.
 - With small packets, the limit is the number of packets within a region, and the tail is a few machines without CPU. Fewer bytes and copies to each replica matter more than anything between regions.
 - A slow replica needs to stop costing its forwarders and suppliers.
-- **The new build probably catches up more slowly than 0.5.0** on a machine without CPU. Both MTUs show it.
+- **The new build may catch up more slowly than 0.5.0** on a machine without CPU. Both MTUs show it, but one machine does not.
+
+## The slower catch-up on one machine: not reproduced
+
+Two regions of 13 replicas on 32 idle cores took 1.5 million updates/s for 12 s, without TLS or delay, while four learners were paused for a part of the time. Each cell has three runs.
+
+| Paused | 0.5.0 | New | New, without `JoinPacer` |
+|---|---|---|---|
+| 25 to 60%: seconds until identical | Up to 0.10 | Up to 0.09 | Up to 0.10, with QUIC and the other suspects off too |
+| 70 to 83%, on a noisy host | 5.2; 5.8; 6.1 | 3.2; 6.4; 7.8 | 4.1; 4.6; 4.7 |
+
+I had suspected `JoinPacer`, which bounds the bulk joins of a turn by time. With six equally paused learners in one cluster, the mean catch-up took 1.07 s with it and 1.08 s without it.
+
+On the 200 machines, the new build's peer threads used 13.5% of a core against 10.7%, and its engine 46% against 44%. Its worst hosts also stole more: 42 to 45% against 37 to 41%.
+Less spare CPU time is therefore the unproven explanation. The next run should compare `limits.tcp_only`, and wait 60 s for convergence.
