@@ -21,7 +21,7 @@ LOG_LINE = re.compile(r"^(\S+Z)\s.*?(" + "|".join(PHASES.values()) + r")(?:.*?\b
 def print_phases(log_directory: Path, start_time: float) -> None:
     """Prints one row for each phase. Times are in seconds after the Unix time `start_time`."""
     events: defaultdict[str, list[tuple[float, int]]] = defaultdict(list)
-    for path in log_directory.iterdir():
+    for path in log_directory.glob("*.log"):
         for timestamp, message, byte_count in LOG_LINE.findall(path.read_text()):
             if (offset_s := datetime.datetime.fromisoformat(timestamp).timestamp() - start_time) >= 0:
                 events[message].append((offset_s, int(byte_count or 0)))

@@ -21,9 +21,9 @@ from pathlib import Path
 from emulated_cluster import ClusterOptions, start_emulated_cluster
 from emulated_load import LoadRunner, print_comparison, sleep_until
 from emulated_network import CLEAR_LINK, CUT_LINK, LinkConditions
+from heal_phases import print_phases
 from pinned_cluster import DEFAULT_BINARY
 
-KEY_COUNT = 600_000
 # It exceeds the 10 s for which the preload lengthens the replicas' intervals.
 WARMUP_S = 10
 REDELIVERY_SCHEMA = """
@@ -69,7 +69,7 @@ def start_runner(
         uses_tls=arguments.tls,
     )
     with start_emulated_cluster(options) as cluster:
-        runner = LoadRunner(cluster, KEY_COUNT, arguments.report_directory)
+        runner = LoadRunner(cluster, arguments.keys, arguments.report_directory)
         cluster.network.set_links(get_base_conditions(arguments))
         yield runner
         runner.check_history()
@@ -142,6 +142,25 @@ def measure_cut_link(arguments: argparse.Namespace) -> None:
             print_comparison(label, result, baseline)
 
 
+def measure_heal(arguments: argparse.Namespace) -> None:
+    """Cuts ap off for --cut-s from second 1, and heals it with the first of --loss-percents. Prints the delta's phases."""
+    rate, cut_s = arguments.rate or 425_000, arguments.cut_s or 30
+    lossy = dataclasses.replace(get_base_conditions(arguments), loss_percent=arguments.loss_percents[0])
+    with start_runner(arguments, "eu,ap") as runner:
+        network, heal_times = runner.cluster.network, []
+
+        def cut_region(_end_time: float) -> None:
+            time.sleep(1)
+            network.set_links(CUT_LINK)
+            time.sleep(cut_s)
+            heal_times.append(time.time())
+            network.set_links(lossy)
+
+        duration_s = round(1 + cut_s + arguments.duration_s)
+        runner.run_load("heal", rate, duration_s, cut_region, ["--region-weights=eu=4"])
+        print_phases(runner.cluster.directory, heal_times[0])
+
+
 def repeat_stalls(stall: Callable[[float], None], end_time: float) -> None:
     """Calls `stall` with 50 to 300 ms about once a second."""
     generator = random.Random(1)
@@ -208,6 +227,7 @@ SCENARIOS = {
     "loss": measure_loss,
     "narrow-link": measure_narrow_link,
     "cut-link": measure_cut_link,
+    "heal": measure_heal,
     "slow-origin": measure_slow_origin,
     "redelivery": measure_redelivery,
     "standings": measure_standings,
@@ -223,6 +243,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--report-directory", type=Path, help="an existing directory that receives each run's JSON")
     parser.add_argument("--duration-s", type=int, default=12, help="the measured time of each run")
     parser.add_argument("--rate", type=int, help="updates a second (default: the scenario's)")
+    parser.add_argument("--keys", type=int, default=600_000)
     parser.add_argument("--regions", help="a list from eu,us,ap,sa (default: the scenario's)")
     parser.add_argument("--replicas-per-region", type=int, help="(default: the scenario's)")
     parser.add_argument("--spanning", action="store_true", help='adds spanning members and survives = "region"')
@@ -232,10 +253,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--congestion-control", choices=["bbr", "cubic"], default="bbr", help="of the emulated kernel")
     parser.add_argument("--block-udp", action="store_true", help="drops all UDP between regions after the preload")
     parser.add_argument("--jitter-ms", type=float, default=0)
-    parser.add_argument("--loss-percents", type=float, nargs="*", default=[0.1, 1], help="for loss")
+    parser.add_argument("--loss-percents", type=float, nargs="*", default=[0.1, 1], help="for loss and heal")
     parser.add_argument("--burst-ms", type=float, default=0, help="for loss: the length of each lost period")
     parser.add_argument("--link-percents", type=float, nargs="+", default=[94, 60], help="for narrow-link")
-    parser.add_argument("--cut-s", type=float, default=0, help="for narrow-link")
+    parser.add_argument("--cut-s", type=float, default=0, help="for narrow-link and heal")
     arguments = parser.parse_args()
     if arguments.tls and arguments.scenario in ("redelivery", "standings"):
         parser.error(f"the scenario {arguments.scenario} does not support --tls")
