@@ -104,6 +104,8 @@ impl ShardClient {
             let target_region = failover.select_region(pool);
             let is_eligible = |region: &String| target_region.as_ref().is_none_or(|target| target == region);
             let route = pool.select_route(&mut schedule, |replica| is_eligible(&replica.region)).await;
+            let route =
+                route.map(|route| if wait.is_zero() { pool.select_faster_route(route, &mut schedule) } else { route });
             let used_route = route.as_ref().ok().cloned();
             let region = used_route.as_ref().map(|route| route.get_identity().region.as_str());
             let is_remote_feed_read = is_feed_read && region.is_some_and(|region| failover.begin_attempt(region));

@@ -77,14 +77,17 @@ impl Pool {
         self.hedge_budget.record_request(count_items(request));
         let (started_at, mut part) = (Instant::now(), LazyLock::new(select_part));
         let hedge_class = class.filter(|_| self.get_options().is_hedging_enabled);
-        let mut hedge_delay =
-            hedge_class.map(|class| route.connection.access_health(|health| health.get_hedge_delay(class)));
+        let mut hedge_delay = hedge_class
+            .map(|class| route.connection.access_health(|health| health.select_hedge_delay(class, started_at)));
         let mut used_routes = vec![route.clone()];
         let mut attempts = vec![Attempt::start(route, request, class)];
         while !attempts.is_empty() {
             let wakeup_at = hedge_delay.map_or(deadline, |delay| deadline.min(Instant::now() + delay));
-            if let Ok((result, is_partial)) = timeout_at(wakeup_at, receive_result(&mut attempts)).await {
-                if handle_result(result, is_partial).is_break() {
+            if let Ok((result, attempt)) = timeout_at(wakeup_at, receive_result(&mut attempts)).await {
+                if handle_result(result, attempt.is_partial).is_break() {
+                    if class == Some(LatencyClass::Read) {
+                        record_first_read(&attempt.route, &attempts, started_at);
+                    }
                     return;
                 }
             } else if let Some(class) = hedge_class.filter(|_| wakeup_at < deadline) {
@@ -156,14 +159,22 @@ fn detect_stalls(attempts: &[Attempt], class: LatencyClass) -> bool {
     })
 }
 
-/// Removes the first attempt that completes, and returns its result and whether it was partial.
-async fn receive_result(attempts: &mut Vec<Attempt>) -> (AttemptResult, bool) {
+/// Offers `route`, which has answered a read, as the substitute of the replicas that still have it `pending`.
+fn record_first_read(route: &Route, pending: &[Attempt], started_at: Instant) {
+    for attempt in pending {
+        let now = Instant::now();
+        route.connection.access_health(|health| health.clear_read_substitute());
+        attempt.route.connection.access_health(|health| health.record_faster_read(route.index, now - started_at, now));
+    }
+}
+
+/// Removes the first attempt that completes, and returns it with its result.
+async fn receive_result(attempts: &mut Vec<Attempt>) -> (AttemptResult, Attempt) {
     poll_fn(|context| {
         for index in 0..attempts.len() {
             if let Poll::Ready(result) = Pin::new(&mut attempts[index].reply_receiver).poll(context) {
-                let Attempt { is_partial, .. } = attempts.swap_remove(index);
                 let build_error = |_| Err(CommandError::new(ErrorCode::Unknown, "the connection task has stopped"));
-                return Poll::Ready((result.unwrap_or_else(build_error), is_partial));
+                return Poll::Ready((result.unwrap_or_else(build_error), attempts.swap_remove(index)));
             }
         }
         Poll::Pending

@@ -11,6 +11,10 @@ const STALL_PENALTY: Duration = Duration::from_secs(5);
 /// How long other replicas are preferred after one has shown that it is isolated or lagging.
 const STALENESS_PENALTY: Duration = Duration::from_secs(5);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+/// The hedge delay grows with the latency. So at a slow replica, one read in this interval has the minimum delay instead.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
+/// How long reads go to a replica that has proved faster. See `journal/slow-replica-reads.md`.
+const SUBSTITUTION_DURATION: Duration = Duration::from_secs(5);
 
 /// The kinds of request that are hedged. Each has its own latency estimate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +41,9 @@ pub(super) struct Health {
     /// When `detect_stall` first found a stall since the last reply of any kind.
     silent_since: Option<Instant>,
     penalty_end: Option<Instant>,
+    compared_at: Option<Instant>,
+    /// The address index of a replica that answers reads faster, and until when that is assumed.
+    read_substitute: Option<(usize, Instant)>,
 }
 
 impl Health {
@@ -47,12 +54,45 @@ impl Health {
             stall_end: None,
             silent_since: None,
             penalty_end: None,
+            compared_at: None,
+            read_substitute: None,
         }
     }
 
-    pub(super) fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
+    fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
         let estimate = &self.estimates[class as usize];
         (estimate.mean + (4 * estimate.deviation).max(estimate.mean)).max(self.min_hedge_delay)
+    }
+
+    /// Returns the hedge delay of a request that is sent at `now`.
+    pub(super) fn select_hedge_delay(&mut self, class: LatencyClass, now: Instant) -> Duration {
+        let is_comparison_due = self.compared_at.is_none_or(|compared_at| now >= compared_at + COMPARISON_INTERVAL);
+        if class == LatencyClass::Read && is_comparison_due && self.is_slower_than(self.min_hedge_delay) {
+            self.compared_at = Some(now);
+            return self.min_hedge_delay;
+        }
+        self.get_hedge_delay(class)
+    }
+
+    /// Whether the mean latency of reads exceeds `latency` by more than `min_hedge_delay`.
+    fn is_slower_than(&self, latency: Duration) -> bool {
+        self.estimates[LatencyClass::Read as usize].mean > latency + self.min_hedge_delay
+    }
+
+    /// Records that the replica at `address_index` has answered a hedge first, `latency` after this one got the read.
+    pub(super) fn record_faster_read(&mut self, address_index: usize, latency: Duration, now: Instant) {
+        if self.is_slower_than(latency) {
+            self.read_substitute = Some((address_index, now + SUBSTITUTION_DURATION));
+        }
+    }
+
+    pub(super) fn clear_read_substitute(&mut self) {
+        self.read_substitute = None;
+    }
+
+    /// Returns the address index of the replica that gets the reads of this one.
+    pub(super) fn find_read_substitute(&self, now: Instant) -> Option<usize> {
+        self.read_substitute.filter(|&(_, end)| now < end).map(|(address_index, _)| address_index)
     }
 
     pub(super) fn record_success(&mut self, class: LatencyClass, sent_at: Instant, now: Instant) {
@@ -131,6 +171,36 @@ mod tests {
         assert_eq!(health.get_hedge_delay(LatencyClass::Read), 15 * MILLISECOND);
         record_steady_latency(&mut health, &mut now, 2 * MILLISECOND);
         assert_eq!(health.get_hedge_delay(LatencyClass::Update), 15 * MILLISECOND);
+    }
+
+    fn build_health_with_reads(latency: Duration, now: &mut Instant) -> Health {
+        let mut health = Health::new(15 * MILLISECOND);
+        for _ in 0..200 {
+            health.record_success(LatencyClass::Read, *now, *now + latency);
+            *now += latency;
+        }
+        health
+    }
+
+    #[test]
+    fn slow_replica_has_the_minimum_hedge_delay_once_in_each_comparison_interval() {
+        let mut now = Instant::now();
+        let mut health = build_health_with_reads(100 * MILLISECOND, &mut now);
+        let is_minimum = [0, 1, 249, 250].map(|time_ms| {
+            health.select_hedge_delay(LatencyClass::Read, now + time_ms * MILLISECOND).as_millis() == 15
+        });
+        assert_eq!(is_minimum, [true, false, false, true]);
+    }
+
+    #[test]
+    fn substitute_needs_a_hedge_that_is_faster_than_the_mean_and_expires() {
+        let mut now = Instant::now();
+        let mut health = build_health_with_reads(100 * MILLISECOND, &mut now);
+        health.record_faster_read(2, 90 * MILLISECOND, now);
+        assert_eq!(health.find_read_substitute(now), None);
+        health.record_faster_read(2, 20 * MILLISECOND, now);
+        assert_eq!(health.find_read_substitute(now), Some(2));
+        assert_eq!(health.find_read_substitute(now + SUBSTITUTION_DURATION), None);
     }
 
     #[test]

@@ -190,6 +190,24 @@ impl Pool {
         Ok(route)
     }
 
+    /// Replaces `route`, the last attempt of `schedule`, by a replica of its region that has recently answered reads faster.
+    pub(crate) fn select_faster_route(&self, mut route: Route, schedule: &mut RetrySchedule<'_>) -> Route {
+        let (now, mut visited_indexes) = (Instant::now(), Vec::new());
+        while let Some(index) = route.connection.access_health(|health| health.find_read_substitute(now))
+            && schedule.count_attempts(index) == 0
+            && !visited_indexes.contains(&index)
+            && let Some(substitute) =
+                self.list_selectable_routes(&lock_mutex(&self.endpoints.states)).find(|other| other.index == index)
+            && substitute.get_identity().region == route.get_identity().region
+            && substitute.connection.access_health(|health| !health.is_stalled(now) && !health.is_penalized(now))
+        {
+            visited_indexes.push(std::mem::replace(&mut route, substitute).index);
+            schedule.forget_last_attempt();
+            schedule.record_attempt(index);
+        }
+        route
+    }
+
     /// Like `select_route`, but prefers an origin of the selected region that has neither failed nor been tried.
     pub(crate) async fn select_update_route(
         &self,
@@ -272,7 +290,8 @@ impl Pool {
                 LatencyClass::Read => (false, 0),
             };
             route.connection.access_health(|health| {
-                (health.is_stalled(now), has_other_role, is_group_used, health.is_penalized(now), rank)
+                let is_slow = class == LatencyClass::Read && health.find_read_substitute(now).is_some();
+                (health.is_stalled(now), is_slow, has_other_role, is_group_used, health.is_penalized(now), rank)
             })
         })
     }

@@ -48,6 +48,7 @@ pub struct State {
     /// Without it, the script receives `ListShards`.
     pub shard_listing: Option<ShardListing>,
     pub is_ping_ignored: bool,
+    pub reply_delay: Duration,
 }
 
 pub struct MockReplica {
@@ -86,6 +87,7 @@ impl MockReplica {
             origin_names: Vec::new(),
             shard_listing: None,
             is_ping_ignored: false,
+            reply_delay: Duration::ZERO,
         };
         let state = Arc::new(Mutex::new(state));
         let (script, script_receiver) = watch::channel::<Script>(Arc::new(|_| Reaction::Succeed));
@@ -228,6 +230,10 @@ async fn serve_connection(
                 };
                 codec.encoder.write_response(&mut output, id, &Response { body, token: state.token.clone() });
             }
+        }
+        let reply_delay = state.lock().unwrap().reply_delay;
+        if !reply_delay.is_zero() {
+            tokio::time::sleep(reply_delay).await;
         }
         socket.write_all(&std::mem::take(&mut output)).await.ok()?;
     }

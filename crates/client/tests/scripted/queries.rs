@@ -255,3 +255,32 @@ async fn final_value_is_assembled_from_its_pages() {
     let expected = Finality::Final(Outcome::Sealed(FinalValue::List(vec![vec![0], vec![1], vec![2]])));
     assert_eq!(connect_client(&replicas, |_| {}).await.get_final("tags:a", NO_WAIT).await, Ok(expected));
 }
+
+#[tokio::test]
+async fn reads_leave_a_slow_replica_that_keeps_answering_and_waiting_queries_stay() {
+    const REPLY_DELAY: Duration = Duration::from_millis(50);
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    let client = connect_client(&replicas, |options| {
+        (options.is_hedging_enabled, options.min_hedge_delay) = (true, Duration::from_millis(2));
+    })
+    .await;
+    replicas.iter().for_each(|replica| replica.access_state(|state| state.reply_delay = REPLY_DELAY));
+    for _ in 0..30 {
+        assert_eq!(client.check_at_least("wins:ada", 1, NO_WAIT).await, Ok(Verdict::Yes));
+    }
+    replicas[1].access_state(|state| state.reply_delay = Duration::ZERO);
+    let skip_first_replica = async {
+        loop {
+            // The first replica answers meanwhile, so it does not count as stalled.
+            tokio::time::sleep(6 * REPLY_DELAY).await;
+            let request_count = replicas[0].list_requests().len();
+            assert_eq!(client.check_at_least("wins:ada", 1, NO_WAIT).await, Ok(Verdict::Yes));
+            if replicas[0].list_requests().len() == request_count {
+                return request_count;
+            }
+        }
+    };
+    let request_count = tokio::time::timeout(LONG_TIMEOUT, skip_first_replica).await.unwrap();
+    assert_eq!(client.check_at_least("wins:ada", 1, LONG_TIMEOUT).await, Ok(Verdict::Yes));
+    replicas[0].wait_for_requests(request_count + 1).await;
+}
