@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
-use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Request, UpdateTokens};
+use latchdb_command::{
+    CommandError, ErrorCode, Frontier, PackedQueries, PackedUpdates, ReplicaId, Request, Response, SessionToken,
+    UpdateTokens,
+};
 use latchdb_disk::FileSystem;
 use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
@@ -847,6 +850,18 @@ impl Replica {
     pub fn run_query_turn(&mut self) {
         self.queries.run_turn(&mut self.state, &mut self.outbox);
         self.outbox.collect_outputs(&mut self.state);
+    }
+
+    /// Returns the response to `queries` without a wait, unless they need `Input::Request`. It causes no output, and must be
+    /// called before the deadline of the last turn.
+    pub fn answer_immediately(
+        &mut self,
+        now: Micros,
+        queries: &PackedQueries,
+        token: Option<Arc<SessionToken>>,
+    ) -> Option<Response> {
+        self.check_wire_version().ok()?;
+        self.queries.answer_immediately(&mut self.state, now, queries, token)
     }
 
     fn run_timers(&mut self) {

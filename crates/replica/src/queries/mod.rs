@@ -3,6 +3,7 @@
 //!
 //! The work of a turn is bounded, whatever the number and the size of the requests. See `journal/bounded-turns.md`.
 
+mod immediate;
 mod lagging;
 mod pass;
 mod spanning;

@@ -1,18 +1,19 @@
 //! How other threads reach the engine.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::sync::{Arc, OnceLock, RwLock};
 use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::limits::MAX_CONDITION_THRESHOLDS;
-use latchdb_command::{CommandError, ErrorCode, ReasonCode, Request};
+use latchdb_command::{CommandError, ErrorCode, PackedQueries, ReasonCode, Request, Response, SessionToken};
 use latchdb_replica::{CompactResponse, FrameRouter, Input, Micros, RequestId, StartError, UpdateContext};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use super::caller_budget::try_charge_queries;
+use super::caller_lock::CallerLock;
 use super::driver::Driver;
 use super::mailbox::Mailbox;
 use super::trigger_index::TriggerIndex;
@@ -126,7 +127,7 @@ pub(crate) enum Event {
 pub(crate) struct EngineHandle {
     pub(super) mailbox: Mailbox<Event>,
     /// The engine thread holds this lock except between turns. Responses are sent under it, so they stay in order.
-    pub(super) driver: OnceLock<Mutex<Driver>>,
+    pub(super) driver: OnceLock<CallerLock<Driver>>,
     pub(super) router: OnceLock<FrameRouter>,
     /// The origin of the replica's clock.
     epoch: Instant,
@@ -203,6 +204,11 @@ impl EngineHandle {
             }
             request => Input::Request { id, request },
         })
+    }
+
+    /// Evaluates `queries` on the calling thread. Returns `None` if they need `submit_request`.
+    pub fn answer_immediately(&self, queries: &PackedQueries, token: Option<Arc<SessionToken>>) -> Option<Response> {
+        self.driver.get()?.try_lock_with_spin()?.answer_immediately(queries, token)
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
@@ -284,7 +290,7 @@ impl EngineHandle {
         // A sleeping engine has no work queued or due, so the caller evaluates no other request.
         if is_within_budget
             && self.mailbox.is_consumer_asleep()
-            && let Some(Ok(mut driver)) = self.driver.get().map(Mutex::try_lock)
+            && let Some(mut driver) = self.driver.get().and_then(CallerLock::try_lock)
         {
             driver.run_query_turn(event);
         } else {

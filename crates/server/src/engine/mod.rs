@@ -1,6 +1,7 @@
 //! The threads that drive a `Replica`: the engine, the log writer and the checkpoint writer.
 
 mod caller_budget;
+mod caller_lock;
 mod cold;
 mod disk;
 mod driver;

@@ -194,7 +194,7 @@ impl Group {
 }
 
 /// Returns the token for the reply to a command with `after`, whose request got `body` and `token`.
-fn build_reply_token(
+pub(super) fn build_reply_token(
     after: &Option<ShardedToken>,
     body: &ResponseBody,
     token: &Option<Arc<SessionToken>>,

@@ -226,6 +226,9 @@ impl<'a> Handler<'a> {
 
     /// Writes the replies that are ready, and submits what follows them. Queries need less than `max_output_bytes` of output.
     fn advance_pipeline_within(&mut self, max_output_bytes: usize) {
+        if self.pipeline.is_unused() {
+            return;
+        }
         self.pipeline.write_replies(&mut self.context.output, self.context.version);
         self.pipeline.submit_groups(&self.context, self.context.output.len() < max_output_bytes);
         // A group that was refused at submission is answered already.
@@ -259,7 +262,19 @@ impl<'a> Handler<'a> {
         if arguments.is_empty() {
             return Ok(byte_count);
         }
-        match parsers.commands.parse(arguments.clone()).and_then(|command| self.execute_command(command, byte_count)) {
+        let command = parsers.commands.parse(arguments.clone());
+        // The commands of a pipeline share a request instead, whose lookups overlap.
+        if let Ok(Command::Query { query, wait_ms: 0, after }) = &command
+            && byte_count == input.len()
+            && self.is_idle()
+            && !self.is_in_transaction
+            && self.context.output.is_empty()
+            && self.context.answer_query_immediately(query, after).is_some()
+        {
+            self.lagging_period = None;
+            return Ok(byte_count);
+        }
+        match command.and_then(|command| self.execute_command(command, byte_count)) {
             Ok(None) => {}
             Ok(Some(stop)) => return Err(stop),
             Err(error) => {

@@ -12,6 +12,7 @@ mod context;
 mod failed_updates;
 mod group;
 mod handler;
+mod immediate_query;
 mod info;
 mod pipeline;
 mod race_order;

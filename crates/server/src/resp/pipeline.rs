@@ -118,6 +118,11 @@ impl Pipeline {
         self.replies.is_empty()
     }
 
+    /// Whether it has nothing to submit or to write, and no barrier to end.
+    pub fn is_unused(&self) -> bool {
+        self.replies.is_empty() && self.groups.is_empty() && self.failed_updates.is_empty()
+    }
+
     pub fn get_charged_bytes(&self) -> usize {
         self.charged_bytes + self.update_token_bytes
     }

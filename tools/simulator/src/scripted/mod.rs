@@ -19,6 +19,7 @@ mod final_changes;
 mod forwards;
 mod heavy_requests;
 mod history;
+mod immediate_queries;
 mod invented_tokens;
 mod loss_recovery;
 mod lost_logs;
