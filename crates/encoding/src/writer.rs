@@ -2,9 +2,14 @@
 
 use crate::put_varint;
 
+#[inline(always)]
+pub fn encode_zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
 #[inline]
 pub fn put_signed(output: &mut Vec<u8>, value: i64) {
-    put_varint(output, ((value << 1) ^ (value >> 63)) as u64);
+    put_varint(output, encode_zigzag(value));
 }
 
 /// Appends `value` as 8 little-endian bytes.

@@ -22,6 +22,9 @@ use crate::updates::ObservedPositions;
 
 /// A working stream commits a heartbeat within a fraction of this time after any update.
 const ALIAS_OWNER_TIMEOUT: Micros = SECOND;
+const NUMBER_BLOCK_WIRE_VERSION: u16 = 8;
+/// With fewer copies of each batch, packing costs its origin more CPU time than it saves. See `journal/number-blocks.md`.
+const MIN_PACKING_MEMBER_COUNT: usize = 12;
 
 /// The batch under construction. It borrows the state, so nothing can be applied while it exists.
 pub(crate) struct OpenBatch<'a> {
@@ -304,6 +307,11 @@ impl ReplicatedState {
 
     fn append_payload(&mut self) -> (StreamId, u64) {
         let has_sealable_update = self.payload.has_sealable_update();
+        if self.get_wire_version() >= NUMBER_BLOCK_WIRE_VERSION
+            && self.get_membership().get_member_count() >= MIN_PACKING_MEMBER_COUNT
+        {
+            self.payload.pack_bulk_numbers();
+        }
         let payload = Bytes::from(self.payload.take_payload());
         self.bulk.record_append(&payload);
         let (stream, sequence) = self.replicator.append_batch(payload, has_sealable_update);

@@ -63,6 +63,9 @@ struct Arguments {
     warmups: usize,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Uniform)]
     distribution: KeyDistribution,
+    /// Packs the numbers of each bulk section into a block, as the origins of a large cluster do.
+    #[arg(long)]
+    pack_numbers: bool,
     /// Names keys with 36-byte UUIDs instead of `player:12345678`.
     #[arg(long)]
     uuid: bool,
@@ -127,6 +130,11 @@ fn prepare_payload(
     updates: &PackedUpdates,
     builder: &mut PayloadBuilder,
 ) -> Vec<u8> {
+    prepare_updates(store, region, updates, builder);
+    builder.take_payload()
+}
+
+fn prepare_updates(store: &mut Store, region: RegionId, updates: &PackedUpdates, builder: &mut PayloadBuilder) {
     let context = OriginContext {
         region,
         stream: STREAM,
@@ -152,12 +160,11 @@ fn prepare_payload(
     if exceptions.iter().any(|(_, outcome)| *outcome == ValidationOutcome::Loading) {
         store.finish_cold_work();
         builder.take_payload();
-        return prepare_payload(store, region, updates, builder);
+        return prepare_updates(store, region, updates, builder);
     }
     assert_eq!(exceptions, []);
     builder.get_unapplied_dots().record_append(STREAM, 1);
     builder.get_unapplied_dots().remove_decided_batches(|_, _| true);
-    builder.take_payload()
 }
 
 fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
@@ -188,7 +195,13 @@ fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
 fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut between_turns: impl FnMut(&mut Store)) {
     let (batches, mut timer, mut builder) = (workload.generate_batches(), Timer::default(), PayloadBuilder::default());
     let prepare_batch = |(region, updates): &(RegionId, PackedUpdates)| {
-        timer.time_call(|| prepare_payload(store, *region, updates, &mut builder))
+        timer.time_call(|| {
+            prepare_updates(store, *region, updates, &mut builder);
+            if workload.arguments.pack_numbers {
+                builder.pack_bulk_numbers();
+            }
+            builder.take_payload()
+        })
     };
     let payloads: Vec<Vec<u8>> = batches.iter().map(prepare_batch).collect();
     let update_count = batches.len() * workload.arguments.batch_items;

@@ -24,7 +24,7 @@ pub struct NumberRecord {
 /// The pending updates to the inline values of one keyspace.
 pub struct NumberList {
     /// `None` for a keyspace of cells.
-    kind: Option<NumberKind>,
+    pub kind: Option<NumberKind>,
     pub records: Vec<NumberRecord>,
 }
 
@@ -92,7 +92,7 @@ impl Scratch {
             let kind = self.number_lists.get(head.keyspace_index as usize)?.kind;
             if kind.is_some_and(|kind| head.is_number(kind)) {
                 let dot_index = self.dots.extend_run(kind == Some(NumberKind::Increment));
-                self.push_number(head, reader.read_varint()?, dot_index, batch.region.0);
+                self.push_number(head.keyspace_index, head.name, reader.read_varint()?, dot_index, batch.region.0);
             } else {
                 reader = self.decode_other_record(head, reader, batch, cell_records)?;
                 if cell_records.is_full() {
@@ -105,7 +105,7 @@ impl Scratch {
     }
 
     #[inline(always)]
-    fn has_capacity(&self) -> bool {
+    pub(super) fn has_capacity(&self) -> bool {
         self.number_count < GROUP_LENGTH && self.names.has_capacity()
     }
 
@@ -131,11 +131,18 @@ impl Scratch {
     }
 
     #[inline(always)]
-    fn push_number(&mut self, head: RecordHead, operand: u64, dot_index: u32, column: u8) {
-        let records = &mut self.number_lists[head.keyspace_index as usize].records;
-        records.push(NumberRecord { operand, name: head.name, dot_index, column });
+    pub(super) fn push_number(
+        &mut self,
+        keyspace_index: u32,
+        name: NameSpan,
+        operand: u64,
+        dot_index: u32,
+        column: u8,
+    ) {
+        let records = &mut self.number_lists[keyspace_index as usize].records;
+        records.push(NumberRecord { operand, name, dot_index, column });
         if records.len() == 1 {
-            self.active_indexes.push(head.keyspace_index);
+            self.active_indexes.push(keyspace_index);
         }
         self.number_count += 1;
     }
@@ -161,7 +168,7 @@ impl Scratch {
             }
             dot_index = self.dots.extend_run(true);
             if path.is_root() && self.number_lists[keyspace_index as usize].kind == Some(NumberKind::Increment) {
-                self.push_number(head, amount, dot_index, column);
+                self.push_number(keyspace_index, head.name, amount, dot_index, column);
                 return Some(reader);
             }
         }

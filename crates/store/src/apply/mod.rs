@@ -5,6 +5,7 @@
 //! prefetching, enough cache misses to overlap.
 
 mod decode;
+mod decode_block;
 mod dot_runs;
 mod preview;
 
@@ -16,6 +17,7 @@ use latchdb_lattice::Update;
 pub use self::decode::Scratch;
 use self::decode::{CellRecord, CellRecords};
 use crate::codec::DecodeError;
+use crate::codec::number_block::BlockReader;
 use crate::codec::payload::{Change, UpdateBatch};
 use crate::codec::sections::iter_sections;
 use crate::deduplication::writers::compute_fingerprint;
@@ -81,7 +83,7 @@ impl Store {
         }
         let mut cell_records = CellRecords::new();
         scratch.add_number_lists(&self.keyspaces);
-        let mut queue = PrefetchQueue::default();
+        let (mut queue, mut block) = (PrefetchQueue::default(), BlockReader::default());
         for (index, batch) in batches.iter().enumerate() {
             // Payloads were written by other threads, so they are not in this core's cache.
             if index.is_multiple_of(PAYLOAD_PREFETCH_COUNT) {
@@ -94,13 +96,16 @@ impl Store {
                 let message = format!("batch has region {}: expected 0..{}", batch.region.0, RegionId::LIMIT);
                 return Err(DecodeError::new(message));
             }
-            let mut reader = Reader::new(batch.payload);
+            let mut reader = Reader::new(block.open_section(batch.payload).ok_or_else(reject_payload)?);
             scratch.dots.begin_run(batch, None);
             scratch.names.reset();
             loop {
-                scratch.decode_records(&mut reader, batch, &mut cell_records).ok_or_else(reject_payload)?;
-                if reader.is_empty() && !cell_records.is_full() {
-                    break;
+                scratch.decode_block(&mut block, batch, &mut cell_records).ok_or_else(reject_payload)?;
+                if !block.has_records() && !cell_records.is_full() {
+                    scratch.decode_records(&mut reader, batch, &mut cell_records).ok_or_else(reject_payload)?;
+                    if reader.is_empty() && !cell_records.is_full() {
+                        break;
+                    }
                 }
                 self.join_numbers(&mut cell_records, scratch)?;
                 if cell_records.is_full() {

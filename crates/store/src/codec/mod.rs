@@ -2,6 +2,7 @@
 
 pub mod chunk;
 pub mod name;
+pub mod number_block;
 pub mod packing;
 pub mod payload;
 mod records;

@@ -5,7 +5,7 @@
 //! at two digits a byte; 14 means a lowercase UUID in 16 bytes instead, and 15 a length-prefixed literal.
 
 use latchdb_command::limits::MAX_KEY_BYTES;
-use latchdb_encoding::{Reader, put_bytes, put_varint};
+use latchdb_encoding::{Reader, format_eight_digits, put_bytes, put_varint};
 use wide::{i8x16, u8x16, u16x8};
 
 use crate::table::short_slice::copy_short_slice;
@@ -201,15 +201,41 @@ fn expand_hexadecimal(nibbles: u32) -> [u8; 8] {
     (word + ONES * u64::from(b'0') + letters * u64::from(b'a' - b'0' - 10)).to_le_bytes()
 }
 
+/// Returns the first 8 of `bytes`, or all of them and zeros.
+#[inline(always)]
+pub(super) fn load_short_word(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word),
+        None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
 /// Reads `length` bytes, at most 8, into the low bytes of a word. The other bytes are unspecified.
 #[inline(always)]
 fn read_short_word(reader: &mut Reader<'_>, length: usize) -> Option<u64> {
     let bytes = reader.get_remainder();
     *reader = Reader::new(bytes.get(length..)?);
-    Some(match bytes.first_chunk() {
-        Some(word) => u64::from_le_bytes(*word),
-        None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-    })
+    Some(load_short_word(bytes))
+}
+
+/// The common start of many names.
+#[derive(Clone, Copy)]
+pub struct NamePrefix<'a> {
+    bytes: &'a [u8],
+    /// Its first bytes, padded so that their copy has a fixed size.
+    head: [u8; HEAD_BYTES],
+}
+
+impl NamePrefix<'_> {
+    pub fn new(bytes: &[u8]) -> NamePrefix<'_> {
+        let (mut head, length) = ([0; HEAD_BYTES], bytes.len().min(HEAD_BYTES));
+        head[..length].copy_from_slice(&bytes[..length]);
+        NamePrefix { bytes, head }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
 }
 
 /// The first `HEAD_BYTES` of a name, and the length of all of it.
@@ -299,6 +325,30 @@ impl NameDecoder {
     pub fn push_short_name(&mut self, name: NameHead) -> NameSpan {
         self.buffer[self.end % BUFFER_BYTES..][..HEAD_BYTES].copy_from_slice(name.bytes.as_array());
         self.complete_name(name.length)
+    }
+
+    /// Adds the name that has `prefix` and the last `digit_count` digits of `suffix`, at most 16. It does not become the
+    /// previous name.
+    #[inline(always)]
+    pub fn push_numbered_name(&mut self, prefix: &NamePrefix<'_>, suffix: u64, digit_count: usize) -> NameSpan {
+        const GROUP_LIMIT: u64 = 100_000_000;
+        let (start, prefix_length) = (self.end % BUFFER_BYTES, prefix.bytes.len());
+        match prefix_length <= HEAD_BYTES {
+            true => self.buffer[start..][..HEAD_BYTES].copy_from_slice(&prefix.head),
+            false => self.buffer[start..][..prefix_length].copy_from_slice(prefix.bytes),
+        }
+        let mut put_digits = |offset: usize, number: u64, count: usize| {
+            let digits = u64::from_le_bytes(format_eight_digits(number as u32)).wrapping_shr(64 - 8 * count as u32);
+            self.buffer[(start + prefix_length + offset) % BUFFER_BYTES..][..8].copy_from_slice(&digits.to_le_bytes());
+        };
+        if digit_count <= 8 {
+            put_digits(0, suffix, digit_count);
+        } else {
+            put_digits(0, suffix / GROUP_LIMIT, digit_count - 8);
+            put_digits(digit_count - 8, suffix % GROUP_LIMIT, 8);
+        }
+        self.end += prefix_length + digit_count;
+        NameSpan { start: start as u16, length: (prefix_length + digit_count) as u16 }
     }
 
     #[inline(always)]

@@ -11,6 +11,7 @@ use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameHead, NameSpan};
+use super::number_block::pack_section;
 use super::sections::encode_sections;
 use crate::deduplication::writers::{MAX_WRITER_COUNT, UnappliedDots};
 use crate::finality::decision::{Proposal, UnappliedIncrements};
@@ -129,14 +130,14 @@ pub struct PayloadBuilder {
 }
 
 #[derive(Debug, Default)]
-struct SectionBuilder {
-    payload: Vec<u8>,
+pub(super) struct SectionBuilder {
+    pub payload: Vec<u8>,
     names: NameEncoder,
     previous_dot: Option<Dot>,
 }
 
 #[inline(always)]
-fn get_successor(dot: Dot) -> Option<Dot> {
+pub(super) fn get_successor(dot: Dot) -> Option<Dot> {
     Some(Dot { sequence: dot.sequence.checked_add(1)?, ..dot })
 }
 
@@ -148,6 +149,14 @@ impl PayloadBuilder {
 
     pub fn has_sealable_update(&self) -> bool {
         self.has_sealable_update
+    }
+
+    /// Moves the numbers of the bulk section into a block, if that is smaller. Call it directly before `take_payload`.
+    pub fn pack_bulk_numbers(&mut self) {
+        if let Some(packed) = pack_section(&self.bulk.payload) {
+            self.bulk.payload.clear();
+            self.bulk.payload.extend_from_slice(&packed);
+        }
     }
 
     /// Returns the payload and resets the builder.
@@ -253,7 +262,14 @@ impl PayloadBuilder {
 
 impl SectionBuilder {
     #[inline(always)]
-    fn put_record(&mut self, keyspace_index: u32, name: &[u8], path: Path<'_>, change: &Change<'_>, dot: Option<Dot>) {
+    pub fn put_record(
+        &mut self,
+        keyspace_index: u32,
+        name: &[u8],
+        path: Path<'_>,
+        change: &Change<'_>,
+        dot: Option<Dot>,
+    ) {
         let output = &mut self.payload;
         let header_offset = output.len();
         let path_flag = if path.is_root() { 0 } else { PATH_FLAG };

@@ -113,6 +113,7 @@ pub struct Replica {
     pub context: OriginContext<'static>,
     /// The jobs that were taken from the store and not executed yet.
     pub cold_jobs: Vec<ColdJob>,
+    pub packs_numbers: bool,
 }
 
 impl Deref for Replica {
@@ -151,7 +152,8 @@ impl Replica {
             is_rule: false,
             is_state_durable: true,
         };
-        let mut replica = Replica { store: Store::new(ClusterId(11), 22), context, cold_jobs: Vec::new() };
+        let mut replica =
+            Replica { store: Store::new(ClusterId(11), 22), context, cold_jobs: Vec::new(), packs_numbers: false };
         REGION_NAMES.iter().for_each(|name| replica.add_region(name));
         replica.extend_schema(SCHEMA, None);
         replica.set_own_region(RegionId(region));
@@ -187,6 +189,9 @@ impl Replica {
             return self.prepare_batch(updates, timestamp);
         }
         assert_eq!(is_dependent, builder.get_size() > 0);
+        if self.packs_numbers {
+            builder.pack_bulk_numbers();
+        }
         (Batch { region: self.context.region, timestamp, payload: builder.take_payload() }, exceptions)
     }
 

@@ -50,3 +50,26 @@ fn writer_stays_in_the_urgent_section_so_that_its_dots_form_runs() {
     let (retry, exceptions) = successor.prepare_batch(&updates, 3);
     assert_eq!((retry.payload.len(), exceptions.len()), (0, 0));
 }
+
+#[test]
+fn number_block_has_the_effect_and_the_dots_of_its_records() {
+    let create_item = |index: u64| {
+        let name = format!("{}{}", "player:".repeat(1 + index as usize % 2 * 30), 10_000_000 + index * 7919 % 1000);
+        match index % 4 {
+            0 => create_update(format!("best:{name}"), Operation::Max(index as i64 - 500)),
+            1 => create_update(format!("fastest:{name}"), Operation::Min(-(index as i64))),
+            2 if index % 100 == 2 => create_update(format!("friends:{name}"), Operation::Add { member: b"b" }),
+            _ => create_update(format!("hits:{name}"), create_increment(0, 1 + index / 2, index)),
+        }
+    };
+    // Only one of two neighbours can have each dot.
+    let updates = Vec::from_iter((0..4000).filter(|index| index % 4 != 2 || index % 100 == 2).map(create_item));
+    let [mut plain, mut packing, mut successor] = [0; 3].map(create_replica);
+    packing.packs_numbers = true;
+    let [plain_batch, packed_batch] = [&mut plain, &mut packing].map(|origin| origin.commit_updates(&updates, 2));
+    assert!(packed_batch.payload.len() < plain_batch.payload.len() / 2);
+    split_batch(&packed_batch).iter().for_each(|section| successor.apply_batches([section]));
+    assert_eq!([packing.compute_digest(), successor.compute_digest()], [plain.compute_digest(); 2]);
+    let (retry, exceptions) = successor.prepare_batch(&updates, 3);
+    assert_eq!((retry.payload.len(), exceptions.len()), (0, 0));
+}

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use latchdb_command::shards::compute_slot;
 use latchdb_command::{Condition, Dot, Operation, Path, Query, Threshold, Update, WriterId};
+use latchdb_encoding::format_eight_digits;
 use serde::{Deserialize, Serialize};
 use strum::{EnumCount, VariantArray};
 
@@ -296,15 +297,6 @@ fn scatter_player(player: u64) -> u32 {
     (player * NUMERIC_MULTIPLIER % MAX_PLAYER_COUNT) as u32
 }
 
-/// Returns `number`, which is below 10^8, with leading zeros. Each step divides all fields of one word at once.
-fn format_eight_digits(number: u32) -> [u8; 8] {
-    let halves = u64::from(number / 10_000) | u64::from(number % 10_000) << 32;
-    let hundreds = (halves * 10_486) >> 20 & 0x7f_0000_007f;
-    let pairs = hundreds | (halves - 100 * hundreds) << 16;
-    let tens = (pairs * 103) >> 10 & 0xf_000f_000f_000f;
-    (tens | (pairs - 10 * tens) << 8 | u64::from_le_bytes([b'0'; 8])).to_le_bytes()
-}
-
 fn append_decimal(output: &mut Vec<u8>, number: u64) {
     output.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
 }
@@ -320,13 +312,6 @@ fn get_hexadecimal_digit(bits: u64, position: u32) -> u8 {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn eight_digits_equal_the_padded_decimal_form() {
-        for number in (0..10_000).map(|half| half * 10_000 + 9_999 - half) {
-            assert_eq!(format_eight_digits(number), format!("{number:08}").as_bytes());
-        }
-    }
 
     #[test]
     fn slot_of_a_cell_is_that_of_its_key() {

@@ -7,7 +7,7 @@ use latchdb_command::{
     Answer, Condition, Dot, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody,
     SessionToken, Threshold, Update, UpdatePacker,
 };
-use latchdb_replica::{RequestId, Settings};
+use latchdb_replica::{RequestId, Settings, WireVersions};
 
 use super::counters::{commit_increment, create_counter_dot, submit_increment};
 use super::script::{Script, run_scripts};
@@ -299,4 +299,28 @@ fn one_short_lag_moves_no_traffic_but_repeated_ones_do() {
         script.run_for(11 * SECOND);
         assert_eq!(list_routable(script), [true; 3]);
     });
+}
+
+#[test]
+fn large_cluster_packs_numbers_from_wire_version_8() {
+    const KEY_COUNT: u64 = 5000;
+    for (newest, region_size, is_packed) in [(8, 6, true), (7, 6, false), (8, 3, false)] {
+        let settings = Settings { wire_versions: WireVersions { oldest: 7, newest }, ..Settings::default() };
+        run_scripts(&[region_size; 2], &settings, |script| {
+            let count_bytes = |script: &Script| -> u64 {
+                script.cluster.get_replica(0).unwrap().get_replicator().get_table().get_region_bytes().iter().sum()
+            };
+            let (initial_bytes, key_count) = (count_bytes(script), script.get_status(0).key_count);
+            let mut packer = UpdatePacker::default();
+            for key in (0..KEY_COUNT).map(|index| format!("best:player:{index}")) {
+                packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation: Operation::Max(1) }).unwrap();
+            }
+            let update = script.cluster.submit_request(0, Request::Updates(packer.finish()));
+            script.wait_for_acknowledgement(update);
+            script.wait_until(|script| script.list_statuses().all(|status| status.key_count == key_count + KEY_COUNT));
+            // A record has at least a header, the lengths of its name, a digit and its operand.
+            let byte_count = count_bytes(script) - initial_bytes;
+            assert_eq!(byte_count < 3 * KEY_COUNT, is_packed, "{byte_count} bytes in wire version {newest}");
+        });
+    }
 }
