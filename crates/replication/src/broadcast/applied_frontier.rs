@@ -11,6 +11,10 @@ use crate::message::{Hop, Message};
 /// The wire version that introduces `Message::FrameWithFrontier`.
 pub(crate) const FRAME_FRONTIER_WIRE_VERSION: u16 = 8;
 
+pub(super) fn list_last_positions(entries: &[Entry]) -> Frontier {
+    entries.iter().map(|entry| (entry.get_stream(), entry.get_sequence())).collect()
+}
+
 #[derive(Default)]
 pub(crate) struct AppliedFrontier {
     /// It may name a member or a history that the router's message header lacks.
@@ -27,6 +31,18 @@ impl AppliedFrontier {
     pub fn publish_frontier(&mut self) {
         if let Some(frontier) = self.unpublished.take() {
             self.published = frontier;
+        }
+    }
+
+    pub fn dominates(&self, positions: &Frontier) -> bool {
+        self.published.dominates(positions)
+    }
+
+    /// With `is_applied`, a member of this region has applied `entries`, and the frame reports only those.
+    pub fn build_tree_frame(&self, hop: Hop, entries: Vec<Entry>, is_applied: bool) -> Message {
+        match is_applied {
+            true => Message::FrameWithFrontier { hop, frontier: list_last_positions(&entries), entries },
+            false => self.build_frame(hop, entries),
         }
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod applied_frontier;
 mod detour;
 mod frame_queue;
 pub(crate) mod grid;
+mod held_frames;
 mod hub;
 pub(crate) mod router;
 mod send_window;
@@ -21,6 +22,7 @@ use std::collections::BTreeSet;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder};
 
+use crate::broadcast::applied_frontier::FRAME_FRONTIER_WIRE_VERSION;
 use crate::broadcast::detour::{DETOUR_WIRE_VERSION, list_remote_regions};
 use crate::broadcast::frame_queue::FrameQueue;
 use crate::broadcast::grid::HUB_COUNT;
@@ -108,6 +110,11 @@ impl Broadcaster {
         select_roots(view, &self.hub_candidates, |peer| view.rate_peer(peer))
     }
 
+    /// In a region of one column, about as many members are relays as wait for them.
+    pub fn do_relays_hold_frames(&self, view: &ClusterView) -> bool {
+        view.get_grid().has_forwarders() && self.wire_version >= FRAME_FRONTIER_WIRE_VERSION
+    }
+
     fn select_routes(&self, view: &ClusterView) -> Routes {
         let (grid, hubs, hub_tick) = (view.get_grid(), self.select_hubs(view), view.get_wide_area_tick());
         let rate_carrier = |peer| view.rate_carrier(peer);
@@ -136,6 +143,7 @@ impl Broadcaster {
                 true => list_remote_regions(view, &relay_pairs),
                 false => Vec::new(),
             },
+            holds_frames: self.do_relays_hold_frames(view),
             second_hub: hubs.get(1).copied(),
             is_second_hub: hubs.iter().position(|&hub| hub == view.replica) == Some(1),
             // One late probe must not move the phase far.
@@ -188,7 +196,7 @@ impl Broadcaster {
         let hub_indexes = select_spanning_trees(view, &entry);
         let (mut router, entries) = (self.router.lock_router(), [entry]);
         for &hub_index in hub_indexes {
-            router.route_engine_frame(view.now, view.replica, Hop::Hub(hub_index), &entries);
+            router.route_engine_frame(view.now, view.replica, Hop::Hub(hub_index), &entries, None);
         }
     }
 

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use latchdb_command::{RegionId, ReplicaId, StreamId};
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Membership, StreamMap};
 
-use crate::broadcast::applied_frontier::AppliedFrontier;
+use crate::broadcast::applied_frontier::{AppliedFrontier, list_last_positions};
 use crate::broadcast::detour::{Detours, RemoteRegion};
 use crate::broadcast::grid::HUB_COUNT;
+use crate::broadcast::held_frames::{HeldFrames, TreeFrame};
 use crate::broadcast::hub::HubQueues;
 use crate::clock::Micros;
 use crate::message::{Hop, Message};
@@ -31,6 +32,8 @@ pub(crate) struct Routes {
     pub column_peers: Vec<Vec<ReplicaId>>,
     /// Nearest first. It is empty while the wire version has no detours.
     pub remote_regions: Vec<RemoteRegion>,
+    /// Whether a relay applies a frame before it passes it on.
+    pub holds_frames: bool,
     pub second_hub: Option<ReplicaId>,
     /// Whether this replica is the second hub, and not also the first.
     pub is_second_hub: bool,
@@ -74,10 +77,12 @@ pub(crate) struct Router {
     pub neighbors: BTreeSet<ReplicaId>,
     pub applied: AppliedFrontier,
     hub: HubQueues,
+    held: HeldFrames,
     /// When the link to each relay has last dropped a frame.
     drop_times: BTreeMap<ReplicaId, Micros>,
-    /// Entries that this replica has received as a forwarder since the last `take_due_frames`, by frame and source.
-    unforwarded: Vec<(RegionId, Vec<Entry>)>,
+    /// Entries that this replica has received as a forwarder since the last `take_due_frames`, by frame and source,
+    /// with `TreeFrame::is_applied`.
+    unforwarded: Vec<(RegionId, Vec<Entry>, bool)>,
     /// What this replica's column has been sent, by any of its members.
     fanned_out: StreamMap<SequenceWindow>,
     outgoing: Vec<Multicast>,
@@ -87,26 +92,38 @@ pub(crate) struct Router {
 
 impl Router {
     /// Queues a frame that the engine has accepted, perhaps under a newer catalog than `header` names.
-    pub fn route_engine_frame(&mut self, now: Micros, source: ReplicaId, hop: Hop, entries: &[Entry]) {
+    pub fn route_engine_frame(
+        &mut self,
+        now: Micros,
+        source: ReplicaId,
+        hop: Hop,
+        entries: &[Entry],
+        applied: Option<&Frontier>,
+    ) {
         self.header = None;
-        self.route_frame(now, source, hop, entries);
+        self.route_frame(now, source, hop, entries, applied);
     }
 
-    fn route_frame(&mut self, now: Micros, source: ReplicaId, hop: Hop, entries: &[Entry]) {
+    /// `applied` is the frontier of a `Message::FrameWithFrontier`.
+    fn route_frame(&mut self, now: Micros, source: ReplicaId, hop: Hop, entries: &[Entry], applied: Option<&Frontier>) {
         match hop {
             Hop::Hub(hub_index) => self.hub.push_entries(hub_index.into(), entries),
             Hop::HubTick => self.hub.align_phase(now.saturating_sub(self.routes.first_hub_delay), self.routes.hub_tick),
             Hop::Relay(hub_index) => {
-                self.relay_entries(self.membership.get_region(source), hub_index.into(), entries.to_vec());
+                self.relay_remote_entries(now, self.membership.get_region(source), hub_index, entries);
             }
             Hop::Transit { hub_index, targets } => {
                 let region = self.membership.get_region(source);
                 let relays = self.get_detours().list_target_relays(targets, hub_index.into());
                 self.send_to_neighbors(relays, Hop::Detour { hub_index, region }, entries.to_vec());
-                self.relay_entries(region, hub_index.into(), entries.to_vec());
+                self.relay_remote_entries(now, region, hub_index, entries);
             }
-            Hop::Detour { hub_index, region } => self.relay_entries(region, hub_index.into(), entries.to_vec()),
-            Hop::Forwarder(region) => self.unforwarded.push((region, entries.to_vec())),
+            Hop::Detour { hub_index, region } => self.relay_remote_entries(now, region, hub_index, entries),
+            Hop::Forwarder(region) => {
+                let is_applied = self.membership.get_region(source) == self.membership.get_region(self.replica)
+                    && applied.is_some_and(|applied| applied.dominates(&list_last_positions(entries)));
+                self.unforwarded.push((region, entries.to_vec(), is_applied));
+            }
             Hop::Leaf => entries.iter().for_each(|entry| _ = self.mark_fanned_out(entry)),
             Hop::Direct => {}
         }
@@ -116,10 +133,18 @@ impl Router {
         Detours { regions: &self.routes.remote_regions, drop_times: &self.drop_times }
     }
 
-    /// Sends `entries` down this region's tree for the hub `hub_index` of the region `source`.
-    fn relay_entries(&mut self, source: RegionId, hub_index: usize, entries: Vec<Entry>) {
+    /// The entries of the spanning region need no sync in this one.
+    fn relay_remote_entries(&mut self, now: Micros, source: RegionId, hub_index: u8, entries: &[Entry]) {
+        let frame = TreeFrame { source, hub_index: hub_index.into(), entries: entries.to_vec(), is_applied: false };
+        let needs_sync = self.routes.holds_frames && self.membership.get_spanning_region() != Some(source);
+        if let Some(frame) = if needs_sync { self.held.hold_frame(now, frame) } else { Some(frame) } {
+            self.relay_frame(frame);
+        }
+    }
+
+    fn relay_frame(&mut self, TreeFrame { source, hub_index, entries, is_applied }: TreeFrame) {
         let Some(trees) = self.routes.forwarders.get(usize::from(source.0)) else {
-            return self.unforwarded.push((source, entries));
+            return self.unforwarded.push((source, entries, is_applied));
         };
         // After a retransmission, a round trip's frames arrive at once, long after the other tree has delivered them.
         let is_overtaken = |entry: &Entry| {
@@ -130,9 +155,9 @@ impl Router {
         }
         let mut forwarders = trees[hub_index].clone();
         if forwarders.extract_if(.., |forwarder| *forwarder == self.replica).count() > 0 {
-            self.unforwarded.push((source, entries.clone()));
+            self.unforwarded.push((source, entries.clone(), is_applied));
         }
-        self.send_to_neighbors(forwarders, Hop::Forwarder(source), entries);
+        self.multicast_frame(forwarders, self.applied.build_tree_frame(Hop::Forwarder(source), entries, is_applied));
     }
 
     /// Returns whether `entry` is new to this replica's column.
@@ -155,11 +180,13 @@ impl Router {
 
     pub fn get_deadline(&self) -> Option<Micros> {
         let is_idle = self.unforwarded.is_empty() && self.outgoing.is_empty();
-        if is_idle { self.hub.get_deadline(self.routes.hub_tick) } else { Some(0) }
+        let deadlines = [self.hub.get_deadline(self.routes.hub_tick), self.held.get_deadline(&self.applied)];
+        if is_idle { deadlines.into_iter().flatten().min() } else { Some(0) }
     }
 
     pub fn take_due_frames(&mut self, now: Micros) -> Vec<Multicast> {
         self.flush_hub_frames(now);
+        self.held.take_due_frames(now, &self.applied).into_iter().for_each(|frame| self.relay_frame(frame));
         self.flush_column_frames();
         std::mem::take(&mut self.outgoing)
     }
@@ -178,7 +205,8 @@ impl Router {
             }
             self.send_to_neighbors(relays, Hop::Relay(hub_index), entries.clone());
             if !self.routes.forwarders.is_empty() {
-                self.relay_entries(self.membership.get_region(self.replica), index, entries);
+                let source = self.membership.get_region(self.replica);
+                self.relay_frame(TreeFrame { source, hub_index: index, entries, is_applied: false });
             }
         }
     }
@@ -188,7 +216,7 @@ impl Router {
     /// The two hubs use different forwarders, and each is a leaf of the other. While both are prompt, each therefore sends
     /// half of the entries. When one is late or dead, the other sends all, without having to detect that.
     fn flush_column_frames(&mut self) {
-        for (source, mut entries) in std::mem::take(&mut self.unforwarded) {
+        for (source, mut entries, is_applied) in std::mem::take(&mut self.unforwarded) {
             entries.retain(|entry| self.mark_fanned_out(entry));
             if let Some(peers) = self
                 .routes
@@ -196,15 +224,19 @@ impl Router {
                 .get(usize::from(source.0))
                 .filter(|peers| !peers.is_empty() && !entries.is_empty())
             {
-                self.outgoing.push((peers.clone(), self.applied.build_frame(Hop::Leaf, entries)));
+                self.outgoing.push((peers.clone(), self.applied.build_tree_frame(Hop::Leaf, entries, is_applied)));
             }
         }
     }
 
     fn send_to_neighbors(&mut self, neighbors: Vec<ReplicaId>, hop: Hop, entries: Vec<Entry>) {
+        self.multicast_frame(neighbors, self.applied.build_frame(hop, entries));
+    }
+
+    fn multicast_frame(&mut self, neighbors: Vec<ReplicaId>, frame: Message) {
         if !neighbors.is_empty() {
             self.neighbors.extend(&neighbors);
-            self.outgoing.push((neighbors, self.applied.build_frame(hop, entries)));
+            self.outgoing.push((neighbors, frame));
         }
     }
 }
@@ -257,13 +289,13 @@ impl SharedRouter {
             && (routes.accepts_other_regions || membership.get_region(source) == membership.get_region(*replica))
             && matches!(message, Message::Frame { .. } | Message::FrameWithFrontier { .. })
             && message.is_valid(membership);
-        let (true, Message::Frame { hop, entries, .. } | Message::FrameWithFrontier { hop, entries, .. }) =
-            (is_accepted, message)
-        else {
-            return true;
+        let (hop, entries, applied) = match message {
+            Message::Frame { hop, entries, .. } if is_accepted => (hop, entries, None),
+            Message::FrameWithFrontier { hop, entries, frontier } if is_accepted => (hop, entries, Some(&*frontier)),
+            _ => return true,
         };
         let (hop, previous_deadline) = (std::mem::replace(hop, Hop::Direct), router.get_deadline());
-        router.route_frame(now, source, hop, entries);
+        router.route_frame(now, source, hop, entries, applied);
         // No other member of a large region has these entries before this hub's tick.
         let can_wait = matches!(hop, Hop::Hub(_)) && !router.routes.forwarders.is_empty();
         !can_wait || router.get_deadline() != previous_deadline
@@ -324,7 +356,7 @@ mod tests {
     #[test]
     fn entries_from_the_engine_are_not_sent_under_an_earlier_header() {
         let (router, entries) = build_forwarder();
-        router.lock_router().route_engine_frame(0, ReplicaId(1), Hop::Forwarder(RegionId(0)), &entries);
+        router.lock_router().route_engine_frame(0, ReplicaId(1), Hop::Forwarder(RegionId(0)), &entries, None);
         assert_eq!(router.take_due_frames(0), None);
         router.publish_header(b"new");
         let (header, frames) = router.take_due_frames(0).unwrap();

@@ -101,7 +101,7 @@ impl Replicator {
             Message::Reply(reply) => self.handle_reply(source, reply),
             Message::Frame { hop, entries, commit } => {
                 if hop != Hop::Direct {
-                    self.get_router().lock_router().route_engine_frame(now, source, hop, &entries);
+                    self.get_router().lock_router().route_engine_frame(now, source, hop, &entries, None);
                 }
                 self.receive_frame(source, entries);
                 if let Some((stream, sequence)) = commit {
@@ -112,7 +112,10 @@ impl Replicator {
             }
             Message::FrameWithFrontier { hop, entries, frontier } => {
                 self.record_peer_applied(source, &frontier);
-                self.dispatch_message(source, Message::Frame { hop, entries, commit: None });
+                if hop != Hop::Direct {
+                    self.get_router().lock_router().route_engine_frame(now, source, hop, &entries, Some(&frontier));
+                }
+                self.receive_frame(source, entries);
             }
             Message::RequestAdmission { descriptor, watermarks } => {
                 if self.closer.is_admissible(view, descriptor, watermarks) {

@@ -16,6 +16,8 @@ use crate::spanning_scenario::define_spanning_member;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 const SURVIVORS: [NodeIndex; 3] = [0, 1, 2];
+/// The size from which a region has forwarders.
+const LARGE_REGION_SIZE: usize = 13;
 
 fn run_after_checkpoints(settings: Settings, test: impl Fn(&mut Script)) {
     run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 3_600_000, ..settings }, |script| {
@@ -139,6 +141,57 @@ fn frames_report_no_entry_that_their_region_would_forget() {
         set_disks_full(script, true);
         write_steadily(script, 1, SECOND / 2);
         check_power_loss_with_region_loss(script);
+    });
+}
+
+fn count_synced_remote_bytes(script: &Script, node: NodeIndex) -> usize {
+    let mut byte_count = 0;
+    script.cluster.get_node(node).disk.visit_durable_files(|name, _, contents| {
+        byte_count += if name.starts_with("remote-") { contents.len() } else { 0 };
+    });
+    byte_count
+}
+
+fn run_large_region(test: impl Fn(&mut Script)) {
+    run_scripts(
+        &[LARGE_REGION_SIZE, 3],
+        &Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() },
+        |script| {
+            script.wait_until(|script| script.list_statuses().all(|status| status.counters.checkpoints > 0));
+            script.run_for(3 * SECOND);
+            test(script);
+        },
+    );
+}
+
+#[test]
+fn only_the_relays_of_a_large_region_sync_each_frame() {
+    run_large_region(|script| {
+        let (mut sizes, mut counts) = ([0; LARGE_REGION_SIZE], [0; LARGE_REGION_SIZE]);
+        for _ in 0..200 {
+            write_steadily(script, 1, 5 * MILLISECOND);
+            for (node, size) in sizes.iter_mut().enumerate() {
+                let previous_size = std::mem::replace(size, count_synced_remote_bytes(script, node));
+                counts[node] += usize::from(*size > previous_size);
+            }
+        }
+        assert_eq!(counts.iter().filter(|&&count| count > 30).count(), 2, "writes in a second: {counts:?}");
+        assert!(counts.iter().all(|&count| count >= 10), "writes in a second: {counts:?}");
+    });
+}
+
+#[test]
+fn large_region_applies_no_entry_that_its_relays_could_not_sync() {
+    run_large_region(|script| {
+        write_steadily(script, 1, SECOND / 2);
+        script.wait_for_keys();
+        let key_count = script.get_status(0).key_count;
+        (0..LARGE_REGION_SIZE).for_each(|node| script.cluster.get_node(node).disk.set_full(true));
+        write_steadily(script, 1, SECOND / 2);
+        assert!((0..LARGE_REGION_SIZE).all(|node| script.get_status(node).key_count == key_count));
+        // One working disk suffices, whatever its role.
+        script.cluster.get_node(0).disk.set_full(false);
+        script.wait_for_keys();
     });
 }
 

@@ -1,0 +1,98 @@
+//! Delays a frame of another region until its relay has applied it.
+//!
+//! The frame is then durable in this region and says so, and no other member waits for a sync of its own. A relay whose engine
+//! or disk is late passes frames on at once, until it applies one in time again. See `journal/remote-log-waits.md`.
+
+use latchdb_command::{Frontier, RegionId};
+use latchdb_stream::Entry;
+
+use crate::broadcast::applied_frontier::{AppliedFrontier, list_last_positions};
+use crate::clock::{MILLISECOND, Micros};
+
+/// By then the other hub's frame has most of the entries.
+const HOLD_TIMEOUT: Micros = 10 * MILLISECOND;
+
+/// The entries of one frame, on their way down the tree of the hub `hub_index` of the region `source`.
+pub(super) struct TreeFrame {
+    pub source: RegionId,
+    pub hub_index: usize,
+    pub entries: Vec<Entry>,
+    /// Whether a member of this region has applied `entries`, which are of another one.
+    pub is_applied: bool,
+}
+
+struct AwaitedFrame {
+    deadline: Micros,
+    positions: Frontier,
+    /// `None` if it has been passed on.
+    frame: Option<TreeFrame>,
+}
+
+#[derive(Default)]
+pub(super) struct HeldFrames {
+    awaited: Vec<AwaitedFrame>,
+    /// Whether the last wait has ended at its deadline.
+    is_late: bool,
+}
+
+impl HeldFrames {
+    /// Returns `frame` if it is not held.
+    pub fn hold_frame(&mut self, now: Micros, frame: TreeFrame) -> Option<TreeFrame> {
+        let (deadline, positions) = (now + HOLD_TIMEOUT, list_last_positions(&frame.entries));
+        let awaited = self.awaited.push_mut(AwaitedFrame { deadline, positions, frame: Some(frame) });
+        awaited.frame.take_if(|_| self.is_late)
+    }
+
+    pub fn get_deadline(&self, applied: &AppliedFrontier) -> Option<Micros> {
+        self.awaited
+            .iter()
+            .map(|awaited| if applied.dominates(&awaited.positions) { 0 } else { awaited.deadline })
+            .min()
+    }
+
+    pub fn take_due_frames(&mut self, now: Micros, applied: &AppliedFrontier) -> Vec<TreeFrame> {
+        let mut frames = Vec::new();
+        self.awaited.retain_mut(|awaited| {
+            let (is_applied, is_late) = (applied.dominates(&awaited.positions), now >= awaited.deadline);
+            if is_applied || is_late {
+                self.is_late = is_late;
+                frames.extend(awaited.frame.take().map(|frame| TreeFrame { is_applied, ..frame }));
+            }
+            !is_applied && !is_late
+        });
+        frames
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replicator::testing::{build_batch, build_view};
+
+    #[test]
+    fn frame_is_held_until_it_is_applied_unless_the_last_one_was_late() {
+        let descriptor = build_view(&[3]).membership.get_genesis_descriptor(RegionId(0));
+        let (mut held, mut applied) = (HeldFrames::default(), AppliedFrontier::default());
+        // Each case has the time that the relay takes, and when and how the frame leaves.
+        let (slow, fast) = (2 * HOLD_TIMEOUT, HOLD_TIMEOUT / 2);
+        let cases =
+            [(fast, fast, true), (slow, HOLD_TIMEOUT, false), (slow, 0, false), (fast, 0, false), (fast, fast, true)];
+        for ((apply_delay, expected_delay, is_applied), sequence) in cases.into_iter().zip(1..) {
+            let (start, entries) =
+                (sequence * 10 * HOLD_TIMEOUT, vec![Entry::Batch(build_batch(descriptor, sequence))]);
+            let frame = TreeFrame { source: RegionId(0), hub_index: 0, entries: entries.clone(), is_applied: false };
+            let mut departures = Vec::from_iter(held.hold_frame(start, frame).map(|frame| (0, frame.is_applied)));
+            for delay in (0..=slow).step_by(MILLISECOND as usize) {
+                if delay == apply_delay {
+                    applied.set_frontier(list_last_positions(&entries));
+                    applied.publish_frontier();
+                }
+                if held.get_deadline(&applied).is_some_and(|deadline| deadline <= start + delay) {
+                    let frames = held.take_due_frames(start + delay, &applied);
+                    departures.extend(frames.iter().map(|frame| (delay, frame.is_applied)));
+                }
+            }
+            assert_eq!(departures, [(expected_delay, is_applied)], "frame {sequence}");
+        }
+    }
+}
