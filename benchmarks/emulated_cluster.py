@@ -120,6 +120,11 @@ class EmulatedCluster:
     def stall_disk(self, name: str, duration_s: float) -> None:
         self._disks[name][24:32] = struct.pack("q", int((time.monotonic() + duration_s) * 1e6))
 
+    def read_disk_counters(self, name: str) -> tuple[int, int]:
+        """Returns the number of syncs, and the bytes that they have covered."""
+        sync_count, synced_bytes = struct.unpack("2q", self._disks[name][32:48])
+        return sync_count, synced_bytes
+
     def fetch_page(self, name: str, path: str) -> str | None:
         command, scheme = (
             [*self.client_prefix, "curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "3"],
