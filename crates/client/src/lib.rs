@@ -21,10 +21,10 @@ pub use feed::{FeedConsumer, FeedOptions};
 pub use latchdb_command::admin::{AdminRequest, AdminResponse};
 pub use latchdb_command::{
     Answer, CommandError, Condition, Dot, ErrorCode, FeedEvent, FinalValue, Operation, PackedQueries, PackedUpdates,
-    Path, Query, QueryPacker, ReasonCode, Ruling, StandingsQuery, Threshold, Update, WriterId,
+    Path, Query, QueryPacker, RankedQuery, ReasonCode, Ruling, StandingsQuery, Threshold, Update, WriterId,
 };
 pub use options::{ClientOptions, TlsOptions};
-pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, ReachedPage, Verdict};
+pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, ReachedPage, ScoreOrder, Verdict};
 pub use rounds::RoundResult;
 pub use target::Target;
 pub use transport::{ConnectError, Statistics};

@@ -2,7 +2,7 @@
 
 use latchdb_encoding::{Reader, put_bytes};
 
-use crate::{Dot, Ruling};
+use crate::{CommandError, Dot, RankedQuery, Ruling};
 
 /// The `AT` segments that descend into a map or record, in packed form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -154,6 +154,11 @@ pub enum Query<'a> {
     UnrankedFinal { key: &'a [u8], path: Path<'a>, cursor: Option<u64>, count: Option<u32> },
     /// Answers `Rank` once the `top(k)` or `map(T)` of numbers at `path` is final, else `Pending`.
     Rank { key: &'a [u8], path: Path<'a>, member: &'a [u8] },
+    /// Answers `Rank` among the keys of one shard once the ranked keyspace of `key` is final, else `Pending`. A cluster with several
+    /// shards requires the `shard_index` of `key`.
+    KeyRank { key: &'a [u8], shard_index: Option<u32> },
+    /// Requires `ranked = true`, and in a cluster with several shards a `shard_index`.
+    Ranked { keyspace: &'a [u8], shard_index: Option<u32>, query: RankedQuery<'a> },
     /// Answers `Conflicts` or `Pending`.
     Conflicts { key: &'a [u8] },
     /// Answers `Disputed`.
@@ -171,8 +176,26 @@ pub enum StandingsQuery<'a> {
     Top { count: u32 },
     /// Answers `Reached`. Without a `cursor`, a list that fits one page is not paged.
     Reached { score: i64, cursor: Option<&'a str>, count: Option<u32> },
+    /// Answers `Reached`, with the `count` highest members that have reached `score`, from the highest.
+    Leaders { score: i64, count: u32 },
     /// Answers `Progress`: the number of members with a higher score, up to `progress_top` or `progress_above`.
     Above { score: i64 },
+}
+
+impl<'a> StandingsQuery<'a> {
+    /// Returns the query of `PROGRESS .. REACHED` with these options.
+    pub fn build_reached(
+        score: i64,
+        is_descending: bool,
+        cursor: Option<&'a str>,
+        count: Option<u32>,
+    ) -> Result<StandingsQuery<'a>, CommandError> {
+        match (is_descending, cursor, count) {
+            (false, ..) => Ok(StandingsQuery::Reached { score, cursor, count }),
+            (true, None, Some(count)) => Ok(StandingsQuery::Leaders { score, count }),
+            _ => Err(CommandError::new_malformed("on a map, DESCENDING requires COUNT, and accepts no CURSOR")),
+        }
+    }
 }
 
 impl<'a> Query<'a> {
@@ -190,12 +213,23 @@ impl<'a> Query<'a> {
             | Query::Final { key, .. }
             | Query::UnrankedFinal { key, .. }
             | Query::Rank { key, .. }
+            | Query::KeyRank { key, .. }
             | Query::Conflicts { key } => Some(key),
-            Query::Condition(_) | Query::Feed { .. } => None,
+            Query::Condition(_) | Query::Feed { .. } | Query::Ranked { .. } => None,
         }
     }
 
-    /// Passes each key of the query to `visit`. A `FEED` names no key.
+    /// Returns the ranked keyspace of a query whose answer depends on all its keys.
+    #[inline]
+    pub fn get_ranked_keyspace(&self) -> Option<&'a [u8]> {
+        match *self {
+            Query::Ranked { keyspace, .. } => Some(keyspace),
+            Query::KeyRank { key, .. } => Some(get_keyspace(key)),
+            _ => None,
+        }
+    }
+
+    /// Passes each key of the query to `visit`. `FEED` and `STANDINGS` name no key.
     #[inline]
     pub fn visit_keys(&self, visit: &mut impl FnMut(&[u8])) {
         match self {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use latchdb_encoding::Reader;
 
 use crate::ruling::validate_ruling;
-use crate::{CommandError, Condition, Operation, Path, Query, StandingsQuery, Threshold, Update};
+use crate::{CommandError, Condition, Operation, Path, Query, RankedQuery, StandingsQuery, Threshold, Update};
 
 pub const MAX_KEY_BYTES: usize = 1 << 10;
 /// Applies to a path segment, a member and an event ID.
@@ -86,12 +86,18 @@ pub fn validate_query(query: &Query<'_>) -> Result<(), CommandError> {
         Query::Standings { key, query } => {
             validate_target(key, Path::ROOT)?;
             match query {
-                StandingsQuery::Top { count } => validate_page_count(count),
-                StandingsQuery::Reached { cursor, count, .. } => {
-                    validate_length("cursor length", cursor.unwrap_or_default().as_bytes(), MAX_REACHED_CURSOR_BYTES)?;
-                    count.map_or(Ok(()), validate_page_count)
-                }
+                StandingsQuery::Top { count } | StandingsQuery::Leaders { count, .. } => validate_page_count(count),
+                StandingsQuery::Reached { cursor, count, .. } => validate_reached_page(cursor, count),
                 StandingsQuery::Above { .. } => Ok(()),
+            }
+        }
+        Query::KeyRank { key, .. } => validate_key(key),
+        Query::Ranked { keyspace, query, .. } => {
+            validate_length("keyspace length", keyspace, MAX_NAME_BYTES)?;
+            match query {
+                RankedQuery::Top { count } => validate_page_count(count),
+                RankedQuery::Reached { cursor, count, .. } => validate_reached_page(cursor, count),
+                RankedQuery::Above { .. } | RankedQuery::FinalAbove { .. } => Ok(()),
             }
         }
         Query::Filled { key } | Query::SessionCheck { key } | Query::Disputed { key } | Query::Conflicts { key } => {
@@ -176,6 +182,11 @@ fn validate_member(member: &[u8]) -> Result<(), CommandError> {
 fn validate_feed_names(trigger: &str, group: &str) -> Result<(), CommandError> {
     validate_length("trigger length", trigger.as_bytes(), MAX_NAME_BYTES)?;
     validate_length("group length", group.as_bytes(), MAX_NAME_BYTES)
+}
+
+fn validate_reached_page(cursor: Option<&str>, count: Option<u32>) -> Result<(), CommandError> {
+    validate_length("cursor length", cursor.unwrap_or_default().as_bytes(), MAX_REACHED_CURSOR_BYTES)?;
+    count.map_or(Ok(()), validate_page_count)
 }
 
 fn validate_page_count(count: u32) -> Result<(), CommandError> {

@@ -9,7 +9,7 @@ use crate::limits::{
 };
 use crate::query_codec::{put_query, read_query};
 use crate::update_codec::{put_update, read_update};
-use crate::{Answer, CommandError, Dot, Operation, Query, StandingsQuery, Update, quote_bytes};
+use crate::{Answer, CommandError, Dot, Operation, Query, RankedQuery, StandingsQuery, Update, quote_bytes};
 
 /// A validated sequence of updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -171,11 +171,12 @@ impl PackedQueries {
             if let Query::Final { key, cursor: None, .. }
             | Query::UnrankedFinal { key, cursor: None, .. }
             | Query::Outcome { key, cursor: None, .. }
+            | Query::Ranked { keyspace: key, query: RankedQuery::Reached { cursor: None, .. }, .. }
             | Query::Standings { key, query: StandingsQuery::Reached { cursor: None, .. } } = query
                 && let Ok(Answer::FinalPage { .. } | Answer::Reached { next_cursor: Some(_), .. }) = result
             {
                 *result = Err(CommandError::new_malformed(format!(
-                    "the answer for key {} exceeds one page: read its pages from CURSOR 0 on, or raise COUNT, up to \
+                    "the answer for {} exceeds one page: read its pages from CURSOR 0 on, or raise COUNT, up to \
                      {MAX_PAGE_COUNT}",
                     quote_bytes(key)
                 )));
@@ -190,10 +191,13 @@ fn add_page_size(element_count: &mut u32, query: &Query<'_>) {
         Query::Final { count, .. }
         | Query::UnrankedFinal { count, .. }
         | Query::Outcome { count, .. }
+        | Query::Ranked { query: RankedQuery::Reached { count, .. }, .. }
         | Query::Standings { query: StandingsQuery::Reached { count, .. }, .. } => {
             *element_count = element_count.saturating_add(count.unwrap_or(DEFAULT_PAGE_COUNT))
         }
-        Query::Feed { count, .. } | Query::Standings { query: StandingsQuery::Top { count }, .. } => {
+        Query::Feed { count, .. }
+        | Query::Ranked { query: RankedQuery::Top { count }, .. }
+        | Query::Standings { query: StandingsQuery::Top { count } | StandingsQuery::Leaders { count, .. }, .. } => {
             *element_count = element_count.saturating_add(count)
         }
         _ => {}

@@ -4,7 +4,7 @@ use latchdb_encoding::{Reader, put_bytes, put_signed, put_varint};
 
 use crate::limits::{MAX_CONDITION_DEPTH, MAX_CONDITION_THRESHOLDS};
 use crate::update_codec::{PATH_FLAG, put_target, read_target};
-use crate::{Condition, Path, Query, StandingsQuery, Threshold};
+use crate::{Condition, Path, Query, RankedQuery, StandingsQuery, Threshold};
 
 const AT_LEAST: u8 = 0;
 const AT_MOST: u8 = 1;
@@ -24,10 +24,16 @@ const REACHED: u8 = 12;
 const ABOVE: u8 = 13;
 /// The tags below 0x10 are all in use, and the higher bits are flags.
 const SESSION_CHECK: u8 = FILLED | 0x80;
+const LEADERS: u8 = TOP | 0x80;
+const KEY_RANK: u8 = RANK | 0x80;
+/// The keyspace, the shard and the tag of a `RankedQuery` follow.
+const RANKED: u8 = ABOVE | 0x80;
 
 const CURSOR_FLAG: u8 = 0x20;
 const COUNT_FLAG: u8 = 0x40;
 const UNRANKED_FLAG: u8 = 0x80;
+const DESCENDING_FLAG: u8 = 0x80;
+const FINAL_ABOVE: u8 = ABOVE | 0x80;
 
 #[inline]
 pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
@@ -46,6 +52,11 @@ pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
         Query::Rank { key, path, member } => {
             put_target(output, RANK, key, path);
             put_bytes(output, member);
+        }
+        Query::KeyRank { key, shard_index } => put_shard_target(output, KEY_RANK, key, shard_index),
+        Query::Ranked { keyspace, shard_index, query } => {
+            put_shard_target(output, RANKED, keyspace, shard_index);
+            put_ranked_query(output, query);
         }
         Query::Conflicts { key } => put_target(output, CONFLICTS, key, Path::ROOT),
         Query::Feed { trigger, group, shard_index, shard_count, cursor, count } => {
@@ -67,17 +78,76 @@ fn put_standings_query(output: &mut Vec<u8>, key: &[u8], query: StandingsQuery<'
             put_varint(output, count.into());
         }
         StandingsQuery::Reached { score, cursor, count } => {
-            let tag = REACHED | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG);
-            put_target(output, tag, key, Path::ROOT);
-            put_signed(output, score);
-            cursor.into_iter().for_each(|cursor| put_bytes(output, cursor.as_bytes()));
-            count.into_iter().for_each(|count| put_varint(output, count.into()));
+            put_target(output, build_reached_tag(cursor, count), key, Path::ROOT);
+            put_reached_fields(output, (score, cursor, count));
+        }
+        StandingsQuery::Leaders { score, count } => {
+            put_target(output, LEADERS, key, Path::ROOT);
+            put_reached_fields(output, (score, None, Some(count)));
         }
         StandingsQuery::Above { score } => {
             put_target(output, ABOVE, key, Path::ROOT);
             put_signed(output, score);
         }
     }
+}
+
+/// The score, the `CURSOR` and the `COUNT` of a `REACHED`.
+type ReachedFields<'a> = (i64, Option<&'a str>, Option<u32>);
+
+fn build_reached_tag(cursor: Option<&str>, count: Option<u32>) -> u8 {
+    REACHED | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG)
+}
+
+fn put_reached_fields(output: &mut Vec<u8>, (score, cursor, count): ReachedFields<'_>) {
+    put_signed(output, score);
+    cursor.into_iter().for_each(|cursor| put_bytes(output, cursor.as_bytes()));
+    count.into_iter().for_each(|count| put_varint(output, count.into()));
+}
+
+fn read_reached_fields<'a>(reader: &mut Reader<'a>, tag: u8) -> Option<ReachedFields<'a>> {
+    let score = reader.read_signed()?;
+    let cursor = if tag & CURSOR_FLAG == 0 { None } else { Some(reader.read_text()?) };
+    Some((score, cursor, if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) }))
+}
+
+fn put_shard_target(output: &mut Vec<u8>, tag: u8, name: &[u8], shard_index: Option<u32>) {
+    put_target(output, tag, name, Path::ROOT);
+    put_varint(output, shard_index.map_or(0, |index| u64::from(index) + 1));
+}
+
+fn read_shard_index(reader: &mut Reader<'_>) -> Option<Option<u32>> {
+    reader.read_varint()?.checked_sub(1).map(u32::try_from).transpose().ok()
+}
+
+fn put_ranked_query(output: &mut Vec<u8>, query: RankedQuery<'_>) {
+    match query {
+        RankedQuery::Top { count } => {
+            output.push(TOP);
+            put_varint(output, count.into());
+        }
+        RankedQuery::Above { score } | RankedQuery::FinalAbove { score } => {
+            output.push(if matches!(query, RankedQuery::Above { .. }) { ABOVE } else { FINAL_ABOVE });
+            put_signed(output, score);
+        }
+        RankedQuery::Reached { score, is_descending, cursor, count } => {
+            output.push(build_reached_tag(cursor, count) | if is_descending { DESCENDING_FLAG } else { 0 });
+            put_reached_fields(output, (score, cursor, count));
+        }
+    }
+}
+
+fn read_ranked_query<'a>(reader: &mut Reader<'a>) -> Option<RankedQuery<'a>> {
+    Some(match reader.read_byte()? {
+        TOP => RankedQuery::Top { count: reader.read_u32()? },
+        ABOVE => RankedQuery::Above { score: reader.read_signed()? },
+        FINAL_ABOVE => RankedQuery::FinalAbove { score: reader.read_signed()? },
+        tag if tag & !(CURSOR_FLAG | COUNT_FLAG | DESCENDING_FLAG) == REACHED => {
+            let (score, cursor, count) = read_reached_fields(reader, tag)?;
+            RankedQuery::Reached { score, is_descending: tag & DESCENDING_FLAG != 0, cursor, count }
+        }
+        _ => return None,
+    })
 }
 
 /// The `CURSOR` and the `COUNT` of a query.
@@ -129,6 +199,12 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
         SESSION_CHECK => Query::SessionCheck { key: reader.read_bytes()? },
         CONFLICTS => Query::Conflicts { key: reader.read_bytes()? },
         DISPUTED => Query::Disputed { key: reader.read_bytes()? },
+        KEY_RANK => Query::KeyRank { key: reader.read_bytes()?, shard_index: read_shard_index(reader)? },
+        RANKED => Query::Ranked {
+            keyspace: reader.read_bytes()?,
+            shard_index: read_shard_index(reader)?,
+            query: read_ranked_query(reader)?,
+        },
         FEED => Query::Feed {
             trigger: reader.read_text()?,
             group: reader.read_text()?,
@@ -156,7 +232,7 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
             let key = reader.read_bytes()?;
             read_paging(reader, tag).map(|(cursor, count)| Query::Outcome { key, cursor, count })?
         }
-        _ if matches!(tag, TOP | ABOVE) || tag & !(CURSOR_FLAG | COUNT_FLAG) == REACHED => {
+        _ if matches!(tag, TOP | ABOVE | LEADERS) || tag & !(CURSOR_FLAG | COUNT_FLAG) == REACHED => {
             Query::Standings { key: reader.read_bytes()?, query: read_standings_query(reader, tag)? }
         }
         _ => Query::Condition(read_threshold(reader, tag)?),
@@ -167,11 +243,12 @@ fn read_standings_query<'a>(reader: &mut Reader<'a>, tag: u8) -> Option<Standing
     Some(match tag {
         TOP => StandingsQuery::Top { count: reader.read_u32()? },
         ABOVE => StandingsQuery::Above { score: reader.read_signed()? },
-        _ => StandingsQuery::Reached {
-            score: reader.read_signed()?,
-            cursor: if tag & CURSOR_FLAG == 0 { None } else { Some(reader.read_text()?) },
-            count: if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) },
-        },
+        LEADERS => StandingsQuery::Leaders { score: reader.read_signed()?, count: reader.read_u32()? },
+        _ => read_reached_fields(reader, tag).map(|(score, cursor, count)| StandingsQuery::Reached {
+            score,
+            cursor,
+            count,
+        })?,
     })
 }
 

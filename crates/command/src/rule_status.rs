@@ -1,5 +1,7 @@
 //! What a replica reports of its rules, to operators and to other shards.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// Why a rule can still send an update, in the order in which the reasons end.
@@ -37,4 +39,7 @@ pub struct RuleReport {
     /// The losses and restores, of any shard, after which each of `rules` has started again.
     pub rerun_loss_ids: Vec<u64>,
     pub rules: Vec<RuleStatus>,
+    /// By the name of each trigger with `rank_at_most` whose keyspace is final: the highest distinct scores of the reporting shard,
+    /// each with its number of keys.
+    pub top_scores: BTreeMap<String, Vec<(i64, u64)>>,
 }

@@ -3,8 +3,8 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::{MAX_CONDITION_THRESHOLDS, validate_condition_depth, validate_update, validate_wait_ms};
 use latchdb_command::{
-    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, Ruling, ShardedToken, StandingsQuery, Threshold,
-    Update, WriterId,
+    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, RankedQuery, Ruling, ShardedToken,
+    StandingsQuery, Threshold, Update, WriterId,
 };
 
 use crate::arguments::{UpperCaseName, build_value_error};
@@ -52,6 +52,7 @@ impl CommandParser {
                 let options = Options::parse(arguments, WAIT, &mut self.path_buffer)?;
                 options.build_query(Query::Condition(condition))
             }
+            b"STANDINGS" => parse_ranked_query(arguments)?,
             b"FEED" => parse_feed(arguments, &mut self.cursor_buffer)?,
             b"FEEDACK" => parse_feed_ack(arguments)?,
             b"RULE" => parse_ruling(arguments, &mut self.ruling_buffer)?,
@@ -73,13 +74,17 @@ impl CommandParser {
 const MAX_AFTER_COUNT: u32 = 128;
 
 // The options that a command accepts besides `AFTER`.
-const AT: u8 = 1;
-const WAIT: u8 = 2;
-const DOT: u8 = 4;
-const CURSOR: u8 = 8;
-const COUNT: u8 = 16;
-const SHARD: u8 = 32;
-const UNRANKED: u8 = 64;
+const AT: u16 = 1;
+const WAIT: u16 = 2;
+const DOT: u16 = 4;
+const CURSOR: u16 = 8;
+const COUNT: u16 = 16;
+const SHARD: u16 = 32;
+const UNRANKED: u16 = 64;
+const DESCENDING: u16 = 128;
+const FINAL: u16 = 256;
+/// `SHARD` with only an index.
+const SHARD_INDEX: u16 = 512;
 
 /// The keyword options after a command's positional arguments. They may come in any order.
 #[derive(Default)]
@@ -93,6 +98,9 @@ struct Options<'a, 'b> {
     count: Option<u32>,
     shard: Option<(u32, u32)>,
     is_unranked: bool,
+    is_descending: bool,
+    is_final: bool,
+    shard_index: Option<u32>,
 }
 
 impl<'a, 'b> Options<'a, 'b> {
@@ -100,7 +108,7 @@ impl<'a, 'b> Options<'a, 'b> {
     #[inline(always)]
     fn parse(
         arguments: &mut Arguments<'b>,
-        accepted: u8,
+        accepted: u16,
         path_buffer: &'a mut PathBuffer,
     ) -> Result<Options<'a, 'b>, CommandError> {
         let (mut options, mut after_count) = (Options::default(), 0);
@@ -125,6 +133,12 @@ impl<'a, 'b> Options<'a, 'b> {
                 options.shard = Some((arguments.take_u32("shard_index")?, arguments.take_u32("shard_count")?));
             } else if accepted & UNRANKED != 0 && !options.is_unranked && arguments.take_keyword("UNRANKED") {
                 options.is_unranked = true;
+            } else if accepted & DESCENDING != 0 && !options.is_descending && arguments.take_keyword("DESCENDING") {
+                options.is_descending = true;
+            } else if accepted & FINAL != 0 && !options.is_final && arguments.take_keyword("FINAL") {
+                options.is_final = true;
+            } else if accepted & SHARD_INDEX != 0 && options.shard_index.is_none() && arguments.take_keyword("SHARD") {
+                options.shard_index = Some(arguments.take_u32("shard_index")?);
             } else {
                 arguments.expect_end()?;
             }
@@ -135,6 +149,10 @@ impl<'a, 'b> Options<'a, 'b> {
 
     fn take_page_cursor(&mut self) -> Result<Option<u64>, CommandError> {
         self.cursor.take().map(|mut value| value.take_u64("cursor")).transpose()
+    }
+
+    fn take_text_cursor(&mut self) -> Result<Option<&'b str>, CommandError> {
+        self.cursor.take().map(|mut value| value.take_text("cursor")).transpose()
     }
 
     #[inline(always)]
@@ -244,6 +262,12 @@ fn parse_key_query<'a>(
     {
         return Ok(command);
     }
+    // Each option of `RANK` is two arguments, so their number shows whether a member precedes them.
+    if name == b"RANK" && arguments.clone().count().is_multiple_of(2) {
+        let options = Options::parse(arguments, WAIT | SHARD_INDEX, path_buffer)?;
+        let shard_index = options.shard_index;
+        return Ok(options.build_query(Query::KeyRank { key, shard_index }));
+    }
     let member = if name == b"RANK" { arguments.take_bytes("member")? } else { &[] };
     let accepted = match name {
         b"PROGRESS" => AT,
@@ -278,19 +302,52 @@ fn parse_standings_query<'a>(
     let (mut query, accepted) = if arguments.take_keyword("TOP") {
         (StandingsQuery::Top { count: arguments.take_u32("count")? }, 0)
     } else if arguments.take_keyword("REACHED") {
-        (StandingsQuery::Reached { score: arguments.take_i64("score")?, cursor: None, count: None }, CURSOR | COUNT)
+        (
+            StandingsQuery::Reached { score: arguments.take_i64("score")?, cursor: None, count: None },
+            CURSOR | COUNT | DESCENDING,
+        )
     } else if arguments.take_keyword("ABOVE") {
         (StandingsQuery::Above { score: arguments.take_i64("score")? }, 0)
     } else {
         return Ok(None);
     };
     let mut path_buffer = PathBuffer::default();
-    let options = Options::parse(arguments, accepted, &mut path_buffer)?;
-    if let StandingsQuery::Reached { cursor, count, .. } = &mut query {
-        *cursor = options.cursor.clone().map(|mut value| value.take_text("cursor")).transpose()?;
-        *count = options.count;
+    let mut options = Options::parse(arguments, accepted, &mut path_buffer)?;
+    if let StandingsQuery::Reached { score, .. } = query {
+        query =
+            StandingsQuery::build_reached(score, options.is_descending, options.take_text_cursor()?, options.count)?;
     }
     Ok(Some(options.build_query(Query::Standings { key, query })))
+}
+
+fn parse_ranked_query<'a>(arguments: &mut Arguments<'a>) -> Result<Command<'a>, CommandError> {
+    let (keyspace, kind) = (arguments.take_bytes("keyspace")?, arguments.take_bytes("TOP, ABOVE or REACHED")?);
+    let (query, accepted) = match UpperCaseName::new(kind).as_bytes() {
+        b"TOP" => (RankedQuery::Top { count: arguments.take_u32("count")? }, 0),
+        b"ABOVE" => (RankedQuery::Above { score: arguments.take_i64("score")? }, FINAL | WAIT),
+        b"REACHED" => {
+            let score = arguments.take_i64("score")?;
+            (
+                RankedQuery::Reached { score, is_descending: false, cursor: None, count: None },
+                DESCENDING | CURSOR | COUNT,
+            )
+        }
+        _ => return Err(build_value_error("query", kind, "TOP, ABOVE or REACHED")),
+    };
+    let mut path_buffer = PathBuffer::default();
+    let mut options = Options::parse(arguments, accepted | SHARD_INDEX, &mut path_buffer)?;
+    let Options { shard_index, is_descending, count, .. } = options;
+    let query = match query {
+        RankedQuery::Above { score } if options.is_final => RankedQuery::FinalAbove { score },
+        RankedQuery::Above { .. } if options.wait_ms.is_some() => {
+            return Err(CommandError::new_malformed("WAIT requires FINAL"));
+        }
+        RankedQuery::Reached { score, .. } => {
+            RankedQuery::Reached { score, is_descending, cursor: options.take_text_cursor()?, count }
+        }
+        query => query,
+    };
+    Ok(options.build_query(Query::Ranked { keyspace, shard_index, query }))
 }
 
 fn parse_feed<'a>(arguments: &mut Arguments<'a>, cursor_buffer: &'a mut Vec<u8>) -> Result<Command<'a>, CommandError> {

@@ -19,7 +19,7 @@ impl CommandDescription {
     }
 
     pub(crate) fn get_key_index(&self) -> i64 {
-        self.syntax.trim_start_matches('[').starts_with("key").into()
+        (self.syntax.trim_start_matches('[').split([' ', ']']).next() == Some("key")).into()
     }
 
     /// With `movablekeys`, a cluster client asks `COMMAND GETKEYS` for the keys.
@@ -58,11 +58,14 @@ pub const COMMANDS: &[CommandDescription] = &[
     describe_command("ALLOF", "readonly", "operand_count condition.. [WAIT ms]", "Tests whether all conditions hold."),
     describe_command("ANYOF", "readonly", "operand_count condition.. [WAIT ms]", "Tests whether any condition holds."),
     describe_command("PROGRESS", "readonly",
-        "key [[AT segment].. | TOP n | REACHED score [CURSOR c] [COUNT n] | ABOVE score]",
+        "key [[AT segment].. | TOP n | REACHED score [DESCENDING | CURSOR c] [COUNT n] | ABOVE score]",
         "Returns a lower bound of a capped value, or the live standings of a map."),
+    describe_command("STANDINGS", "readonly",
+        "keyspace TOP|ABOVE|REACHED n [FINAL [WAIT ms]] [DESCENDING] [CURSOR c] [COUNT n] [SHARD i]",
+        "Returns the live standings of a ranked keyspace."),
     describe_command("FILLED", "readonly", "key", "Returns the indexes of the slots known to be filled."),
     describe_command("FINAL", "readonly", "key [AT segment].. [WAIT ms] [CURSOR c] [COUNT n] [UNRANKED]", "Reads a final value."),
-    describe_command("RANK", "readonly", "key member [AT segment].. [WAIT ms]", "Returns a final rank and score."),
+    describe_command("RANK", "readonly", "key [member [AT segment].. | SHARD i] [WAIT ms]", "Returns a final rank and score."),
     describe_command("CONFLICTS", "readonly", "key [WAIT ms]", "Returns the disputed slots of a final key."),
     describe_command("DISPUTED", "readonly", "key", "Returns the indexes of the slots known to hold two values."),
     describe_command("OUTCOME", "readonly", "key [WAIT ms] [CURSOR c] [COUNT n]", "Reads a sealed or ruled round."),
@@ -99,7 +102,7 @@ const ALTERNATIVES: &[(&str, &str)] = &[
     ("SCARD ZCARD ZCOUNT HLEN LLEN PFCOUNT", "its answer may change. Use ATLEAST key n, which counts members"),
     (
         "ZRANGE ZREVRANGE ZRANGEBYSCORE ZREVRANGEBYSCORE ZSCAN ZRANK ZREVRANK",
-        "ranks may change. Use PROGRESS key TOP n, or SEAL key and then FINAL key or RANK key member",
+        "ranks may change. Use STANDINGS keyspace TOP n, PROGRESS key TOP n, or SEAL key and then FINAL key or RANK key member",
     ),
     (
         "NOT NONEOF EXACTLY EQUALS LESSTHAN BELOW",

@@ -5,8 +5,8 @@ use std::fmt;
 use latchdb_lattice::Threshold;
 use serde::{Deserialize, Serialize};
 
-use crate::RuleDefinition;
 use crate::deadline::{format_duration, format_time};
+use crate::{RuleDefinition, TopScores};
 
 /// One step of schema evolution. Every replica applies the same changes in the same order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +139,15 @@ pub enum SchemaChange {
     DropTrigger {
         trigger: String,
     },
+    /// Since wire version 8. Sets `ranked`.
+    SetRanked {
+        keyspace: String,
+    },
+    /// Since wire version 8. Records the final scores of all shards, by which `trigger` fires for `rank_at_most`.
+    DecideRanks {
+        trigger: String,
+        scores: TopScores,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -205,6 +214,8 @@ impl fmt::Display for SchemaChange {
             }
             Self::DropGroup { trigger, group } => write!(formatter, "dropped group {group} of trigger {trigger}"),
             Self::DropTrigger { trigger } => write!(formatter, "dropped trigger {trigger}"),
+            Self::SetRanked { keyspace } => write!(formatter, "set ranked on keyspace {keyspace}"),
+            Self::DecideRanks { trigger, .. } => write!(formatter, "decided the ranks of trigger {trigger}"),
             Self::FinishSeal { keyspace } => write!(formatter, "sealed keyspace {keyspace}"),
             Self::BeginRetirement { keyspace } | Self::BeginSeal { keyspace } => {
                 write!(formatter, "stopped updates to keyspace {keyspace}")
@@ -243,12 +254,20 @@ pub enum TriggerCondition {
     Disputed,
     /// The key is final, and either no slot holds two values or a ruling has won.
     Decided,
+    /// Since wire version 8. The keyspace is final in every shard, and fewer than this many keys have a higher score.
+    RankAtMost(u32),
 }
 
 impl TriggerCondition {
     /// Whether it holds only for a final key.
     pub fn is_outcome(&self) -> bool {
-        matches!(self, TriggerCondition::Sealed | TriggerCondition::Conflict | TriggerCondition::Decided)
+        matches!(
+            self,
+            TriggerCondition::Sealed
+                | TriggerCondition::Conflict
+                | TriggerCondition::Decided
+                | TriggerCondition::RankAtMost(_)
+        )
     }
 
     /// Returns `None` for an outcome and for `Disputed`.
@@ -261,7 +280,8 @@ impl TriggerCondition {
             TriggerCondition::Sealed
             | TriggerCondition::Conflict
             | TriggerCondition::Disputed
-            | TriggerCondition::Decided => None,
+            | TriggerCondition::Decided
+            | TriggerCondition::RankAtMost(_) => None,
         }
     }
 }

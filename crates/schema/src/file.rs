@@ -48,6 +48,8 @@ pub struct KeyspaceTable {
     pub seal_after: Option<u64>,
     #[serde(default)]
     pub derived: bool,
+    #[serde(default)]
+    pub ranked: bool,
     pub max_amount: Option<u64>,
     pub hash_tag: Option<String>,
     pub home_region: Option<String>,
@@ -67,6 +69,7 @@ pub struct TriggerTable {
     contains: Option<String>,
     outcome: Option<Outcome>,
     disputed: Option<bool>,
+    rank_at_most: Option<u32>,
     pub first: Option<u32>,
     #[serde(default)]
     at: Vec<String>,
@@ -145,6 +148,7 @@ impl TriggerTable {
                 Outcome::Decided => TriggerCondition::Decided,
             }),
             self.disputed.map(|_| TriggerCondition::Disputed),
+            self.rank_at_most.map(TriggerCondition::RankAtMost),
         ];
         if self.disputed == Some(false) {
             return reject(
@@ -158,7 +162,7 @@ impl TriggerTable {
         if conditions.len() != 1 {
             let count = conditions.len();
             return reject(format!(
-                "it has {count} conditions: expected one of at_least, at_most, contains, disputed or outcome"
+                "it has {count} conditions: expected one of at_least, at_most, contains, disputed, outcome or rank_at_most"
             ));
         }
         let mut groups: Vec<_> = self.groups.iter().collect();
@@ -191,6 +195,7 @@ impl fmt::Display for TriggerCondition {
             TriggerCondition::AtLeast(bound) => write!(formatter, "at_least = {bound}"),
             TriggerCondition::AtMost(bound) => write!(formatter, "at_most = {bound}"),
             TriggerCondition::Contains(member) => write!(formatter, "contains = {}", quote_string(member)),
+            TriggerCondition::RankAtMost(max_rank) => write!(formatter, "rank_at_most = {max_rank}"),
             TriggerCondition::Disputed => formatter.write_str("disputed = true"),
             TriggerCondition::Decided => formatter.write_str("outcome = \"decided\""),
             TriggerCondition::Sealed => formatter.write_str("outcome = \"sealed\""),
@@ -210,7 +215,7 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 13] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 14] {
         let home_region = self.home_region.as_deref().filter(|_| !self.is_spanning());
         let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         let states_sealable = (self.is_sealable || self.closes_at.is_some()) && !is_slots && !self.is_derived;
@@ -226,6 +231,7 @@ impl Keyspace {
             ("survives", self.is_spanning().then(|| quote_string("region").to_string())),
             ("home_region", home_region.map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
+            ("ranked", self.is_ranked.then(|| true.to_string())),
             ("progress_top", self.progress_top.map(|count| count.to_string())),
             ("progress_above", self.progress_above.map(|count| count.to_string())),
         ]

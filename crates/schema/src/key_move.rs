@@ -102,6 +102,9 @@ impl Schema {
         if let Some(progress_top) = source.progress_top.filter(|_| definition.progress_cap.is_some()) {
             changed.add_progress_top(destination_name, progress_top)?;
         }
+        if source.is_ranked {
+            changed.set_ranked(destination_name)?;
+        }
         if let Some(progress_above) = source.progress_above.filter(|_| definition.progress_cap.is_some()) {
             changed.add_progress_above(destination_name, progress_above)?;
         }

@@ -109,7 +109,7 @@ impl Schema {
         }
         if !planner.changes.is_empty() || table.triggers.values().any(|trigger| trigger.updates.is_some()) {
             return reject(format!(
-                "{destination:?} has a new trigger or group, or a new progress_top or progress_above: add it after the move, with `schema apply`"
+                "{destination:?} has a new trigger or group, or a new ranked, progress_top or progress_above: add it after the move, with `schema apply`"
             ));
         }
         Ok(changes)
@@ -188,6 +188,7 @@ impl Planner {
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
         (requested.max_amount, requested.progress_above) = (table.max_amount, table.progress_above);
         (requested.hash_tag, requested.is_derived) = (table.hash_tag.clone(), table.derived);
+        requested.is_ranked = table.ranked;
         (requested.closes_at, requested.seal_after) = (table.closes_at, table.seal_after);
         // A later `closes_at` cannot make a keyspace sealable: the watermarks do not cover its earlier updates.
         if table.sealable.is_none() && table.closes_at.is_some() {
@@ -255,6 +256,9 @@ impl Planner {
         } = self.planned.require_keyspace(name)?;
         if let (None, Some(progress_cap)) = (existing_cap, table.progress_cap) {
             self.add_change(SchemaChange::AddProgressCap { keyspace: name.to_owned(), progress_cap })?;
+        }
+        if table.ranked && !self.planned.require_keyspace(name)?.is_ranked {
+            self.add_change(SchemaChange::SetRanked { keyspace: name.to_owned() })?;
         }
         if let (None, Some(progress_top)) = (existing_top, table.progress_top) {
             self.add_change(SchemaChange::AddProgressTop { keyspace: name.to_owned(), progress_top })?;

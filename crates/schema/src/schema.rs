@@ -7,8 +7,8 @@ use latchdb_lattice::LatticeType;
 
 use crate::validate::{check_name, check_trigger, check_winner_count, resolve_keyspace};
 use crate::{
-    KeyspaceDefinition, MoveSource, Rule, RuleWrites, SchemaChange, SchemaError, SealState, TriggerCondition,
-    TriggerDefinition,
+    DecidedRanks, KeyspaceDefinition, MoveSource, Rule, RuleWrites, SchemaChange, SchemaError, SealState,
+    TriggerCondition, TriggerDefinition,
 };
 
 /// The keyspaces of a cluster, in order of creation. Retired keyspaces keep their names and indexes.
@@ -61,6 +61,8 @@ pub struct Keyspace {
     pub progress_top: Option<u32>,
     /// `PROGRESS .. ABOVE` counts up to the greater of this and `progress_top`. It requires `progress_cap`.
     pub progress_above: Option<u32>,
+    /// Whether each replica indexes the scores of its keys. It requires `progress_cap`.
+    pub is_ranked: bool,
     /// Whether updates are refused until a retirement is completed or cancelled.
     pub is_retiring: bool,
     pub is_retired: bool,
@@ -88,6 +90,8 @@ pub struct Trigger {
     pub group_indexes: Vec<u32>,
     /// The setting `updates`.
     pub rule: Option<Arc<Rule>>,
+    /// See `SchemaChange::DecideRanks`.
+    pub ranks: Option<Arc<DecidedRanks>>,
 }
 
 /// A set of consumers that share the acknowledgements of one trigger's events.
@@ -225,6 +229,8 @@ impl Schema {
             SchemaChange::SetClosesAt { keyspace, closes_at } => self.set_closes_at(keyspace, *closes_at),
             SchemaChange::SetSealAfter { keyspace, seal_after } => self.set_seal_after(keyspace, *seal_after),
             SchemaChange::SetDerived { keyspace } => self.set_derived(keyspace),
+            SchemaChange::SetRanked { keyspace } => self.set_ranked(keyspace),
+            SchemaChange::DecideRanks { trigger, scores } => self.decide_ranks(trigger, scores),
             SchemaChange::AddRule { trigger, definition } => self.add_rule(trigger, definition),
             SchemaChange::FinishRules { keyspace } => self.finish_rules(keyspace),
             SchemaChange::RerunRules { loss_ids } => self.rerun_rules(loss_ids),
@@ -303,6 +309,7 @@ impl Schema {
             winner_count: None,
             group_indexes: Vec::new(),
             rule: None,
+            ranks: None,
         };
         check_trigger(keyspace, &trigger)?;
         self.triggers.push(trigger);

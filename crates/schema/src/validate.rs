@@ -3,6 +3,7 @@
 use latchdb_lattice::{LatticeType, Threshold, TypeError};
 
 use crate::progress::check_progress_cap;
+use crate::ranked::check_rank_trigger;
 use crate::{Keyspace, KeyspaceDefinition, RuleWrites, SchemaError, SealState, Trigger, TriggerCondition};
 
 const NAME_LIMIT: usize = 64;
@@ -44,6 +45,7 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         progress_cap,
         progress_top: None,
         progress_above: None,
+        is_ranked: false,
         requires_seal: false,
         max_amount: None,
         hash_tag: None,
@@ -64,6 +66,7 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
 pub fn check_trigger(keyspace: &Keyspace, trigger: &Trigger) -> Result<(), SchemaError> {
     match trigger.condition.as_threshold() {
         Some(threshold) => check_threshold(keyspace, trigger, &threshold),
+        None if let Some(max_rank) = trigger.get_max_rank() => check_rank_trigger(keyspace, trigger, max_rank),
         None => check_outcome(keyspace, trigger),
     }
     .map_err(|reason| SchemaError::InvalidTrigger { trigger: trigger.name.clone(), reason })

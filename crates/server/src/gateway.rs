@@ -183,16 +183,17 @@ impl Gateway {
                 denied_items = self.list_denied_queries(rights, queries, version);
                 // Only the engine can wait until the schema is known to be the newest.
                 has_unknown_trigger = denied_items.extract_if(.., |item| item.1.code == ErrorCode::Lagging).count() > 0;
-                let mut has_feed = false;
+                let mut has_shard_query = false;
                 if let Some(ownership) = &mut ownership {
                     denied_items.extend(list_errors(queries.iter().map(|query| {
-                        has_feed |= matches!(query, Query::Feed { .. });
+                        has_shard_query |=
+                            matches!(query, Query::Feed { .. } | Query::Ranked { .. } | Query::KeyRank { .. });
                         ownership.check_query(&query)
                     })));
                     denied_items.sort_by_key(|item| item.0);
                     denied_items.dedup_by_key(|item| item.0);
                 }
-                if has_feed || !denied_items.is_empty() {
+                if has_shard_query || !denied_items.is_empty() {
                     let mut packer = QueryPacker::default();
                     for query in skip_denied_items(queries.iter(), &denied_items) {
                         match &ownership {

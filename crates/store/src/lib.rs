@@ -22,6 +22,7 @@ mod growth_history;
 mod keyspace;
 mod maintenance;
 mod query;
+mod ranked;
 mod snapshot;
 mod store;
 mod table;

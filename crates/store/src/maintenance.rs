@@ -11,6 +11,7 @@ use crate::feed::Events;
 use crate::finality::decision::RaceWait;
 use crate::keyspace::cell::{Cell, RELEASE_COST};
 use crate::keyspace::{Keyspace, Keyspaces, get_cell_index};
+use crate::ranked::ScoreIndex;
 use crate::table::{EntryId, KeyTable, Slab};
 use crate::{Epoch, STEP_BUDGET, Store};
 
@@ -34,10 +35,12 @@ struct Backfill {
 }
 
 /// The memory of a retired keyspace.
+#[derive(Default)]
 struct Garbage {
     table: KeyTable,
     cells: Slab<Cell>,
     events: Vec<Events>,
+    scores: Option<Box<ScoreIndex>>,
 }
 
 #[derive(Default)]
@@ -48,6 +51,8 @@ pub struct Maintenance {
     backfilled_triggers: BTreeMap<u32, RaceWait>,
     /// The indexes of the retired keyspaces that still hold their keys, because a scan may need them.
     retired_keyspaces: Vec<usize>,
+    /// The indexes of the keyspaces with a `ScoreIndex`.
+    pub ranked_keyspaces: Vec<usize>,
     garbage: Vec<Garbage>,
     releaser: Releaser,
 }
@@ -67,8 +72,7 @@ impl Maintenance {
     pub fn release_trigger(&mut self, trigger_index: u32, events: Option<Events>) {
         self.backfills.retain(|backfill| backfill.trigger_index != trigger_index);
         self.backfilled_triggers.remove(&trigger_index);
-        let build_garbage =
-            |events| Garbage { table: KeyTable::default(), cells: Slab::default(), events: vec![events] };
+        let build_garbage = |events| Garbage { events: vec![events], ..Garbage::default() };
         self.garbage.extend(events.filter(|events| events.get_table().get_key_count() > 0).map(build_garbage));
     }
 
@@ -134,6 +138,7 @@ impl Store {
             Store::advance_cold_tier,
             Store::build_ranking,
             Store::index_standings,
+            Store::advance_score_backfills,
             Store::backfill_feed,
             Store::freeze_slots,
             Store::release_garbage,
@@ -251,6 +256,7 @@ impl Store {
         let is_backfilling = |trigger: &Trigger| self.maintenance.is_backfilling(trigger.index);
         !(self.observers.scans.is_walking(keyspace)
             || keyspace.triggers.iter().any(is_backfilling)
+            || keyspace.definition.is_ranked
             || keyspace.definition.moved_to.is_some())
     }
 
@@ -291,6 +297,9 @@ impl Store {
             self.maintenance.releaser.push(cell.value);
             return Some(CELL_RELEASE_COST);
         }
+        if garbage.scores.as_ref().is_some_and(|scores| scores.get_tree().release_branch()) {
+            return Some(RELEASE_COST);
+        }
         if !(garbage.table.release_block() || garbage.events.iter_mut().any(Events::release_part)) {
             self.maintenance.garbage.pop();
         }
@@ -303,7 +312,8 @@ impl Store {
             if self.observers.scans.is_keyspace_needed(&self.keyspaces[keyspace_index]) {
                 return true;
             }
-            let Keyspace { table, cells, triggers, dropped, cold, .. } = self.keyspaces.evict_keyspace(keyspace_index);
+            let Keyspace { table, cells, triggers, dropped, cold, scores, .. } =
+                self.keyspaces.evict_keyspace(keyspace_index);
             self.cold.discard_files(cold.files);
             let events: Vec<_> = triggers
                 .iter()
@@ -311,7 +321,7 @@ impl Store {
                 .map(|trigger| self.observers.feeds.take_events(trigger.index))
                 .collect();
             if events.iter().map(Events::get_table).chain([&table]).any(|table| table.get_key_count() > 0) {
-                self.maintenance.garbage.push(Garbage { table, cells, events });
+                self.maintenance.garbage.push(Garbage { table, cells, events, scores });
             }
             false
         });

@@ -209,6 +209,11 @@ impl Store {
                 self.apply_drop();
                 self.refresh_definitions();
             }
+            SchemaChange::SetRanked { keyspace } => {
+                let index = self.refresh_definition(keyspace);
+                self.create_score_index(index);
+            }
+            SchemaChange::DecideRanks { trigger, .. } => self.announce_ranks(trigger),
             SchemaChange::FinishRekeying => self.rekeying_phase = RekeyingPhase::Finished,
             SchemaChange::FinishSeal { keyspace } => {
                 self.refresh_definitions();
@@ -244,7 +249,11 @@ impl Store {
     fn add_definitions(&mut self, trigger_count: usize) {
         if let Some(definition) = self.schema.get_keyspaces().get(self.keyspaces.len() - 1) {
             self.keyspaces.add_keyspace(definition.clone());
+            let is_ranked = definition.is_ranked;
             self.resolve_home_regions(self.keyspaces.len() - 1);
+            if is_ranked {
+                self.create_score_index(self.keyspaces.len() - 1);
+            }
         }
         for trigger in &self.schema.get_triggers()[trigger_count..] {
             self.observers.feeds.add_trigger(Keyspaces::convert_schema_index(trigger.keyspace_index));

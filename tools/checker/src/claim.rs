@@ -212,7 +212,7 @@ impl<'a> ClaimCollector<'a, '_> {
     pub fn add_firing(&mut self, record: Record<'a>, key: &'a str, trigger: &'a Trigger) {
         let claim = match &trigger.condition {
             TriggerCondition::Threshold(threshold) => Claim::Yes(threshold),
-            TriggerCondition::Sealed => Claim::Sealed,
+            TriggerCondition::Sealed | TriggerCondition::RankAtMost(_) => Claim::Sealed,
             TriggerCondition::Conflict => Claim::Conflict,
             TriggerCondition::Disputed => Claim::Round(RoundClaim::HasDispute),
             TriggerCondition::Decided => Claim::Round(RoundClaim::Decided),

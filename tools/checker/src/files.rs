@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use crate::checks::{Checker, check_records};
 use crate::claim::get_single_key;
 use crate::history::{Event, FORMAT_VERSION, Header};
+use crate::ranked::has_ranked_keyspace;
 use crate::record::{Record, Source};
 use crate::rules::has_rules;
 use crate::{CheckError, Report, Schema};
@@ -54,7 +55,7 @@ pub fn check_files_with_progress(
     }
 
     let shared_records: Vec<_> = index.shared_events.iter().map(|(line, event)| line.build_record(event)).collect();
-    if has_rules(&schema) {
+    if has_rules(&schema) || has_ranked_keyspace(&schema) {
         let (lines, mut buffer) = (index.partitions.concat(), Vec::new());
         let events = lines.iter().map(|line| line.read_event(&mut buffer)).collect::<Result<Vec<_>, _>>()?;
         let records = lines.iter().zip(&events).map(|(line, event)| line.build_record(event));

@@ -32,6 +32,7 @@ mod error;
 mod files;
 pub mod history;
 mod model;
+mod ranked;
 mod record;
 mod report;
 mod rules;

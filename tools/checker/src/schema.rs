@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 use crate::CheckError;
 use crate::history::Threshold;
+use crate::ranked::define_mirror;
 use crate::rules::UpdateTemplate;
 
 const MAX_TYPE_DEPTH: usize = 32;
@@ -28,6 +29,7 @@ pub(crate) struct Keyspace {
     pub progress_above: Option<usize>,
     pub triggers: Vec<Trigger>,
     pub is_derived: bool,
+    pub is_ranked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -60,6 +62,7 @@ pub(crate) enum TriggerCondition {
     Conflict,
     Disputed,
     Decided,
+    RankAtMost(u32),
 }
 
 #[derive(Deserialize)]
@@ -100,6 +103,8 @@ struct KeyspaceTable {
     triggers: BTreeMap<String, TriggerTable>,
     #[serde(default)]
     derived: bool,
+    #[serde(default)]
+    ranked: bool,
 }
 
 #[derive(Deserialize)]
@@ -114,6 +119,7 @@ struct TriggerTable {
     #[serde(default)]
     disputed: bool,
     first: Option<u32>,
+    rank_at_most: Option<u32>,
     #[serde(default)]
     groups: Vec<String>,
     #[serde(default)]
@@ -131,6 +137,8 @@ impl Schema {
         for (name, table) in file.keyspaces {
             let keyspace = build_keyspace(&name, table)
                 .map_err(|message| CheckError::Schema(format!("keyspace {name:?}: {message}")))?;
+            let mirror = keyspace.is_ranked.then(|| define_mirror(&keyspace));
+            schema.keyspaces.extend(mirror.map(|mirror| (mirror.name.clone(), mirror)));
             schema.keyspaces.insert(name, keyspace);
         }
         Ok(schema)
@@ -209,6 +217,7 @@ fn build_keyspace(name: &str, mut table: KeyspaceTable) -> Result<Keyspace, Stri
         value_type,
         is_sealable: table.sealable || table.derived,
         is_derived: table.derived,
+        is_ranked: table.ranked,
         requires_seal: table.requires_seal,
         progress_cap: table.progress_cap,
         progress_top: table.progress_top,
@@ -225,7 +234,12 @@ fn build_trigger(name: String, table: TriggerTable, value_type: &Type) -> Result
         (None, None, None, Some("conflict")) => TriggerCondition::Conflict,
         (None, None, None, Some("decided")) => TriggerCondition::Decided,
         (None, None, None, None) if table.disputed => TriggerCondition::Disputed,
-        _ => return Err(format!("trigger {name:?} needs one of at_least, at_most, contains, disputed and outcome")),
+        (None, None, None, None) if let Some(max_rank) = table.rank_at_most => TriggerCondition::RankAtMost(max_rank),
+        _ => {
+            return Err(format!(
+                "trigger {name:?} needs one of at_least, at_most, contains, disputed, outcome and rank_at_most"
+            ));
+        }
     };
     if value_type.resolve_path(&table.path).is_none() {
         return Err(format!("trigger {name:?} has path {:?}, which the type does not contain", table.path));

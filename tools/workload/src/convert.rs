@@ -56,6 +56,11 @@ pub(crate) fn with_query<T>(
         Request::Standings { key, query } => {
             Query::Standings { key: key.as_bytes(), query: convert_standings_query(*query) }
         }
+        Request::Ranked { keyspace, query } => {
+            let query = convert_standings_query(*query).into();
+            Query::Ranked { keyspace: keyspace.as_bytes(), shard_index: None, query }
+        }
+        Request::KeyRank { key } => Query::KeyRank { key: key.as_bytes(), shard_index: None },
         Request::Filled { key } => Query::Filled { key: key.as_bytes() },
         Request::Disputed { key } => Query::Disputed { key: key.as_bytes() },
         Request::Outcome { key } => Query::Outcome { key: key.as_bytes(), cursor: None, count: None },

@@ -34,18 +34,18 @@ pub(crate) fn encode_query(request: &Request, wait_ms: u64) -> Option<Cmd> {
     match request {
         Request::Condition(condition) => append_condition(&mut command, condition),
         Request::Progress { key, path } => append_path(command.arg(("PROGRESS", key)), path),
-        Request::Standings { key, query } => {
+        Request::Standings { key, query } | Request::Ranked { keyspace: key, query } => {
+            let name = if matches!(request, Request::Ranked { .. }) { "STANDINGS" } else { "PROGRESS" };
             _ = match query {
-                StandingsQuery::Top(count) => command.arg(("PROGRESS", key, "TOP", count)),
-                StandingsQuery::Reached(score) => {
-                    command.arg(("PROGRESS", key, "REACHED", score, "COUNT", MAX_PAGE_COUNT))
-                }
-                StandingsQuery::Above(score) => command.arg(("PROGRESS", key, "ABOVE", score)),
+                StandingsQuery::Top(count) => command.arg((name, key, "TOP", count)),
+                StandingsQuery::Reached(score) => command.arg((name, key, "REACHED", score, "COUNT", MAX_PAGE_COUNT)),
+                StandingsQuery::Above(score) => command.arg((name, key, "ABOVE", score)),
             }
         }
         Request::Filled { key } => _ = command.arg(("FILLED", key)),
         Request::Final { key, path } => append_path(command.arg(("FINAL", key)), path),
         Request::Rank { key, path, member } => append_path(command.arg(("RANK", key, member)), path),
+        Request::KeyRank { key } => _ = command.arg(("RANK", key)),
         Request::Conflicts { key } => _ = command.arg(("CONFLICTS", key)),
         Request::Disputed { key } => _ = command.arg(("DISPUTED", key)),
         Request::Outcome { key } => _ = command.arg(("OUTCOME", key)),
@@ -54,7 +54,11 @@ pub(crate) fn encode_query(request: &Request, wait_ms: u64) -> Option<Cmd> {
     if wait_ms > 0
         && !matches!(
             request,
-            Request::Progress { .. } | Request::Standings { .. } | Request::Filled { .. } | Request::Disputed { .. }
+            Request::Progress { .. }
+                | Request::Standings { .. }
+                | Request::Ranked { .. }
+                | Request::Filled { .. }
+                | Request::Disputed { .. }
         )
     {
         command.arg(("WAIT", wait_ms));
@@ -90,16 +94,24 @@ pub(crate) fn decode_answer(request: &Request, reply: Value) -> Option<Answer> {
     Some(match (request, reply) {
         (_, Value::Nil) => Answer::Pending,
         (Request::Condition(_), Value::Int(1)) => Answer::Yes,
-        (Request::Progress { .. } | Request::Standings { .. }, Value::Int(value)) => Answer::Progress(value),
-        (Request::Standings { query: StandingsQuery::Top(_), .. }, reply) => Answer::Scores(decode_value(reply)?),
-        (Request::Standings { .. }, Value::Array(members)) => {
+        (Request::Progress { .. } | Request::Standings { .. } | Request::Ranked { .. }, Value::Int(value)) => {
+            Answer::Progress(value)
+        }
+        (
+            Request::Standings { query: StandingsQuery::Top(_), .. }
+            | Request::Ranked { query: StandingsQuery::Top(_), .. },
+            reply,
+        ) => Answer::Scores(decode_value(reply)?),
+        (Request::Standings { .. } | Request::Ranked { .. }, Value::Array(members)) => {
             Answer::Reached(members.into_iter().map(decode_value).collect::<Option<_>>()?)
         }
         (Request::Filled { .. }, reply) => Answer::Filled(decode_value(reply)?),
         (Request::Disputed { .. }, reply) => Answer::Disputed(decode_value(reply)?),
         (Request::Outcome { .. }, reply) => Answer::Final(FinalValue::List(decode_value(reply)?)),
         (Request::Final { key, path }, reply) => Answer::Final(decode_final_value(key, path.last(), reply)?),
-        (Request::Rank { .. }, reply) => decode_value(reply).map(|(rank, score)| Answer::Rank { rank, score })?,
+        (Request::Rank { .. } | Request::KeyRank { .. }, reply) => {
+            decode_value(reply).map(|(rank, score)| Answer::Rank { rank, score })?
+        }
         (Request::Conflicts { .. }, Value::Array(slots)) => {
             Answer::Conflicts(slots.into_iter().map(decode_value).collect::<Option<_>>()?)
         }

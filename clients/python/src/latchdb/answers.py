@@ -90,7 +90,7 @@ class Page(_ValueAnswer):
 
 @dataclass(frozen=True)
 class ReachedPage:
-    """Members in byte order, each with a lower bound of its score. `next_cursor` is `None` on the last page."""
+    """Names, each with a lower bound of its score, in the order of the query. `next_cursor` is `None` on the last page."""
 
     members: dict[bytes, int]
     next_cursor: str | None
@@ -98,7 +98,7 @@ class ReachedPage:
 
 @dataclass(frozen=True)
 class Rank:
-    """A member's position in a final leaderboard. The best `rank` is 1."""
+    """The position of a member or a key in a final leaderboard. The best `rank` is 1."""
 
     rank: int
     score: int
@@ -119,7 +119,7 @@ class FeedEvent:
     key: bytes
     event_id: str
     position: int | None = None
-    """For a trigger with `first`, the key's position among the winners, from 1."""
+    """For a trigger with `first`, the key's position among the winners, from 1. With `rank_at_most`, its rank."""
 
 
 @dataclass(frozen=True)

@@ -48,8 +48,11 @@ _DISPUTED, _OUTCOME = 14, 15
 _CURSOR_FLAG = 0x20
 _COUNT_FLAG = 0x40
 _UNRANKED_FLAG = 0x80
+_DESCENDING_FLAG = 0x80
+_LEADERS, _KEY_RANK, _RANKED, _FINAL_ABOVE = _TOP | 0x80, _RANK | 0x80, _ABOVE | 0x80, _ABOVE | 0x80
 
 DEFAULT_FEED_COUNT = 100
+DEFAULT_STANDINGS_COUNT = 1000
 
 
 class Query(ABC, Generic[_Answer_co]):
@@ -214,6 +217,102 @@ class Above(Query[int]):
 
     def pack_item(self) -> bytes:
         return pack_target(_ABOVE, self.key) + pack_signed("score", self.score)
+
+
+@dataclass(frozen=True)
+class Leaders(Query[ReachedPage]):
+    """The `count` highest members of a map that are known to have reached `score`, descending."""
+
+    _answer_types = (ReachedPage,)
+    key: Text
+    score: int
+    count: int
+
+    def pack_item(self) -> bytes:
+        count = pack_unsigned("count", self.count, 1, MAX_PAGE_COUNT)
+        return pack_target(_LEADERS, self.key) + pack_signed("score", self.score) + count
+
+
+@dataclass(frozen=True, kw_only=True)
+class ShardQuery(Query[_Answer_co]):
+    """A query on the keys that a ranked keyspace has in one shard. The client's methods merge the answers of all shards."""
+
+    shard_index: int
+
+    def _pack_target(self, tag: int, name: Text) -> bytes:
+        validate_range("shard_index", self.shard_index, 0, MAX_UINT32)
+        return pack_target(tag, name) + pack_unsigned("shard_index", self.shard_index + 1)
+
+
+@dataclass(frozen=True)
+class ShardTop(ShardQuery[list[int]]):
+    """The `count` highest known scores, descending."""
+
+    _answer_types = (list,)
+    keyspace: Text
+    count: int
+
+    def pack_item(self) -> bytes:
+        count = pack_unsigned("count", self.count, 1, MAX_PAGE_COUNT)
+        return self._pack_target(_RANKED, self.keyspace) + bytes([_TOP]) + count
+
+
+@dataclass(frozen=True)
+class ShardAbove(ShardQuery[int]):
+    """The number of keys that are known to have more than `score`."""
+
+    _answer_types = (int,)
+    keyspace: Text
+    score: int
+
+    def pack_item(self) -> bytes:
+        return self._pack_target(_RANKED, self.keyspace) + bytes([_ABOVE]) + pack_signed("score", self.score)
+
+
+@dataclass(frozen=True)
+class ShardFinalAbove(ShardQuery[int | NotYetKnown]):
+    """The exact number of keys with more than `score`, once the keyspace is final."""
+
+    _answer_types = (int, NotYetKnown)
+    keyspace: Text
+    score: int
+
+    def pack_item(self) -> bytes:
+        return self._pack_target(_RANKED, self.keyspace) + bytes([_FINAL_ABOVE]) + pack_signed("score", self.score)
+
+
+@dataclass(frozen=True)
+class ShardReached(ShardQuery[ReachedPage]):
+    """The names of at most `count` keys that are known to have reached `score`, in order of their scores."""
+
+    _answer_types = (ReachedPage,)
+    keyspace: Text
+    score: int
+    cursor: str = "0"
+    count: int = DEFAULT_STANDINGS_COUNT
+    _: KW_ONLY
+    descending: bool = False
+
+    def pack_item(self) -> bytes:
+        fields = [
+            self._pack_target(_RANKED, self.keyspace),
+            bytes([_REACHED | _CURSOR_FLAG | _COUNT_FLAG | (_DESCENDING_FLAG if self.descending else 0)]),
+            pack_signed("score", self.score),
+            pack_text("cursor", self.cursor, MAX_REACHED_CURSOR_BYTES),
+            pack_unsigned("count", self.count, 1, MAX_PAGE_COUNT),
+        ]
+        return b"".join(fields)
+
+
+@dataclass(frozen=True)
+class ShardRank(ShardQuery[Rank | Never | NotYetKnown]):
+    """The final rank of `key` within its own shard, or `NEVER` if it has no score."""
+
+    _answer_types = (Rank, Never, NotYetKnown)
+    key: Text
+
+    def pack_item(self) -> bytes:
+        return self._pack_target(_KEY_RANK, self.key)
 
 
 @dataclass(frozen=True)

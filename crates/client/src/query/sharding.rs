@@ -74,7 +74,7 @@ impl Client {
 
     /// Returns `None` for a condition with keys of several shards.
     fn find_query_shard(&self, query: &Query<'_>) -> Option<usize> {
-        if let Query::Feed { shard_index, .. } = *query {
+        if let Query::Feed { shard_index, .. } | Query::Ranked { shard_index: Some(shard_index), .. } = *query {
             return Some(shard_index as usize % self.get_shard_count());
         }
         let (mut first_index, mut is_divided) = (None, false);

@@ -10,7 +10,7 @@ use crate::Client;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReachedPage {
-    /// In byte order, each with a lower bound of its score.
+    /// In byte order for a map, and by score for a ranked keyspace. Each has a lower bound of its score.
     pub members: Vec<(Vec<u8>, i64)>,
     /// `None` after the last page.
     pub next_cursor: Option<String>,
@@ -65,6 +65,19 @@ impl Client {
             Ok(Answer::Reached { members, next_cursor }) => {
                 Ok(ReachedPage { members, next_cursor: next_cursor.map(String::from).filter(|cursor| cursor != "0") })
             }
+            other => reject_answer(other),
+        }
+    }
+
+    /// Returns the `count` highest members that are known to have reached `score`, descending. `progress_top` limits `count`.
+    pub async fn get_leading_members(
+        &self,
+        key: impl AsRef<[u8]>,
+        score: i64,
+        count: u32,
+    ) -> Result<Vec<(Vec<u8>, i64)>, CommandError> {
+        match self.query_standings(key.as_ref(), StandingsQuery::Leaders { score, count }).await {
+            Ok(Answer::Reached { members, next_cursor: None }) => Ok(members),
             other => reject_answer(other),
         }
     }

@@ -15,6 +15,7 @@ use latchdb_schema::{Keyspace, RuleWrites, SchemaChange, SealState, Trigger};
 
 use super::assignment::Assignment;
 use super::progress::{Progress, is_recovering, list_loss_ids};
+use super::ranks::{iter_undecided_triggers, plan_decision};
 use super::reports::ShardReports;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -76,8 +77,9 @@ impl Completion {
         }));
         let rank = find_rank(state, &live_regions);
         // Every replica can then explain what a target waits for.
-        if rank.is_some() || !targets.is_empty() {
-            let is_awaited = rank.is_some() && !targets.is_empty();
+        let needs_reports = !targets.is_empty() || iter_undecided_triggers(schema).next().is_some();
+        if rank.is_some() || needs_reports {
+            let is_awaited = rank.is_some() && needs_reports;
             reports.send_requests(
                 state,
                 outbox,
@@ -102,10 +104,13 @@ fn plan_step(state: &ReplicatedState, reports: &ShardReports, finished_targets: 
     if state.is_loss_suspected() || state.list_unaccepted_losses().next().is_some() {
         return None;
     }
+    if let Some(change) = plan_decision(state, reports) {
+        return Some(DueStep::Propose(vec![change]));
+    }
     let schema = state.get_store().get_schema();
     let loss_ids = BTreeSet::from_iter(list_loss_ids(state).into_iter().chain(reports.iter_loss_ids()));
     let loss_ids = Vec::from_iter(loss_ids.difference(schema.get_rerun_loss_ids()).copied());
-    if !loss_ids.is_empty() {
+    if !loss_ids.is_empty() && schema.iter_rules().next().is_some() {
         let change = SchemaChange::RerunRules { loss_ids };
         return schema.clone().apply_change(&change).is_ok().then(|| DueStep::Propose(vec![change]));
     }

@@ -10,12 +10,14 @@
 //! | `delivery` | Sends their updates to each shard, and then their acknowledgements |
 //! | `progress` | Tells whether a rule has finished in this shard |
 //! | `reports` | Asks the other shards the same |
+//! | `ranks` | Decides the ranks of the triggers with `rank_at_most` |
 //! | `completion` | Decides when rules start again after a loss, and when a target is finished and sealed |
 
 mod assignment;
 mod completion;
 mod delivery;
 mod progress;
+mod ranks;
 mod reader;
 mod reports;
 
@@ -121,7 +123,9 @@ impl Rules {
     /// Returns the step that this replica should take now for the targets of the rules.
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Option<DueStep> {
         self.deliveries.expire_requests(state.get_time());
-        if !is_state_usable(state) || state.get_store().get_schema().iter_rules().next().is_none() {
+        let schema = state.get_store().get_schema();
+        let has_work = schema.iter_rules().next().is_some() || ranks::iter_undecided_triggers(schema).next().is_some();
+        if !is_state_usable(state) || !has_work {
             self.readers.clear();
             return None;
         }
@@ -202,6 +206,7 @@ impl Rules {
             loss_ids: progress::list_loss_ids(state),
             rerun_loss_ids: state.get_store().get_schema().get_rerun_loss_ids().iter().copied().collect(),
             rules: self.list_statuses(state),
+            top_scores: ranks::list_top_scores(state),
         }
     }
 
@@ -225,6 +230,7 @@ impl Rules {
         if is_target && sentences.is_empty() && !keyspace.is_spanning() && is_region_down(state) {
             sentences.push("Its rules have finished, but it waits for an unreachable region.".to_owned());
         }
+        sentences.extend(ranks::list_blockers(state, &self.reports, keyspace));
         sentences
     }
 }

@@ -60,17 +60,25 @@ impl ShardReports {
         reports.flat_map(|report| report.loss_ids.iter().copied())
     }
 
+    /// Yields the index of each other shard, with its last report or a sentence on why it has none.
+    pub fn iter_reports(&self, state: &ReplicatedState) -> impl Iterator<Item = (usize, Result<&RuleReport, String>)> {
+        iter_other_shards(state).map(|index| {
+            let report = match self.shards.get(&index).and_then(|shard| shard.result.as_ref()) {
+                None => Err("It has not reported on its rules yet.".to_owned()),
+                Some(Err(error)) => Err(format!("It does not report on its rules: {}", error.message)),
+                Some(Ok(report)) => Ok(report),
+            };
+            (index, report)
+        })
+    }
+
     /// Returns a sentence for each other shard whose rules may still write to `target` in this one.
     pub fn list_blockers(&self, state: &ReplicatedState, target: &Keyspace) -> Vec<String> {
-        let describe_shard = |index| {
-            let reason = match self.shards.get(&index).and_then(|shard| shard.result.as_ref()) {
-                None => "It has not reported on its rules yet.".to_owned(),
-                Some(Err(error)) => format!("It does not report on its rules: {}", error.message),
-                Some(Ok(report)) => find_blocker(state, target, report)?,
-            };
+        let describe_shard = |(index, report): (usize, Result<_, _>)| {
+            let reason = report.map_or_else(Some, |report| find_blocker(state, target, report))?;
             Some(format!("Shard {index}: {reason}"))
         };
-        iter_other_shards(state).filter_map(describe_shard).collect()
+        self.iter_reports(state).filter_map(describe_shard).collect()
     }
 }
 

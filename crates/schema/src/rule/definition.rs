@@ -35,7 +35,10 @@ impl Rule {
             match field {
                 Field::Name | Field::EventId => {}
                 Field::Position => {
-                    ensure!(trigger.winner_count.is_some(), "{{position}} requires a trigger with first")
+                    ensure!(
+                        trigger.get_max_position().is_some(),
+                        "{{position}} requires a trigger with first or rank_at_most"
+                    )
                 }
                 Field::Index | Field::Value | Field::Json(_) => ensure!(
                     has_final_slots,
@@ -55,7 +58,7 @@ impl Rule {
         trigger: &Trigger,
     ) -> anyhow::Result<()> {
         let name = source.hash_tag.as_ref().map_or("0".to_owned(), |tag| format!("{{{tag}}}0"));
-        let position = trigger.winner_count.unwrap_or(0).to_string();
+        let position = trigger.get_max_position().unwrap_or(0).to_string();
         let index = source.get_slot_count().map_or(0, |slot_count| slot_count - 1).to_string();
         let find_value = |column: usize| {
             Some(match self.fields[column] {

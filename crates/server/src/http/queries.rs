@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::response::Response;
 use latchdb_command::limits::validate_wait_ms;
 use latchdb_command::{
-    Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, PackedQueries, Query, QueryPacker, Request,
-    ResponseBody, ShardedToken, StandingsQuery, Threshold, quote_bytes,
+    Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, PackedQueries, Query, QueryPacker, RankedQuery,
+    Request, ResponseBody, ShardedToken, StandingsQuery, Threshold, quote_bytes,
 };
 use latchdb_protocol::{DEFAULT_FEED_COUNT, format_feed_cursor, parse_feed_cursor};
 use serde::{Deserialize, Serialize};
@@ -75,10 +75,11 @@ pub(super) enum QueryItem {
         key: ByteString,
         count: u32,
     },
-    /// The members of such a map that are known to have reached `score`.
+    /// The members of such a map that are known to have reached `score`. With `descending`, the `count` highest of them.
     Reached {
         key: ByteString,
         score: Integer,
+        descending: Option<bool>,
         cursor: Option<String>,
         count: Option<u32>,
     },
@@ -86,6 +87,33 @@ pub(super) enum QueryItem {
     Above {
         key: ByteString,
         score: Integer,
+    },
+    /// A `top` result for the keys of a ranked keyspace. A cluster with several shards answers for the one at `shard_index`.
+    #[serde(rename = "standings_top")]
+    StandingsTop {
+        keyspace: String,
+        count: u32,
+        shard_index: Option<u32>,
+    },
+    /// A `progress` result: the number of keys that are known to have a higher score. With `final`, it is `not_yet_known` until the
+    /// keyspace is final, and then exact.
+    #[serde(rename = "standings_above")]
+    StandingsAbove {
+        keyspace: String,
+        score: Integer,
+        #[serde(rename = "final")]
+        is_final: Option<bool>,
+        shard_index: Option<u32>,
+    },
+    /// A `reached` result: the keys that are known to have reached `score`, lowest first unless `descending`.
+    #[serde(rename = "standings_reached")]
+    StandingsReached {
+        keyspace: String,
+        score: Integer,
+        descending: Option<bool>,
+        cursor: Option<String>,
+        count: Option<u32>,
+        shard_index: Option<u32>,
     },
     Filled {
         key: ByteString,
@@ -98,10 +126,12 @@ pub(super) enum QueryItem {
         /// Also reads a map with several tallies at their cap, whose order is no ranking.
         unranked: Option<bool>,
     },
+    /// Without `member`, the rank of `key` in its ranked keyspace, among the keys of the shard at `shard_index`.
     Rank {
         key: ByteString,
         at: Option<Vec<ByteString>>,
-        member: ByteString,
+        member: Option<ByteString>,
+        shard_index: Option<u32>,
     },
     Conflicts {
         key: ByteString,
@@ -149,7 +179,7 @@ enum QueryResult {
     Top {
         scores: Vec<Integer>,
     },
-    /// In byte order. `next_cursor` is present for a page, and is `0` after the last one.
+    /// By score for `standings_reached` or with `descending`, and otherwise in byte order. `next_cursor` is present for a page, and is `0` after the last one.
     Reached {
         members: Vec<ReachedMember>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -235,7 +265,7 @@ pub(super) struct Event {
     key: ByteString,
     /// The same on every replica, for use as an idempotency key.
     event_id: String,
-    /// For a trigger with `first`, the key's position among the winners, from 1.
+    /// For a trigger with `first`, the key's position among the winners, from 1. With `rank_at_most`, its rank.
     #[serde(skip_serializing_if = "Option::is_none")]
     position: Option<u32>,
 }
@@ -248,12 +278,27 @@ impl QueryItem {
             QueryItem::Top { key, count } => {
                 Query::Standings { key: &key.0, query: StandingsQuery::Top { count: *count } }
             }
-            QueryItem::Reached { key, score, cursor, count } => {
-                let query = StandingsQuery::Reached { score: score.0, cursor: cursor.as_deref(), count: *count };
+            QueryItem::Reached { key, score, descending, cursor, count } => {
+                let query =
+                    StandingsQuery::build_reached(score.0, *descending == Some(true), cursor.as_deref(), *count)?;
                 Query::Standings { key: &key.0, query }
             }
             QueryItem::Above { key, score } => {
                 Query::Standings { key: &key.0, query: StandingsQuery::Above { score: score.0 } }
+            }
+            QueryItem::StandingsTop { keyspace, count, shard_index } => {
+                build_ranked_query(keyspace, *shard_index, RankedQuery::Top { count: *count })
+            }
+            QueryItem::StandingsAbove { keyspace, score, is_final: Some(true), shard_index } => {
+                build_ranked_query(keyspace, *shard_index, RankedQuery::FinalAbove { score: score.0 })
+            }
+            QueryItem::StandingsAbove { keyspace, score, shard_index, .. } => {
+                build_ranked_query(keyspace, *shard_index, RankedQuery::Above { score: score.0 })
+            }
+            QueryItem::StandingsReached { keyspace, score, descending, cursor, count, shard_index } => {
+                let (is_descending, cursor) = (*descending == Some(true), cursor.as_deref());
+                let query = RankedQuery::Reached { score: score.0, is_descending, cursor, count: *count };
+                build_ranked_query(keyspace, *shard_index, query)
             }
             QueryItem::Filled { key } => Query::Filled { key: &key.0 },
             QueryItem::Final { key, at, cursor, count, unranked } => {
@@ -264,7 +309,13 @@ impl QueryItem {
                     _ => Query::Final { key, path, cursor, count },
                 }
             }
-            QueryItem::Rank { key, at, member } => {
+            QueryItem::Rank { key, at: None, member: None, shard_index } => {
+                Query::KeyRank { key: &key.0, shard_index: *shard_index }
+            }
+            QueryItem::Rank { key, at, member, shard_index } => {
+                let (Some(member), None) = (member, shard_index) else {
+                    return Err(CommandError::new_malformed("at requires member, and shard_index excludes it"));
+                };
                 Query::Rank { key: &key.0, path: pack_path(at, &mut buffer), member: &member.0 }
             }
             QueryItem::Conflicts { key } => Query::Conflicts { key: &key.0 },
@@ -318,6 +369,10 @@ impl QueryItem {
         let path = pack_path(at, path_buffers.next().expect("there is a buffer for each threshold"));
         Ok(Condition::Threshold { key: &key.0, path, threshold })
     }
+}
+
+fn build_ranked_query<'a>(keyspace: &'a str, shard_index: Option<u32>, query: RankedQuery<'a>) -> Query<'a> {
+    Query::Ranked { keyspace: keyspace.as_bytes(), shard_index, query }
 }
 
 fn parse_page_cursor(text: &str) -> Result<u64, CommandError> {

@@ -38,7 +38,7 @@ impl ReadSet {
     /// Call it in order of `group`.
     #[inline]
     pub fn insert_query(&mut self, query: &Query<'_>, group: GroupIndex) {
-        if matches!(query, Query::Feed { .. }) {
+        if matches!(query, Query::Feed { .. } | Query::Ranked { .. }) {
             self.last_readers.insert(ANY_KEY, group);
         }
         query.visit_keys(&mut |key| {

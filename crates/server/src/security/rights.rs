@@ -104,6 +104,7 @@ impl Rights {
                     Err(CommandError::new(if is_behind { ErrorCode::Lagging } else { ErrorCode::NoPerm }, message))
                 }
             },
+            Query::Ranked { keyspace, .. } => self.require_right(Right::Read, keyspace),
             Query::SessionCheck { key } => self.require_right(Right::Write, get_keyspace(key)),
             _ => {
                 let mut result = Ok(());

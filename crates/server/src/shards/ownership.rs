@@ -40,6 +40,10 @@ impl<'a> OwnershipCheck<'a> {
     }
 
     pub fn check_query(&mut self, query: &Query<'_>) -> Result<(), CommandError> {
+        if let Query::Ranked { shard_index, .. } | Query::KeyRank { shard_index, .. } = *query {
+            let first_slot = self.find_first_slot(shard_index)?;
+            return self.check_slots(query.get_single_key().map(compute_slot).into_iter().chain([first_slot]));
+        }
         if let Some(key) = query.get_single_key() {
             return self.check_key(key);
         }
@@ -59,11 +63,27 @@ impl<'a> OwnershipCheck<'a> {
         self.check_slots(slots)
     }
 
+    /// Returns the first slot of the shard that a query on a ranked keyspace names.
+    fn find_first_slot(&self, shard_index: Option<u32>) -> Result<u16, CommandError> {
+        let shards = self.directory.assignment.map.get_shards();
+        let shard = shard_index.or((shards.len() == 1).then_some(0)).and_then(|index| shards.get(index as usize));
+        shard.map(|shard| shard.first_slot).ok_or_else(|| {
+            CommandError::new_malformed(format!(
+                "this cluster has {} shards, and a replica ranks only the keys of its own: use a client library, or add SHARD i \
+                 with i below {0} and merge the answers",
+                shards.len()
+            ))
+        })
+    }
+
     /// Converts a part of the deployment's feed, which `check_query` has accepted, to a part of this shard's feed.
     pub fn localize_query<'q>(&self, mut query: Query<'q>) -> Query<'q> {
         if let Query::Feed { shard_index: part_index, shard_count: part_count, .. } = &mut query {
             let shard_count = self.directory.assignment.map.get_shard_count() as u32;
             (*part_index, *part_count) = (*part_index / shard_count, *part_count / shard_count);
+        }
+        if let Query::Ranked { shard_index, .. } | Query::KeyRank { shard_index, .. } = &mut query {
+            *shard_index = None;
         }
         query
     }

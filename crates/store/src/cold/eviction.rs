@@ -282,6 +282,7 @@ impl Store {
             _ if keyspace.layout != Layout::Cell => (false, true),
             _ => (freed_bytes > 0 && !is_round_incomplete(&keyspace.definition, cell), true),
         };
+        let can_leave = can_leave && !keyspace.definition.is_ranked;
         // A new record would make the load of the key start again.
         let is_eligible = (can_have_stub || can_leave)
             && !keyspace.cold.requests.borrow().has_name(entry.name)
@@ -516,6 +517,7 @@ impl Store {
         let mut deferred_groups = self.cold.eviction.deferred_groups.clone();
         deferred_groups.retain(|index| group_indexes.binary_search(index).is_err());
         let is_removable = is_settled
+            && !keyspace.definition.is_ranked
             && deferred_groups.iter().all(|&index| self.is_group_awaiting_sweep(keyspace, index))
             && keyspace.count_groups() == self.cold.eviction.group_count
             && keyspace.iter_acknowledgements(key, &self.observers.feeds).all(can_leave)
@@ -540,9 +542,9 @@ impl Store {
                     == Some(keyspace.get_tally_cap())
                     && keyspace.cells[cell_index].value.get_heap_size() == 0 =>
             {
-                keyspace.evict_value(id, keyspace.cells[cell_index].value.clone(), summary, &mut self.observers)
+                keyspace.evict_value((key, id), keyspace.cells[cell_index].value.clone(), summary, &mut self.observers)
             }
-            Some(summary) => keyspace.evict_value(id, later_events.value, summary, &mut self.observers),
+            Some(summary) => keyspace.evict_value((key, id), later_events.value, summary, &mut self.observers),
             None => return,
         };
         keyspace.cold.cached_keys.remove_key(key);

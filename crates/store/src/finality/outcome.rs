@@ -8,6 +8,7 @@ use crate::Store;
 use crate::finality::decision::Decisions;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Observers, is_firing_when_final};
+use crate::ranked::get_score;
 use crate::store::build_key_error;
 use crate::table::HashedName;
 
@@ -88,6 +89,9 @@ impl Keyspace {
     pub fn meets_condition(&self, trigger: &Trigger, name: &[u8], cell: &Cell, decisions: &Decisions) -> bool {
         match trigger.condition.as_threshold() {
             Some(_) => is_firing_when_final(self.get_type(), trigger, cell),
+            None if trigger.get_max_rank().is_some() => {
+                self.find_trigger_rank(trigger, get_score(self.get_type(), cell)).is_some()
+            }
             None => {
                 let has_winning_ruling = || decisions.find_winning_ruling(self, name, cell).is_some();
                 self.meets_round_condition(trigger, (self.find_outcome(cell), cell.has_conflict()), has_winning_ruling)
@@ -112,6 +116,9 @@ impl Keyspace {
 
     /// Whether the result of `meets_condition` can no longer change.
     pub fn is_condition_settled(&self, trigger: &Trigger, cell: &Cell) -> bool {
+        if trigger.get_max_rank().is_some() {
+            return self.definition.seal_state == SealState::Sealed && trigger.ranks.is_some();
+        }
         self.find_outcome(cell)
             .is_some_and(|outcome| outcome != RoundOutcome::Conflict || trigger.condition != TriggerCondition::Decided)
     }
@@ -166,7 +173,9 @@ impl Store {
         let definition = self.schema.find_keyspace(name.as_bytes()).expect("the keyspace was sealed");
         let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(definition.index)];
         self.observers.watches.trigger_table(keyspace.get_table_id());
-        for trigger in keyspace.triggers.iter().filter(|trigger| trigger.condition.is_outcome()) {
+        for trigger in
+            keyspace.triggers.iter().filter(|trigger| trigger.condition.is_outcome() && !trigger.has_undecided_ranks())
+        {
             self.maintenance.add_backfill(trigger.index);
         }
     }

@@ -9,10 +9,11 @@ use latchdb_command::RegionSet;
 use latchdb_encoding::{put_signed, put_varint};
 use latchdb_lattice::{LatticeType, Value, inline_counter};
 
-use super::{Keyspace, Layout, Observers, Residency, Target, get_inline_number};
+use super::{Keyspace, Layout, Observers, Residency, get_inline_number};
 use crate::cold::LoadPriority;
 use crate::keyspace::cell::Cell;
-use crate::table::{Candidate, Entry, EntryId, HashedName, OpenValue};
+use crate::ranked::ScoreChange;
+use crate::table::{Entry, EntryId, HashedName, OpenValue};
 
 impl Layout {
     /// Returns the part of the inline `value` that is equal for equal numbers.
@@ -100,7 +101,9 @@ impl Keyspace {
         record: Option<(Cell, Vec<u32>)>,
         observers: &mut Observers,
     ) {
-        let is_partial = self.cold.partial_numbers.remove(key.name);
+        let target = self.build_target(key);
+        let is_partial = self
+            .track_score(&target, ScoreChange::Impossible, |keyspace| keyspace.cold.partial_numbers.remove(key.name));
         match record {
             _ if !is_partial && self.table.find_entry(key).is_some() => return,
             None if is_partial => self.cold.overlap_count -= 1,
@@ -108,12 +111,10 @@ impl Keyspace {
             Some((cell, group_indexes)) => {
                 self.restore_acknowledgements(key, group_indexes, observers);
                 if is_partial {
-                    let target = Target { keyspace_index: self.index, key, candidate: Candidate::NONE };
                     let payload = self.layout.encode_number_payload(&cell);
                     self.join_payloads(&[target], &[&payload], RegionSet::ALL, &mut Vec::new(), observers);
                 } else {
-                    let value = self.layout.encode_number(&cell);
-                    self.table.insert_entry(key, value.len(), observers.epoch).1[..value.len()].copy_from_slice(&value);
+                    self.insert_inline_value(&target, &self.layout.encode_number(&cell), observers);
                     self.cold.overlap_count += 1;
                 }
             }

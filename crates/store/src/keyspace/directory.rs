@@ -111,6 +111,7 @@ impl Keyspaces {
             moved_from: None,
             trigger_indexes: Vec::new(),
             is_derived: false,
+            is_ranked: false,
             has_rules: false,
             rule_writes: Default::default(),
         });

@@ -16,6 +16,7 @@ use crate::feed::Feeds;
 use crate::finality::decision::Decisions;
 use crate::keyspace::cell::Cell;
 use crate::query::watch::{WatchId, Watches};
+use crate::ranked::ScoreChange;
 use crate::snapshot::scan::{FIRST_EPOCH, Scans};
 use crate::table::short_slice::copy_short_slice;
 use crate::table::{Entry, EntryId, HashedName, PrefetchQueue};
@@ -106,7 +107,8 @@ impl Keyspace {
     ) {
         let is_observed = self.is_observed(observers);
         for (target, operand) in operands {
-            if let Some((id, entry)) = self.table.open_word(target)
+            if self.scores.is_none()
+                && let Some((id, entry)) = self.table.open_word(target)
                 && !observers.scans.is_entry_needed(self.index, id, entry.get_epoch())
                 && let Some(word) = raise_word(entry.get_word(), operand)
             {
@@ -118,7 +120,9 @@ impl Keyspace {
                     }
                 }
             } else {
-                join_operand(self, target, operand, observers);
+                self.track_score(target, ScoreChange::Possible, |keyspace| {
+                    join_operand(keyspace, target, operand, observers)
+                });
             }
         }
     }
@@ -166,13 +170,17 @@ impl Keyspace {
                 let total = cell.value.get_number(self.get_type()).map_or(0, i64::unsigned_abs);
                 let known = self.find_entry(target).map(|(_, entry)| inline_counter::decode(entry.value));
                 let amount = total.saturating_sub(known.map_or(0, |counter| counter.get_column(column)));
-                self.add_to_counter(target, column, amount, observers);
+                self.track_score(target, ScoreChange::Possible, |keyspace| {
+                    keyspace.add_to_counter(target, column, amount, observers)
+                });
                 Some(())
             }
             Layout::Max | Layout::Min => {
                 let mut cell = Cell::default();
                 cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS)?;
-                cell.value.get_number(self.get_type()).map(|number| self.join_number(target, number, observers))
+                let number = cell.value.get_number(self.get_type())?;
+                self.join_extrema(&[*target], std::iter::once(number), observers);
+                Some(())
             }
         }
     }
@@ -188,9 +196,16 @@ impl Keyspace {
                 true
             });
         } else {
-            let (_, mut value) = self.table.insert_entry(target.key, entry.value.len(), observers.epoch);
-            value[..entry.value.len()].copy_from_slice(entry.value);
+            self.insert_inline_value(target, entry.value, observers);
         }
+    }
+
+    /// Adds `target`, which has no entry, with the inline number `value`.
+    pub(super) fn insert_inline_value(&mut self, target: &Target<'_>, value: &[u8], observers: &Observers) {
+        self.track_score(target, ScoreChange::Possible, |keyspace| {
+            keyspace.table.insert_entry(target.key, value.len(), observers.epoch).1[..value.len()]
+                .copy_from_slice(value)
+        });
     }
 
     pub fn accepts_seal(&self) -> bool {
@@ -234,7 +249,9 @@ impl Keyspace {
                 for (target, payload) in targets.iter().zip(payloads) {
                     if observers.epoch < FIRST_EPOCH
                         && self.cold.has_files()
-                        && self.install_stub(target, payload, observers)
+                        && self.track_score(target, ScoreChange::Possible, |keyspace| {
+                            keyspace.install_stub(target, payload, observers)
+                        })
                     {
                         continue;
                     }
@@ -330,6 +347,22 @@ impl Keyspace {
     /// `raise_cell` returns whether it may have changed the cell.
     #[inline(always)]
     fn modify_cell(
+        &mut self,
+        target: &Target<'_>,
+        observers: &mut Observers,
+        growth: Growth,
+        raise_cell: impl FnMut(&mut Cell, &Definition) -> bool,
+    ) {
+        self.track_score(
+            target,
+            ScoreChange::Possible,
+            #[inline(always)]
+            |keyspace| keyspace.modify_unranked_cell(target, observers, growth, raise_cell),
+        );
+    }
+
+    #[inline(always)]
+    fn modify_unranked_cell(
         &mut self,
         target: &Target<'_>,
         observers: &mut Observers,

@@ -27,6 +27,7 @@ use crate::finality::full_rounds::FullRounds;
 use crate::finality::keyspace_close::KeyspaceClose;
 use crate::finality::outcome::can_fire_for_round;
 use crate::keyspace::cell::Cell;
+use crate::ranked::{ScoreIndex, get_score};
 pub use crate::table::Target;
 use crate::table::table_id::TableId;
 use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab, SparseArray};
@@ -97,6 +98,8 @@ pub struct Keyspace {
     /// The closed keys whose finality has not been processed, by close timestamp.
     pub closed_keys: BTreeSet<(Timestamp, EntryId)>,
     pub cold: ColdKeys,
+    /// `None` unless the keyspace is ranked.
+    pub scores: Option<Box<ScoreIndex>>,
 }
 
 #[inline(always)]
@@ -113,7 +116,10 @@ pub fn get_inline_number(value: &[u8]) -> i64 {
 #[inline(always)]
 pub fn is_firing_when_final(lattice_type: &LatticeType, trigger: &Trigger, cell: &Cell) -> bool {
     let Some(threshold) = trigger.condition.as_threshold() else {
-        return can_fire_for_round(&trigger.condition, cell.has_conflict());
+        return match trigger.get_max_rank() {
+            Some(_) => get_score(lattice_type, cell).is_some_and(|score| trigger.find_rank(score).is_some()),
+            None => can_fire_for_round(&trigger.condition, cell.has_conflict()),
+        };
     };
     let mut path = trigger.iter_path().peekable();
     if path.peek().is_none() {
@@ -148,6 +154,7 @@ impl Keyspace {
             heap_bytes: 0,
             closed_keys: BTreeSet::new(),
             cold: ColdKeys::default(),
+            scores: None,
         }
     }
 
@@ -237,5 +244,6 @@ impl Keyspace {
             + self.heap_bytes
             + self.full_rounds.get_memory_bytes()
             + self.cold.get_memory_bytes()
+            + self.scores.as_ref().map_or(0, |scores| scores.get_memory_bytes())
     }
 }

@@ -219,6 +219,7 @@ impl Keyspace {
         decisions: &Decisions,
     ) -> Option<bool> {
         match (summary, trigger.condition.as_threshold()) {
+            _ if trigger.get_max_rank().is_some() => self.evaluate_stub_rank(trigger, cell, summary),
             (_, None) => {
                 let has_conflict = summary == Summary::Closed { has_conflict: true };
                 let outcome = self.is_final(cell).then(|| RoundOutcome::from_conflict(has_conflict));

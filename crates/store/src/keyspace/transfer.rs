@@ -8,6 +8,7 @@ use crate::Epoch;
 use crate::cold::{Growth, LoadPriority, decode_stub};
 use crate::keyspace::cell::Cell;
 use crate::query::watch::WatchId;
+use crate::ranked::ScoreChange;
 use crate::snapshot::scan::FIRST_EPOCH;
 use crate::table::{EntryId, HashedName, NameHasher};
 
@@ -128,6 +129,12 @@ impl Keyspace {
         if self.layout != Layout::Cell {
             return self.join_number_record(key, record, observers);
         }
+        self.track_score(&self.build_target(key), ScoreChange::Impossible, |keyspace| {
+            keyspace.join_cell_record(key, record, observers)
+        });
+    }
+
+    fn join_cell_record(&mut self, key: HashedName<'_>, record: Option<(Cell, Vec<u32>)>, observers: &mut Observers) {
         let id = match self.table.find_entry(key) {
             Some((_, entry)) if self.get_residency(entry).is_complete() => return,
             Some((id, entry)) => {
@@ -209,7 +216,25 @@ impl Keyspace {
     }
 
     /// Makes a stub of a key whose record has all of its value except `remainder`, and returns the value.
-    pub fn evict_value(&mut self, id: EntryId, remainder: Value, summary: Summary, observers: &mut Observers) -> Value {
+    pub fn evict_value(
+        &mut self,
+        (key, id): (HashedName<'_>, EntryId),
+        remainder: Value,
+        summary: Summary,
+        observers: &mut Observers,
+    ) -> Value {
+        self.track_score(&self.build_target(key), ScoreChange::Impossible, |keyspace| {
+            keyspace.replace_with_stub(id, remainder, summary, observers)
+        })
+    }
+
+    fn replace_with_stub(
+        &mut self,
+        id: EntryId,
+        remainder: Value,
+        summary: Summary,
+        observers: &mut Observers,
+    ) -> Value {
         self.preserve_evicted_entry(id, observers);
         let cell_index = get_cell_index(self.table.get_entry(id));
         self.cold.set_residency(cell_index, Residency::Stub(summary));

@@ -19,7 +19,7 @@ impl Evaluation<'_> {
     ) -> Result<(), CommandError> {
         let requirement = match query {
             Query::Condition(condition) => return self.check_operands(condition, target),
-            Query::SessionCheck { .. } => return Ok(()),
+            Query::SessionCheck { .. } | Query::KeyRank { .. } => return Ok(()),
             Query::Progress { .. } => Requirement::Total,
             Query::Final { .. }
             | Query::UnrankedFinal { .. }

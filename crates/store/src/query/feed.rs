@@ -31,19 +31,21 @@ impl Evaluation<'_> {
         // Counting the merge of partitions as output bounds the work of a request with many short pages.
         self.reply_bytes += PARTITION_COUNT.min(feed.get_pending_count() as usize) * size_of::<u64>();
         let (mut cursor, mut events) = (Cursor::parse(cursor, feed, shard)?, Vec::new());
-        let limit = MAX_PAGE_EVENTS.min(count as usize);
+        let (limit, mut lacks_position) = (MAX_PAGE_EVENTS.min(count as usize), false);
         for name in cursor.read_page(limit, store.wall_clock) {
             let key = keyspace.format_key(name);
             self.reply_bytes += key.len() + 2 * ELEMENT_BYTES;
             let trigger = &store.schema.get_triggers()[group.trigger_index as usize];
-            let position = store.observers.decisions.find_position(trigger, name);
+            let position = store.find_event_position(trigger, keyspace, name);
+            lacks_position |= position.is_none() && trigger.get_max_rank().is_some();
             events.push(FeedEvent { key, event_id: store.format_event_id(trigger, keyspace, name), position });
         }
         // A consumer that reads until an empty page must not stop early, and a session must see the events of its updates.
         let is_incomplete = events.len() < limit
             && (events.is_empty() || !self.feed_wait.is_timed_out)
             && store.has_due_events(group, keyspace, &mut self.feed_wait)
-            || events.is_empty() && store.is_evaluating_existing_keys(group, keyspace);
+            || events.is_empty() && store.is_evaluating_existing_keys(group, keyspace)
+            || lacks_position;
         if events.is_empty() || is_incomplete {
             self.add_watch(WatchId::for_shard(group.trigger_index, shard));
         }
@@ -111,6 +113,7 @@ impl Store {
             && !keyspace.has_unevaluated_keys()
             && (!trigger.condition.is_outcome() || keyspace.closed_keys.is_empty())
             && keyspace.get_seal_state() != SealState::Sealing
+            && !(keyspace.get_seal_state() == SealState::Sealed && trigger.has_undecided_ranks())
             && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_none()
     }
 

@@ -15,10 +15,26 @@ use crate::keyspace::Keyspace;
 pub struct FeedWait {
     /// The result of `LoadRequests::get_cutoff`, by group index.
     load_cutoffs: BTreeMap<u32, u64>,
+    /// The same for the queries on ranked keyspaces, by the index of the keyspace and by whether it was sealed.
+    score_load_cutoffs: BTreeMap<(u32, bool), u64>,
     /// Makes a page with any event the answer, even if more events are due.
     pub is_timed_out: bool,
     /// Whether a page has waited for a step, whose end triggers no watch.
     pub needs_polling: bool,
+}
+
+impl FeedWait {
+    /// Whether a load that precedes the request can change the `ScoreIndex` of `keyspace`. An incomplete index requests more.
+    pub(super) fn has_due_score_loads(&mut self, keyspace: &Keyspace, is_index_complete: bool) -> bool {
+        let phase = (keyspace.index, keyspace.definition.seal_state == SealState::Sealed);
+        let mut requests = keyspace.cold.requests.borrow_mut();
+        let has_loads = requests.count_trigger_loads() > 0
+            && (!is_index_complete
+                || requests
+                    .has_trigger_loads_before(*self.score_load_cutoffs.entry(phase).or_insert(requests.get_cutoff())));
+        requests.is_feed_waiting |= has_loads;
+        has_loads
+    }
 }
 
 impl Store {
@@ -52,6 +68,7 @@ impl Store {
         let has_old_qualifying_keys =
             keyspace.definition.seal_state == SealState::Sealed || self.maintenance.is_race_awaited(trigger.index);
         (self.is_group_awaiting_sweep(keyspace, group.index) && !self.is_sweep_awaiting_finality(keyspace, group.index))
+            || (keyspace.definition.seal_state == SealState::Sealed && trigger.has_undecided_ranks())
             || (has_old_qualifying_keys && self.observers.decisions.has_undecided_positions(trigger))
     }
 }

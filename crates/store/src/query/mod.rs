@@ -6,6 +6,7 @@ mod feed;
 mod feed_wait;
 mod final_value;
 mod partial_page;
+mod ranked;
 mod rankings;
 mod report;
 mod rounds;
@@ -212,6 +213,8 @@ impl Evaluation<'_> {
                 self.evaluate_final(key, require_target(key)?, path, MapOrder::Unranked, cursor, count)
             }
             Query::Rank { key, path, member } => self.evaluate_rank(key, require_target(key)?, path, member),
+            Query::KeyRank { key, shard_index } => self.evaluate_key_rank(key, require_target(key)?, shard_index),
+            Query::Ranked { keyspace, shard_index, query } => self.evaluate_ranked_query(keyspace, shard_index, query),
             Query::Conflicts { key } => self.evaluate_conflicts(key, require_target(key)?),
             Query::Disputed { key } => self.evaluate_disputed(key, require_target(key)?),
             Query::Outcome { key, cursor, count } => {

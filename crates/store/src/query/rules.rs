@@ -53,7 +53,7 @@ impl Store {
         let (keyspace, decisions) = (self.get_trigger_keyspace(trigger), &self.observers.decisions);
         let Some(rule) = trigger.rule.as_deref() else { return Ok(()) };
         let event_id = if rule.uses_event_id() { self.format_event_id(trigger, keyspace, name) } else { String::new() };
-        let position = decisions.find_position(trigger, name);
+        let position = self.find_event_position(trigger, keyspace, name);
         let mut visit_slot = |slot| {
             let input = RuleInput { name, event_id: event_id.as_bytes(), position, slot };
             let result = self.schema.visit_rule_updates(rule, input, |update, _| {
@@ -64,7 +64,7 @@ impl Store {
                 RenderError::Invalid(format!("key {}: {error:#}", quote_bytes(&keyspace.format_key(name))))
             })
         };
-        if position.is_none() && trigger.winner_count.is_some() {
+        if position.is_none() && trigger.get_max_position().is_some() {
             return Err(RenderError::Unavailable);
         }
         if !rule.is_per_slot() {

@@ -20,7 +20,7 @@ pub type UnindexedKeys = BTreeSet<(u32, Vec<u8>)>;
 /// The work of indexing a small map, or of descending to the start of a page, counted in lookups.
 const SEARCH_COST: usize = 128;
 /// The cursor of the first page, and the next cursor of the last one.
-const END_CURSOR: &str = "0";
+const END_CURSOR: &str = latchdb_command::FIRST_PAGE_CURSOR;
 
 /// A cursor is a page's first member, so it is valid at every replica and however the map grows. Like a cursor of
 /// `FINAL`, it is a decimal number: 1, and then three digits for each byte.
@@ -36,6 +36,31 @@ fn parse_cursor(cursor: &str) -> Result<Vec<u8>, CommandError> {
     }
     let cursor = quote_bytes(cursor.as_bytes());
     Err(CommandError::new_malformed(format!("cursor {cursor} is not \"0\" or a next_cursor of REACHED")))
+}
+
+pub(super) fn reject_score(score: i64, cap: i64) -> CommandError {
+    CommandError::new_malformed(format!(
+        "score {score} is out of range: expected at most the keyspace's progress_cap, {cap}"
+    ))
+}
+
+/// Returns the `count` highest members with at least `minimum_score`. Equal scores are in byte order.
+fn list_leaders(standings: &Standings<'_>, minimum_score: i64, count: usize) -> Vec<(Vec<u8>, i64)> {
+    let scores = Vec::from_iter(standings.iter_top_scores().take(count).take_while(|&score| score >= minimum_score));
+    let (Some(&last_score), mut members) = (scores.last(), Vec::new()) else { return Vec::new() };
+    let mut add_members = |lowest_score: i64, highest_score: i64| {
+        standings.visit_members(lowest_score, &[], |member, score| {
+            members.extend((score <= highest_score).then(|| (member.to_vec(), score)));
+            if members.len() < scores.len() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })
+    };
+    // Fewer than `count` members are above the last score, but any number can have it.
+    if scores[0] > last_score {
+        add_members(last_score + 1, i64::MAX);
+    }
+    add_members(last_score, last_score);
+    members.sort_by_key(|&(_, score)| std::cmp::Reverse(score));
+    members
 }
 
 impl Evaluation<'_> {
@@ -66,9 +91,11 @@ impl Evaluation<'_> {
             })
         };
         match query {
-            StandingsQuery::Top { count } if count > top_count => Err(CommandError::new_malformed(format!(
-                "count {count} is out of range: expected 1 to the keyspace's progress_top, {top_count}"
-            ))),
+            StandingsQuery::Top { count } | StandingsQuery::Leaders { count, .. } if count > top_count => {
+                Err(CommandError::new_malformed(format!(
+                    "count {count} is out of range: expected 1 to the keyspace's progress_top, {top_count}"
+                )))
+            }
             StandingsQuery::Top { count } => {
                 let standings = require_standings()?;
                 self.check_reply_size()?;
@@ -79,9 +106,16 @@ impl Evaluation<'_> {
             StandingsQuery::Above { score } => {
                 Ok(Answer::Progress(require_standings()?.count_members_above(score) as i64))
             }
-            StandingsQuery::Reached { score, .. } if score > cap as i64 => Err(CommandError::new_malformed(format!(
-                "score {score} is out of range: expected at most the keyspace's progress_cap, {cap}"
-            ))),
+            StandingsQuery::Reached { score, .. } | StandingsQuery::Leaders { score, .. } if score > cap as i64 => {
+                Err(reject_score(score, cap as i64))
+            }
+            StandingsQuery::Leaders { score, count } => {
+                let standings = require_standings()?;
+                self.check_reply_size()?;
+                let members = list_leaders(&standings, score, count as usize);
+                self.reply_bytes += members.iter().map(|(member, _)| member.len() + ELEMENT_BYTES).sum::<usize>();
+                Ok(Answer::Reached { members, next_cursor: None })
+            }
             StandingsQuery::Reached { score, cursor, count } => {
                 let standings = require_standings()?;
                 self.build_reached_page(&standings, score, cursor, count.unwrap_or(DEFAULT_PAGE_COUNT) as usize)

@@ -6,6 +6,7 @@ use latchdb_schema::Keyspace as Definition;
 
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces};
+use crate::ranked::get_score;
 use crate::{Epoch, RoundOutcome, Store};
 
 pub struct StoredKey<'a> {
@@ -16,15 +17,17 @@ pub struct StoredKey<'a> {
     /// `None` unless the key is final.
     pub outcome: Option<RoundOutcome>,
     pub winning_ruling: Option<Ruling<'a>>,
-    /// The name of each trigger with `first` that the key has won, and its position there.
+    /// The name of each trigger with `first` or `rank_at_most` that the key has fired, and its position there.
     pub positions: Vec<(&'a str, u32)>,
 }
 
 impl Store {
     fn describe_stored_key<'a>(&'a self, keyspace: &'a Keyspace, name: &'a [u8], cell: &'a Cell) -> StoredKey<'a> {
         let decisions = &self.observers.decisions;
-        let positions = (keyspace.triggers.iter())
-            .filter_map(|trigger| Some((trigger.name.as_str(), decisions.find_position(trigger, name)?)));
+        let positions = keyspace.triggers.iter().filter_map(|trigger| {
+            let find_rank = || keyspace.find_trigger_rank(trigger, get_score(keyspace.get_type(), cell));
+            Some((trigger.name.as_str(), decisions.find_position(trigger, name).or_else(find_rank)?))
+        });
         StoredKey {
             name,
             value: &cell.value,

@@ -26,6 +26,10 @@ impl Store {
             return (self.schema.find_trigger(trigger))
                 .is_some_and(|trigger| is_selected(Keyspaces::convert_schema_index(trigger.keyspace_index) as u32));
         }
+        if let Query::Ranked { keyspace, .. } = query {
+            return (self.schema.find_keyspace(keyspace))
+                .is_some_and(|keyspace| is_selected(Keyspaces::convert_schema_index(keyspace.index) as u32));
+        }
         let mut has_operand = false;
         query.visit_keys(&mut |key| has_operand |= self.is_key_in(key, is_selected));
         has_operand

@@ -18,6 +18,7 @@ mod memory;
 mod model;
 mod queries;
 mod races;
+mod ranked;
 mod recovery;
 mod replayed_positions;
 mod request_order;

@@ -19,7 +19,7 @@ pub(crate) struct Firing {
     pub group: String,
     pub key: String,
     /// When the acknowledgements and answers first implied that the trigger fires.
-    fired_us: u64,
+    pub fired_us: u64,
     /// When the first update to the key was sent.
     pub first_update_us: u64,
     /// A time by which the trigger had fired and every update to the key had ended, if one is known.
@@ -56,6 +56,8 @@ impl<'c, 'a> FiringDetector<'c, 'a> {
         let has_fired = |trigger: &mut &Trigger| match &trigger.condition {
             TriggerCondition::Threshold(threshold) => bound.satisfies_threshold(&trigger.path, threshold),
             TriggerCondition::Sealed => is_sealed,
+            // See `check_ranks`.
+            TriggerCondition::RankAtMost(_) => false,
             TriggerCondition::Decided => is_sealed || bound.round.is_decided,
             TriggerCondition::Disputed => bound.has_disputed_slot(),
             TriggerCondition::Conflict => bound.is_conflict_outcome || is_closed && bound.has_disputed_slot(),

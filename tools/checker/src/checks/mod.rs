@@ -23,10 +23,11 @@ pub use convergence::CONVERGENCE_LIMIT_US;
 use crate::claim::{ClaimCollector, KeyClaim, get_single_key};
 use crate::history::Event;
 use crate::record::{Record, Source};
-use crate::{CheckError, Report, Schema, rules};
+use crate::{CheckError, Report, Schema, ranked, rules};
 use backfill::AddedGroups;
 use compound::CompoundQueries;
-use feeds::{Feeds, Firing};
+use feeds::Feeds;
+pub(crate) use feeds::Firing;
 use races::Winners;
 use retirement::Retirements;
 
@@ -38,18 +39,22 @@ pub fn check_events(schema: &Schema, events: &[Event]) -> Result<Report, CheckEr
     check_records(schema, &Vec::from_iter(records))
 }
 
-/// Checks a whole history as one partition, with the events that its rules imply.
+/// Checks a whole history as one partition, with the events that its rules and its ranked keyspaces imply.
 pub(crate) fn check_records(schema: &Schema, records: &[Record<'_>]) -> Result<Report, CheckError> {
     let implied_events = rules::list_implied_events(schema, records)?;
     let implied_records = implied_events.iter().map(|(event, cause)| Record { event, ..records[*cause] });
+    let (known_records, mut report) =
+        (Vec::from_iter(records.iter().copied().chain(implied_records)), Report::default());
+    let mirror_events = ranked::list_implied_events(schema, &known_records, &mut report);
+    let mirror_records = mirror_events.iter().map(|(event, cause)| Record { event, ..known_records[*cause] });
     let (keyed_records, shared_records): (Vec<_>, Vec<_>) =
-        records.iter().copied().chain(implied_records).partition(|record| get_single_key(record.event).is_some());
+        known_records.iter().copied().chain(mirror_records).partition(|record| get_single_key(record.event).is_some());
 
-    let mut report = Report::default();
     rules::check_derived_keyspaces(schema, records, &mut report);
     let checker = Checker::new(schema, &shared_records);
     let claims = checker.collect_shared_claims(&mut report);
-    let findings = checker.check_partition(keyed_records, claims);
+    let mut findings = checker.check_partition(keyed_records, claims);
+    findings.firings.extend(ranked::check_ranks(schema, &known_records, &mut report));
     Ok(Report { event_count: records.len() as u64, ..checker.finish_report(report, vec![findings]) })
 }
 

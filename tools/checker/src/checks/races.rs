@@ -9,6 +9,7 @@ use super::upper_bound::may_take_effect;
 use crate::claim::{Claim, KeyClaim};
 use crate::history::{Answer, Event, FeedEvent, Operation, Query, Request};
 use crate::record::Record;
+use crate::schema::TriggerCondition;
 use crate::{Check, Report, Schema};
 
 fn find_winner_count(schema: &Schema, trigger: &str) -> Option<u32> {
@@ -47,6 +48,12 @@ impl Winners {
             else {
                 continue;
             };
+            if schema
+                .find_trigger(trigger)
+                .is_some_and(|(_, found)| matches!(found.condition, TriggerCondition::RankAtMost(_)))
+            {
+                continue;
+            }
             let winner_count = find_winner_count(schema, trigger);
             for FeedEvent { key, position, .. } in
                 events.iter().filter(|event| event.position.or(winner_count).is_some())

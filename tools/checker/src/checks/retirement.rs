@@ -96,6 +96,8 @@ impl<'a> Retirements<'a> {
                 self.schema.find_trigger(trigger).is_some_and(|(keyspace, _)| keyspace.name == name)
             }
             Event::Query(Query { request: Request::Condition(condition), .. }) => has_key_in(condition, name),
+            Event::Query(Query { request: Request::Ranked { keyspace, .. }, .. }) => keyspace == name,
+            Event::Query(Query { request: Request::KeyRank { key }, .. }) => is_key_in(key, name),
             _ => get_single_key(event).is_some_and(|key| is_key_in(key, name)),
         }
     }

@@ -37,6 +37,10 @@ pub enum Request {
     },
     /// Answered as `query` says.
     Standings { key: String, query: StandingsQuery },
+    /// `STANDINGS`, answered for all shards as `query` says. `Reached` is in ascending order of score.
+    Ranked { keyspace: String, query: StandingsQuery },
+    /// `RANK` without a member, answered for all shards by `Rank`, `Pending`, or `Never` for a key without a score.
+    KeyRank { key: String },
     /// Answered by `Filled`.
     Filled { key: String },
     /// Answered by `Final`, `Pending` or `Conflict`. The recorder concatenates the pages of a large value.
@@ -158,13 +162,13 @@ pub enum FinalValue {
 pub struct FeedEvent {
     pub key: String,
     pub event_id: String,
-    /// Present for a trigger with `first`.
+    /// Present for a trigger with `first` or `rank_at_most`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<u32>,
 }
 
 impl Request {
-    /// Returns `None` for a compound condition and for a feed.
+    /// Returns `None` for a compound condition, a feed, and a query on a whole ranked keyspace.
     pub fn get_single_key(&self) -> Option<&str> {
         match self {
             Request::Condition(Condition::Threshold { key, .. })
@@ -176,7 +180,7 @@ impl Request {
             | Request::Final { key, .. }
             | Request::Rank { key, .. }
             | Request::Conflicts { key } => Some(key),
-            Request::Condition(_) | Request::Feed { .. } => None,
+            Request::Condition(_) | Request::Feed { .. } | Request::Ranked { .. } | Request::KeyRank { .. } => None,
         }
     }
 }

@@ -12,4 +12,4 @@ pub(crate) use bound::Contribution;
 pub(crate) use final_value::{is_at_cap, is_well_formed};
 pub(crate) use key_bound::KeyBound;
 pub(crate) use round::{RoundClaim, Ruling};
-pub(crate) use standings::Standings;
+pub(crate) use standings::{Standings, compute_score};

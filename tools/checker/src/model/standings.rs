@@ -1,7 +1,7 @@
 //! Compares the answers of `PROGRESS .. TOP`, `REACHED` and `ABOVE` with bounds.
 
-use super::bound::Bound;
-use crate::history::{Answer, FinalValue, StandingsQuery};
+use super::bound::{Bound, Contribution};
+use crate::history::{Answer, FinalValue, Operation, StandingsQuery};
 use crate::schema::{Keyspace, Type};
 
 /// A query on the standings of a map, with its answer.
@@ -18,7 +18,28 @@ fn get_score_type(keyspace: &Keyspace) -> &Type {
 
 /// Returns the score of `member`, clamped to the cap.
 fn get_score(keyspace: &Keyspace, member: &Bound) -> Option<i64> {
-    member.get_number(get_score_type(keyspace)).min(keyspace.progress_cap)
+    let score = member.get_number(get_score_type(keyspace)).min(keyspace.progress_cap);
+    score.filter(|&score| !keyspace.is_mirror() || is_ranked_score(get_score_type(keyspace), score))
+}
+
+/// A key of a ranked keyspace whose total is 0 has no rank.
+fn is_ranked_score(value_type: &Type, score: i64) -> bool {
+    score != 0 || *value_type == Type::Max
+}
+
+/// Returns the score of a key of a ranked keyspace that has exactly the updates `operations`.
+pub(crate) fn compute_score<'a>(value_type: &Type, operations: impl Iterator<Item = &'a Operation>) -> Option<i64> {
+    let mut bound = Bound::default();
+    for operation in operations {
+        match *operation {
+            Operation::Max(value) => bound.join_value(value_type, value),
+            Operation::Tally { amount, .. } | Operation::Increment { amount, .. } => {
+                bound.add_amount(Contribution::from_retryable(operation), amount, None)
+            }
+            _ => {}
+        }
+    }
+    bound.get_number(value_type).filter(|&score| is_ranked_score(value_type, score))
 }
 
 /// Returns the scores of the members of `map`, descending.

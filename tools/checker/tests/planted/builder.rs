@@ -42,6 +42,13 @@ sealable = true
 progress_cap = 100
 progress_top = 2
 
+[keyspaces.season]
+type = "max"
+sealable = true
+ranked = true
+progress_cap = 100
+triggers.top = { rank_at_most = 2, groups = ["payer"] }
+
 [keyspaces.quests]
 type = "map(tally(1))"
 sealable = true

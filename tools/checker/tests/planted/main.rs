@@ -6,6 +6,7 @@ mod convergence;
 mod feeds;
 mod files;
 mod outcomes;
+mod ranked;
 mod rounds;
 mod rules;
 mod sessions;

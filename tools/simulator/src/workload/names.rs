@@ -84,7 +84,8 @@ impl KeyspaceNames {
                 | Request::Final { key, .. }
                 | Request::Rank { key, .. }
                 | Request::Conflicts { key } => self.rename_key(random, key),
-                Request::Feed { .. } => {}
+                // A schedule with a ranked keyspace moves none.
+                Request::Feed { .. } | Request::Ranked { .. } | Request::KeyRank { .. } => {}
             }
         }
         requests

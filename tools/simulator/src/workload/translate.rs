@@ -82,6 +82,11 @@ fn convert_request<'a>(request: &'a history::Request, cursor: &'a [u8], buffers:
         history::Request::Standings { key, query } => {
             Query::Standings { key: key.as_bytes(), query: convert_standings_query(*query) }
         }
+        history::Request::Ranked { keyspace, query } => {
+            let query = convert_standings_query(*query).into();
+            Query::Ranked { keyspace: keyspace.as_bytes(), shard_index: None, query }
+        }
+        history::Request::KeyRank { key } => Query::KeyRank { key: key.as_bytes(), shard_index: None },
         history::Request::Filled { key } => Query::Filled { key: key.as_bytes() },
         history::Request::Disputed { key } => Query::Disputed { key: key.as_bytes() },
         history::Request::Outcome { key } => Query::Outcome { key: key.as_bytes(), cursor: None, count: None },

@@ -224,7 +224,7 @@ def _read_query_result(reader: Reader) -> object:
     if tag == _REACHED:
         cursor = reader.read_text()
         members = dict(reader.read_list(lambda: (reader.read_bytes(), reader.read_signed())))
-        return ReachedPage(members, None if cursor == "0" else cursor)
+        return ReachedPage(members, None if cursor in ("", "0") else cursor)
     if tag in (_FILLED, _DISPUTED):
         return reader.read_list(reader.read_varint)
     if tag == _FINAL:

@@ -12,6 +12,7 @@ from ..errors import BatchError, InvalidRequestError
 from ..options import ClientOptions
 from .encoding import Path, Text, encode_text
 from .query_flow import run_admin_request
+from .ranked import RankedReader
 from .session import ShardedSession, parse_token
 from .shard_table import ShardTable
 from .sharded_queries import run_sharded_queries
@@ -176,6 +177,40 @@ class Commands:
     async def get_reached_page(self, key: Text, score: int, cursor: str = "0", count: int | None = None) -> ReachedPage:
         """Returns at most `count` members that are known to have reached `score`. The first page is at `cursor` "0"."""
         return await self.submit_query(queries.Reached(key, score, cursor, count))
+
+    async def get_leading_members(self, key: Text, score: int, count: int) -> dict[bytes, int]:
+        """Returns the `count` highest members of a map that are known to have reached `score`, descending."""
+        return (await self.submit_query(queries.Leaders(key, score, count))).members
+
+    async def get_keyspace_top_scores(self, keyspace: str, count: int) -> list[int]:
+        """Returns the `count` highest known scores of a ranked keyspace, for display."""
+        return await RankedReader(self._table, self._session).get_top_scores(keyspace, count)
+
+    async def count_keys_above(self, keyspace: str, score: int) -> int:
+        """Returns the number of keys of a ranked keyspace that are known to have more than `score`."""
+        return await RankedReader(self._table, self._session).count_keys_above(keyspace, score)
+
+    async def get_standings_page(
+        self,
+        keyspace: str,
+        score: int,
+        *,
+        descending: bool = False,
+        cursor: str = "0",
+        count: int = queries.DEFAULT_STANDINGS_COUNT,
+    ) -> ReachedPage:
+        """Returns the names of at most `count` keys that are known to have reached `score`, in order of their scores.
+
+        A key whose score rises between two pages can be in both, or with `descending` in neither.
+        """
+        return await RankedReader(self._table, self._session).get_page(keyspace, score, descending, cursor, count)
+
+    async def get_key_rank(self, key: Text, *, wait_seconds: float = 0) -> Rank | Never | NotYetKnown:
+        """Returns the rank of `key` once its ranked keyspace is final in every shard, or `NEVER` if it has no score.
+
+        Equal scores share the better rank.
+        """
+        return await RankedReader(self._table, self._session).get_key_rank(key, wait_seconds)
 
     async def get_filled_slots(self, key: Text) -> list[int]:
         """Returns the indexes of the slots that are known to be filled. Others may be filled too."""

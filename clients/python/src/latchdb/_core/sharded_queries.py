@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 
 from ..answers import NEVER, NOT_YET_KNOWN, YES, Verdict
 from ..errors import CommandError, LaggingError
-from ..queries import AllOf, AnyOf, Condition, Feed, Query
+from ..queries import AllOf, AnyOf, Condition, Feed, Query, ShardQuery
 from .encoding import Reader
 from .query_flow import pack_queries, run_queries, validate_wait
 from .session import ShardedSession
@@ -66,7 +66,7 @@ class _QueryCall:
 
     def find_shard(self, query: Query[object], packed: bytes | None = None) -> int | None:
         """Returns `None` for a condition with keys of several shards."""
-        if isinstance(query, Feed):
+        if isinstance(query, Feed | ShardQuery):
             return query.shard_index % len(self.table.shards)
         if isinstance(query, AllOf | AnyOf):
             shard_indexes = set(map(self.find_shard, query.operands))

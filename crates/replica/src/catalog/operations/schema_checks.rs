@@ -13,6 +13,7 @@ fn find_new_setting(change: &SchemaChange) -> Option<&'static str> {
     match change {
         SchemaChange::SetDerived { .. } => Some("derived"),
         SchemaChange::AddRule { .. } => Some("updates"),
+        SchemaChange::SetRanked { .. } => Some("ranked"),
         SchemaChange::SetClosesAt { .. } => Some("closes_at"),
         SchemaChange::SetSealAfter { .. } => Some("seal_after"),
         SchemaChange::DropGroup { .. } => Some("drop-group"),
