@@ -1,190 +1,183 @@
-//! A sorted multiset of the scores of a map, which counts those above a score. See `journal/live-standings.md`.
+//! A multiset of the scores of a map, which counts those above a score. See `journal/live-standings.md`.
+//!
+//! Each chunk has one range of scores. A change is only appended to its chunk, which merges many at once.
 
-use arrayvec::ArrayVec;
 use triomphe::Arc;
 
 use crate::checksum::{combine_words, require_integrity, sum_words};
-use crate::lattice::{get_arc_size, preload_words};
+use crate::lattice::get_arc_size;
 
-const CHUNK_CAPACITY: usize = 256;
+/// A chunk with more runs is split, and one with fewer than `MIN_RUN_COUNT` is merged with a neighbor.
+const MAX_RUN_COUNT: usize = 1024;
+const MIN_RUN_COUNT: usize = MAX_RUN_COUNT / 4;
+const CHANGE_CAPACITY: usize = 64;
 
-/// The number of changes whose cache misses overlap.
-const PENDING_CAPACITY: usize = 32;
-const SCORES_PER_CACHE_LINE: usize = 8;
+/// A number of equal scores, which is negative in a removal.
+#[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
+struct Run {
+    score: i64,
+    count: i32,
+}
 
-type Chunk = ArrayVec<i64, CHUNK_CAPACITY>;
+impl Run {
+    /// It is linear in `count`, so a sum of checksums does not change when runs are combined.
+    fn compute_checksum(&self) -> u64 {
+        (combine_words([self.score as u64]) | 1).wrapping_mul(self.count as u64)
+    }
+}
 
-/// The scores in ascending order, in copy-on-write chunks. No chunk is empty.
-#[derive(Clone, Debug, Default)]
+fn sum_counts<'a>(runs: impl IntoIterator<Item = &'a Run>) -> i32 {
+    runs.into_iter().fold(0, |sum, run| sum.wrapping_add(run.count))
+}
+
+/// Returns the nonzero sum of `runs` and `changes` for each score, ascending. `runs` is ascending and has distinct scores.
+fn merge_runs(runs: &[Run], changes: &mut [Run]) -> Vec<Run> {
+    changes.sort_unstable_by_key(|change| change.score);
+    let (mut merged, mut remaining) = (Vec::with_capacity(runs.len() + changes.len()), runs);
+    for equal_changes in changes.chunk_by(|left, right| { left.score } == { right.score }) {
+        let score = equal_changes[0].score;
+        let (lower, others) = remaining.split_at(remaining.iter().take_while(|run| { run.score } < score).count());
+        let (equal, higher) = others.split_at(usize::from(others.first().is_some_and(|run| { run.score } == score)));
+        merged.extend_from_slice(lower);
+        let count = sum_counts(equal.iter().chain(equal_changes));
+        merged.extend((count != 0).then_some(Run { score, count }));
+        remaining = higher;
+    }
+    merged.extend_from_slice(remaining);
+    merged
+}
+
+#[derive(Clone, Debug)]
+struct Chunk {
+    /// The inclusive range of its scores.
+    bounds: (i64, i64),
+    runs: Arc<[Run]>,
+    /// What `runs` lacks, in any order.
+    changes: Vec<Run>,
+    /// The sum of the checksums of `runs` and `changes`. A change adjusts it, so a wrong one stays wrong.
+    checksum: u64,
+}
+
+impl Chunk {
+    fn new(bounds: (i64, i64), runs: &[Run]) -> Chunk {
+        let checksum = sum_words(runs.iter().map(Run::compute_checksum));
+        Chunk { bounds, runs: runs.into(), changes: Vec::new(), checksum }
+    }
+
+    fn count_scores_above(&self, score: i64) -> i32 {
+        let (checksum, count) = self.runs.iter().chain(&self.changes).fold((0, 0), |(checksum, count), run| {
+            let added_count = if { run.score } > score { run.count } else { 0 };
+            (run.compute_checksum().wrapping_add(checksum), added_count.wrapping_add(count))
+        });
+        require_integrity(checksum == self.checksum);
+        count
+    }
+}
+
+#[derive(Clone, Debug)]
 pub(crate) struct ScoreCounts {
-    chunks: Vec<Arc<Chunk>>,
-    /// The last score and the length of each chunk, so that a search reads only one chunk.
-    last_scores: Vec<i64>,
-    /// A copy of `last_scores`, against which a search verifies its bounds.
-    last_score_copies: Vec<i64>,
-    lengths: Vec<u16>,
-    /// The sum of the scores of each chunk.
-    checksums: Vec<u64>,
-    /// The sum of `lengths`.
-    score_count: usize,
-    /// The changes that the chunks lack, each as the old score, if any, and the new one.
-    pending: Vec<(Option<i64>, i64)>,
-    /// The sum of `compute_change_checksum` over `pending`.
-    pending_checksum: u64,
+    /// In ascending order. Their bounds cover every score.
+    chunks: Vec<Chunk>,
+    /// The upper bound and the number of scores of each chunk, so that an operation reads only one chunk.
+    upper_bounds: Vec<i64>,
+    score_counts: Vec<i32>,
+    /// The sum of `score_counts`.
+    score_count: i32,
+    /// The total length of `Chunk::runs`.
+    run_count: usize,
 }
 
-fn compute_change_checksum(&(old_score, score): &(Option<i64>, i64)) -> u64 {
-    combine_words([old_score.is_some().into(), old_score.unwrap_or(0) as u64, score as u64])
-}
-
-fn compute_checksum(chunk: &Chunk) -> u64 {
-    sum_words(chunk.iter().map(|&score| score as u64))
-}
-
-fn sum_lengths(lengths: &[u16]) -> usize {
-    lengths.iter().map(|&length| usize::from(length)).sum()
+impl Default for ScoreCounts {
+    fn default() -> ScoreCounts {
+        let chunks = vec![Chunk::new((i64::MIN, i64::MAX), &[])];
+        ScoreCounts { chunks, upper_bounds: vec![i64::MAX], score_counts: vec![0], score_count: 0, run_count: 0 }
+    }
 }
 
 impl ScoreCounts {
     /// Replaces one occurrence of `old_score`, which must have one, or adds `score`.
     pub fn replace_score(&mut self, old_score: Option<i64>, score: i64) {
-        let checksum = compute_change_checksum(self.pending.push_mut((old_score, score)));
-        self.pending_checksum = self.pending_checksum.wrapping_add(checksum);
-        if self.pending.len() == PENDING_CAPACITY {
-            self.apply_pending_changes();
+        old_score.inspect(|&score| self.append_change(Run { score, count: -1 }));
+        self.append_change(Run { score, count: 1 });
+    }
+
+    #[inline]
+    fn append_change(&mut self, change: Run) {
+        let index = self.find_chunk_index(change.score);
+        let chunk = &mut self.chunks[index];
+        chunk.checksum = chunk.checksum.wrapping_add(chunk.changes.push_mut(change).compute_checksum());
+        self.score_counts[index] += change.count;
+        self.score_count += change.count;
+        if chunk.changes.len() == CHANGE_CAPACITY {
+            self.merge_changes(index);
         }
     }
 
-    fn get_verified_changes(&self) -> &[(Option<i64>, i64)] {
-        require_integrity(self.pending_checksum == sum_words(self.pending.iter().map(compute_change_checksum)));
-        &self.pending
-    }
-
-    fn apply_pending_changes(&mut self) {
-        let changes = ArrayVec::<_, PENDING_CAPACITY>::from_iter(self.get_verified_changes().iter().copied());
-        self.pending.clear();
-        self.pending_checksum = 0;
-        self.preload_chunks(changes.iter().flat_map(|&(old_score, score)| old_score.into_iter().chain([score])));
-        for (old_score, score) in changes {
-            old_score.inspect(|&old_score| self.remove_score(old_score));
-            self.insert_score(score);
-        }
-    }
-
-    /// Loads the chunks of up to `2 * PENDING_CAPACITY` `scores` into the cache.
-    fn preload_chunks(&self, scores: impl Iterator<Item = i64>) {
-        let indexes = scores.filter_map(|score| {
-            Some(self.last_scores.partition_point(|&last| last < score).min(self.chunks.len().checked_sub(1)?))
-        });
-        let indexes = ArrayVec::<_, { 2 * PENDING_CAPACITY }>::from_iter(indexes);
-        preload_words(&indexes, |&index| self.checksums[index] as usize ^ self.last_score_copies[index] as usize);
-        preload_words(&indexes, |&index| self.chunks[index].len() ^ usize::from(self.lengths[index]));
-        preload_words(&indexes, |&index| {
-            self.chunks[index].iter().step_by(SCORES_PER_CACHE_LINE).fold(0, |sum, score| sum ^ score) as usize
-        });
-    }
-
-    fn insert_score(&mut self, score: i64) {
-        self.score_count += 1;
-        if self.chunks.is_empty() {
-            return self.insert_chunk(0, Chunk::from_iter([score]));
-        }
-        let index = self.find_chunk_index(|last| last <= score).min(self.chunks.len() - 1);
-        let chunk = Arc::make_mut(&mut self.chunks[index]);
-        chunk.insert(chunk.partition_point(|&other| other <= score), score);
-        if chunk.is_full() {
-            let upper_half = chunk.drain(CHUNK_CAPACITY / 2..).collect();
-            self.insert_chunk(index + 1, upper_half);
-            self.checksums[index] = self.checksums[index].wrapping_sub(self.checksums[index + 1]);
-        }
-        self.update_summary(index, score);
-    }
-
-    /// Removes one occurrence of `score`, which must have one.
-    fn remove_score(&mut self, score: i64) {
-        self.score_count -= 1;
-        let index = self.find_chunk_index(|last| last < score);
-        let chunk = Arc::make_mut(&mut self.chunks[index]);
-        chunk.remove(chunk.partition_point(|&other| other <= score) - 1);
-        if chunk.is_empty() {
-            self.remove_chunk(index);
-        } else {
-            self.update_summary(index, score.wrapping_neg());
-            self.merge_small_chunks(index);
-        }
-        self.merge_small_chunks(index.saturating_sub(1));
-    }
-
-    pub fn count_scores_above(&self, score: i64) -> usize {
-        let index = self.find_chunk_index(|last| last <= score);
-        let lower_count = self.chunks.get(index).map_or(0, |chunk| chunk.partition_point(|&other| other <= score));
-        let [earlier_count, later_count] = [&self.lengths[..index], &self.lengths[index..]].map(sum_lengths);
-        require_integrity(earlier_count + later_count == self.score_count);
-        self.get_verified_changes().iter().fold(later_count - lower_count, |count, &(old_score, new_score)| {
-            count + usize::from(new_score > score) - usize::from(old_score > Some(score))
-        })
-    }
-
-    /// Returns the number of chunks whose last score satisfies `is_earlier`. Verifies the next chunk, or else the last one.
-    fn find_chunk_index(&self, is_earlier: impl Fn(i64) -> bool) -> usize {
-        let index = self.last_scores.partition_point(|&last| is_earlier(last));
-        if let Some(last_index) = self.chunks.len().checked_sub(1) {
-            let earlier_index = index.saturating_sub(1);
-            require_integrity(self.last_score_copies[earlier_index] == self.last_scores[earlier_index]);
-            self.verify_chunk(index.min(last_index));
-        }
+    #[inline]
+    fn find_chunk_index(&self, score: i64) -> usize {
+        let index = self.upper_bounds.partition_point(|&bound| bound < score);
+        require_integrity(
+            self.chunks.get(index).is_some_and(|chunk| (chunk.bounds.0..=chunk.bounds.1).contains(&score)),
+        );
         index
     }
 
-    fn verify_chunk(&self, index: usize) {
-        let chunk = &self.chunks[index];
-        require_integrity(
-            self.checksums[index] == compute_checksum(chunk) && chunk.last() == Some(&self.last_scores[index]),
-        );
+    #[inline(never)]
+    fn merge_changes(&mut self, index: usize) {
+        let chunk = &mut self.chunks[index];
+        let runs = merge_runs(&chunk.runs, &mut chunk.changes);
+        self.run_count = self.run_count + runs.len() - chunk.runs.len();
+        chunk.runs = runs.as_slice().into();
+        chunk.changes.clear();
+        if runs.len() > MAX_RUN_COUNT {
+            self.divide_chunks(index..index + 1);
+        } else if runs.len() < MIN_RUN_COUNT && self.chunks.len() > 1 {
+            let first_index = index.min(self.chunks.len() - 2);
+            self.divide_chunks(first_index..first_index + 2);
+        }
+    }
+
+    /// Replaces the chunks at `indexes` by the fewest of equal size that hold their scores.
+    #[cold]
+    fn divide_chunks(&mut self, indexes: std::ops::Range<usize>) {
+        let old_chunks = &mut self.chunks[indexes.clone()];
+        let runs = Vec::from_iter(old_chunks.iter_mut().flat_map(|chunk| merge_runs(&chunk.runs, &mut chunk.changes)));
+        let (mut lower_bound, last_bound) = (old_chunks[0].bounds.0, old_chunks[old_chunks.len() - 1].bounds.1);
+        let chunk_count = runs.len().div_ceil(MAX_RUN_COUNT).max(1);
+        let chunks = Vec::from_iter((0..chunk_count).map(|index| {
+            let (start, end) = (runs.len() * index / chunk_count, runs.len() * (index + 1) / chunk_count);
+            let upper_bound = runs.get(end).map_or(last_bound, |next| next.score.wrapping_sub(1));
+            Chunk::new(
+                (std::mem::replace(&mut lower_bound, upper_bound.wrapping_add(1)), upper_bound),
+                &runs[start..end],
+            )
+        }));
+        let sum_checksums = |chunks: &[Chunk]| sum_words(chunks.iter().map(|chunk| chunk.checksum));
+        require_integrity(sum_checksums(old_chunks) == sum_checksums(&chunks));
+        self.run_count = self.run_count + runs.len() - old_chunks.iter().map(|chunk| chunk.runs.len()).sum::<usize>();
+        self.upper_bounds.splice(indexes.clone(), chunks.iter().map(|chunk| chunk.bounds.1));
+        self.score_counts.splice(indexes.clone(), chunks.iter().map(|chunk| sum_counts(chunk.runs.iter())));
+        self.chunks.splice(indexes, chunks);
+    }
+
+    pub fn count_scores_above(&self, score: i64) -> usize {
+        let index = self.find_chunk_index(score);
+        let (earlier, later) = self.score_counts.split_at(index + 1);
+        let [earlier_count, later_count] =
+            [earlier, later].map(|counts| counts.iter().copied().fold(0, i32::wrapping_add));
+        require_integrity(earlier_count.wrapping_add(later_count) == self.score_count);
+        (later_count + self.chunks[index].count_scores_above(score)) as usize
     }
 
     pub fn get_heap_size(&self) -> usize {
-        self.chunks.len() * (get_arc_size::<Chunk>() + size_of::<(Arc<Chunk>, [i64; 2], u16, u64)>())
-            + PENDING_CAPACITY * size_of::<(Option<i64>, i64)>()
+        let chunk_size = size_of::<(Chunk, i64, i32)>() + get_arc_size::<[Run; CHANGE_CAPACITY]>();
+        self.chunks.len() * chunk_size + self.run_count * size_of::<Run>()
     }
 
     /// Frees one chunk, and returns whether there was one. The multiset may only be dropped afterwards.
     pub fn release_chunk(&mut self) -> bool {
         self.chunks.pop().is_some()
-    }
-
-    /// Merges the chunk at `index` with the next if they fit in half of one. That bounds the unused memory.
-    fn merge_small_chunks(&mut self, index: usize) {
-        if self.lengths.get(index..index + 2).is_some_and(|pair| usize::from(pair[0] + pair[1]) <= CHUNK_CAPACITY / 2) {
-            (index..index + 2).for_each(|index| self.verify_chunk(index));
-            let (next_checksum, next_chunk) = (self.checksums[index + 1], self.remove_chunk(index + 1));
-            Arc::make_mut(&mut self.chunks[index]).extend(next_chunk.iter().copied());
-            self.update_summary(index, next_checksum as i64);
-        }
-    }
-
-    fn insert_chunk(&mut self, index: usize, chunk: Chunk) {
-        self.last_scores.insert(index, chunk[chunk.len() - 1]);
-        self.last_score_copies.insert(index, chunk[chunk.len() - 1]);
-        self.lengths.insert(index, chunk.len() as u16);
-        self.checksums.insert(index, compute_checksum(&chunk));
-        self.chunks.insert(index, Arc::new(chunk));
-    }
-
-    fn remove_chunk(&mut self, index: usize) -> Arc<Chunk> {
-        self.last_scores.remove(index);
-        self.last_score_copies.remove(index);
-        self.lengths.remove(index);
-        self.checksums.remove(index);
-        self.chunks.remove(index)
-    }
-
-    /// `added_sum` is the change in the sum of the scores of the chunk at `index`.
-    fn update_summary(&mut self, index: usize, added_sum: i64) {
-        let chunk = &self.chunks[index];
-        (self.last_scores[index], self.lengths[index]) = (chunk[chunk.len() - 1], chunk.len() as u16);
-        self.last_score_copies[index] = self.last_scores[index];
-        self.checksums[index] = self.checksums[index].wrapping_add_signed(added_sum);
     }
 }
 
@@ -197,15 +190,21 @@ mod tests {
 
     #[test]
     fn change_that_could_alter_a_count_is_detected() {
-        let corruptions: [fn(&mut ScoreCounts); 4] = [
-            |counts| Arc::make_mut(&mut counts.chunks[0])[100] ^= 1,
-            |counts| counts.last_scores[0] = 0,
-            |counts| counts.lengths[2] ^= 1,
-            |counts| counts.pending[0].1 ^= 1,
+        let corruptions: [fn(&mut ScoreCounts); 6] = [
+            |counts| Arc::get_mut(&mut counts.chunks[0].runs).unwrap()[100].score ^= 1,
+            |counts| Arc::get_mut(&mut counts.chunks[0].runs).unwrap()[100].count ^= 1 << 31,
+            |counts| counts.upper_bounds[0] = 0,
+            |counts| counts.score_counts[2] ^= 1,
+            |counts| counts.chunks[0].changes[0].score ^= 1,
+            |counts| {
+                counts.chunks[0].changes[0].score ^= 1 << 63;
+                counts.merge_changes(0);
+            },
         ];
         for corrupt_counts in corruptions {
             let mut counts = ScoreCounts::default();
-            (0..2000).for_each(|score| counts.replace_score(None, score));
+            (0..2000).chain([7]).for_each(|score| counts.replace_score(None, score));
+            assert_eq!(counts.count_scores_above(100), 1899);
             corrupt_counts(&mut counts);
             assert!(is_corruption_reported(|| counts.count_scores_above(100)));
         }
@@ -228,7 +227,8 @@ mod tests {
                 }
             }
             for (counts, scores) in clones {
-                assert!(counts.chunks.len() <= 2 + 4 * scores.len() / CHUNK_CAPACITY);
+                assert!(counts.get_heap_size() <= 2048 + 32 * scores.len());
+                assert_eq!(counts.run_count, counts.chunks.iter().map(|chunk| chunk.runs.len()).sum::<usize>());
                 for bound in scores.iter().step_by(97).flat_map(|&score| [score - 1, score]).chain([i64::MIN, i64::MAX]) {
                     assert_eq!(counts.count_scores_above(bound), scores.iter().filter(|&&score| score > bound).count());
                 }
