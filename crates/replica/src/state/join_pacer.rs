@@ -9,6 +9,8 @@ const TURN_DURATION: Micros = 500;
 /// A smaller join is dominated by its fixed costs, so it is no sample.
 const MIN_SAMPLE_BYTES: usize = 2 << 10;
 const SAMPLE_COUNT: usize = 4;
+/// Limits `count_catch_up_turns`, and so the delay that bulk joins add to an urgent section.
+const MAX_CATCH_UP_DURATION: Micros = 16 * TURN_DURATION;
 
 /// See `Replica::set_step_clock`.
 pub(crate) type StepClock = Box<dyn Fn() -> Micros + Send>;
@@ -17,12 +19,14 @@ pub(super) struct JoinPacer {
     read_clock: Option<StepClock>,
     /// The bytes that fit `TURN_DURATION`, at the rate of each of the last joins.
     turn_sizes: [usize; SAMPLE_COUNT],
+    /// When the joins of the last turn ended, if they left bulk sections.
+    backlog_left_at: Option<Micros>,
 }
 
 impl JoinPacer {
     /// Without `read_clock`, it limits nothing.
     pub fn new(read_clock: Option<StepClock>) -> JoinPacer {
-        JoinPacer { read_clock, turn_sizes: [usize::MAX; SAMPLE_COUNT] }
+        JoinPacer { read_clock, turn_sizes: [usize::MAX; SAMPLE_COUNT], backlog_left_at: None }
     }
 
     /// Calls `join_sections`, which joins `byte_count` bytes, and records its rate.
@@ -35,6 +39,18 @@ impl JoinPacer {
         let duration = read_clock().saturating_sub(started_at).max(1);
         self.turn_sizes.rotate_left(1);
         self.turn_sizes[SAMPLE_COUNT - 1] = (byte_count as u64 * TURN_DURATION / duration) as usize;
+    }
+
+    /// Call it after the joins of each turn.
+    pub fn record_backlog(&mut self, has_backlog: bool) {
+        self.backlog_left_at = self.read_clock.as_ref().filter(|_| has_backlog).map(|read_clock| read_clock());
+    }
+
+    /// Returns how many turns of joins take as long as a backlog has waited for other work, or for a core. With a fixed
+    /// amount in each turn, a busy machine would join the less, the longer its turns get.
+    pub fn count_catch_up_turns(&self) -> usize {
+        let delay = self.read_clock.as_ref().zip(self.backlog_left_at).map(|(read_clock, time)| read_clock() - time);
+        (delay.unwrap_or(0).min(MAX_CATCH_UP_DURATION) / TURN_DURATION) as usize
     }
 
     /// Returns the bytes that fit a turn. It uses the fastest recent join, because a preempted thread makes one look slow.
@@ -59,6 +75,19 @@ mod tests {
             pacer.measure_join(10_000, || _ = time.fetch_add(duration, Ordering::Relaxed));
         }
         pacer.get_turn_bytes()
+    }
+
+    #[test]
+    fn backlog_gets_as_much_time_as_it_has_waited_up_to_a_limit() {
+        let time = Arc::new(AtomicU64::new(0));
+        let clock_time = time.clone();
+        let mut pacer = JoinPacer::new(Some(Box::new(move || clock_time.load(Ordering::Relaxed))));
+        let turn_counts = [(false, 3000), (true, 100), (true, 3000), (true, 1_000_000)].map(|(has_backlog, delay)| {
+            pacer.record_backlog(has_backlog);
+            time.fetch_add(delay, Ordering::Relaxed);
+            pacer.count_catch_up_turns()
+        });
+        assert_eq!(turn_counts, [0, 0, 6, 16]);
     }
 
     #[test]
