@@ -677,6 +677,10 @@ impl Replica {
                 let requester = WriterRequester::Peer { source, id };
                 self.updates.writer_issuer.submit_request(requester, Some(creator), state.get_time())
             }
+            PeerMessage::RequestAudit { id, frontier } => {
+                self.updates.redeliveries.audit_requests.insert_request(state.get_time(), source, id, frontier)
+            }
+            PeerMessage::ConfirmAudit { id } => self.updates.redeliveries.handle_confirmation(source, id),
             PeerMessage::RequestSync { id } => self.sync_checks.handle_request(state, source, id),
             PeerMessage::ConfirmSync { id } => self.sync_checks.handle_confirmation(source, id),
             PeerMessage::Writer { id, result } => self.updates.writer_issuer.handle_reply(state, outbox, id, result),

@@ -3,6 +3,9 @@
 //! The original is on disks 1 and 2, and the origin has disk 0. No protocol can keep a disk from being lost just after its
 //! last report. The invariant is therefore the one that holds for a new update: two disks have had an acknowledged update at
 //! some time after its request arrived. An increment also has at most one record.
+//!
+//! A redelivered win can be acknowledged by either rule. Its auditor may be a member of another region, which reports nothing
+//! missing while it has not applied the original.
 
 use crate::explorer::{Model, Scenario, Search, Violation};
 
@@ -20,6 +23,7 @@ enum Variant {
     AcceptEarlierReport,
     AcknowledgeBeforeMirror,
     LogIncrementAgain,
+    AuditBeforeOriginalIsApplied,
 }
 
 /// Each set has one bit for each disk.
@@ -41,6 +45,11 @@ struct State {
     /// For each disk, the audit that its last report of the original answers.
     report_numbers: [u8; DISK_COUNT],
     is_acknowledged: bool,
+    /// Whether the auditor has applied the original, and whether it had when the running audit began.
+    is_applied_by_auditor: bool,
+    is_original_audited: bool,
+    /// Whether the auditor has chosen `requested_number`.
+    is_audit_requested: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +62,8 @@ enum Action {
     LogRepetition {
         disk: usize,
     },
+    ApplyAtAuditor,
+    RequestAudit,
     BeginAudit,
     SendReport {
         disk: usize,
@@ -67,24 +78,35 @@ enum Action {
     Acknowledge,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum UpdateKind {
+    Idempotent,
+    Increment,
+    RedeliveredWin,
+}
+
 struct Repetitions {
     variant: Variant,
-    is_increment: bool,
+    kind: UpdateKind,
 }
 
 impl Repetitions {
     fn is_logged_again(&self) -> bool {
-        !self.is_increment || self.variant == Variant::LogIncrementAgain
+        self.kind != UpdateKind::Increment || self.variant == Variant::LogIncrementAgain
     }
 
     fn can_acknowledge(&self, state: &State) -> bool {
         let mirror_count = state.repetition_disks.count_ones().saturating_sub(1);
+        let is_audit_passed =
+            state.audit_number > 0 && !state.is_original_audited || state.reported_disks.count_ones() >= 2;
+        let is_audit_requested = state.is_audit_requested && state.audit_number >= state.requested_number;
         match self.variant {
             Variant::TrustUndetectedLoss if !state.is_loss_detected => true,
             Variant::AcknowledgeBeforeMirror => state.repetition_disks != 0,
-            _ if self.is_logged_again() => mirror_count > 0,
-            Variant::TrustEarlierAudit => state.reported_disks.count_ones() >= 2,
-            _ => state.reported_disks.count_ones() >= 2 && state.audit_number >= state.requested_number,
+            _ if mirror_count > 0 => true,
+            _ if self.kind == UpdateKind::Idempotent => false,
+            Variant::TrustEarlierAudit => is_audit_passed,
+            _ => is_audit_passed && is_audit_requested,
         }
     }
 
@@ -94,8 +116,14 @@ impl Repetitions {
         match action {
             Action::LoseDisk { disk } if disk != ORIGIN => state.lost_disks |= 1 << disk,
             Action::DetectLoss if state.lost_disks != 0 => state.is_loss_detected = true,
-            Action::ReceiveRequest if !state.has_request => {
-                (state.has_request, state.requested_number) = (true, state.audit_number + 1);
+            Action::ReceiveRequest if !state.has_request => state.has_request = true,
+            Action::ApplyAtAuditor if !state.is_applied_by_auditor => state.is_applied_by_auditor = true,
+            Action::RequestAudit
+                if state.has_request
+                    && !state.is_audit_requested
+                    && (state.is_applied_by_auditor || self.variant == Variant::AuditBeforeOriginalIsApplied) =>
+            {
+                (state.is_audit_requested, state.requested_number) = (true, state.audit_number + 1);
             }
             Action::LogRepetition { disk }
                 if state.has_request
@@ -107,6 +135,7 @@ impl Repetitions {
             }
             Action::BeginAudit if state.audit_number < MAX_AUDIT_COUNT => {
                 (state.audit_number, state.reported_disks) = (state.audit_number + 1, 0);
+                state.is_original_audited = state.is_applied_by_auditor;
             }
             Action::SendReport { disk } if exists(disk) && state.original_disks & 1 << disk != 0 => {
                 state.report_numbers[disk] = state.audit_number;
@@ -136,7 +165,11 @@ impl Model for Repetitions {
     type Action = Action;
 
     fn build_initial_state(&self) -> State {
-        State { original_disks: 0b110, ..State::default() }
+        State {
+            original_disks: 0b110,
+            is_applied_by_auditor: self.kind != UpdateKind::RedeliveredWin,
+            ..State::default()
+        }
     }
 
     fn list_transitions(&self, state: &State) -> Vec<(Action, State)> {
@@ -150,7 +183,9 @@ impl Model for Repetitions {
                 CopyOriginal { disk },
             ]
         });
-        let actions = [DetectLoss, ReceiveRequest, BeginAudit, Acknowledge].into_iter().chain(disk_actions);
+        let actions = [DetectLoss, ReceiveRequest, ApplyAtAuditor, RequestAudit, BeginAudit, Acknowledge]
+            .into_iter()
+            .chain(disk_actions);
         actions.filter_map(|action| Some((action, self.apply_action(*state, action)?))).collect()
     }
 
@@ -158,7 +193,7 @@ impl Model for Repetitions {
         if state.is_acknowledged && state.witness_disks.count_ones() < 2 {
             Some("an acknowledged repetition was not on two disks after its arrival")
         } else {
-            (self.is_increment && state.repetition_disks != 0).then_some("an increment counts twice")
+            (self.kind == UpdateKind::Increment && state.repetition_disks != 0).then_some("an increment counts twice")
         }
     }
 
@@ -168,16 +203,22 @@ impl Model for Repetitions {
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
+    use UpdateKind::*;
     use Variant::*;
-    let build_model = |variant, is_increment| Repetitions { variant, is_increment };
+    let build_model = |variant, kind| Repetitions { variant, kind };
     let mut scenarios = vec![
-        Scenario::expect_safety("idempotent_update", build_model(Sound, false), Search::Exhaustive),
-        Scenario::expect_safety("increment", build_model(Sound, true), Search::Exhaustive),
+        Scenario::expect_safety("idempotent_update", build_model(Sound, Idempotent), Search::Exhaustive),
+        Scenario::expect_safety("increment", build_model(Sound, Increment), Search::Exhaustive),
+        Scenario::expect_safety("redelivered_win", build_model(Sound, RedeliveredWin), Search::Exhaustive),
     ];
-    let mutants = [(TrustUndetectedLoss, false), (AcknowledgeBeforeMirror, false), (TrustEarlierAudit, true)];
-    let mutants = mutants.into_iter().chain([(AcceptEarlierReport, true), (LogIncrementAgain, true)]);
-    scenarios.extend(
-        mutants.map(|(variant, is_increment)| Scenario::expect_violation(variant, build_model(variant, is_increment))),
-    );
+    let mutants = [
+        (TrustUndetectedLoss, Idempotent),
+        (AcknowledgeBeforeMirror, Idempotent),
+        (TrustEarlierAudit, Increment),
+        (AcceptEarlierReport, Increment),
+        (LogIncrementAgain, Increment),
+        (AuditBeforeOriginalIsApplied, RedeliveredWin),
+    ];
+    scenarios.extend(mutants.map(|(variant, kind)| Scenario::expect_violation(variant, build_model(variant, kind))));
     scenarios
 }

@@ -240,6 +240,11 @@ impl ReplicatedState {
         self.unapplied_positions.is_empty() && self.can_take_snapshot()
     }
 
+    /// Whether a state delta may have brought keys of batches that the table lacks.
+    pub fn has_unapplied_keys(&self) -> bool {
+        self.is_installing || !self.unapplied_positions.is_empty()
+    }
+
     /// Returns a frontier that covers everything in the store.
     pub fn get_visible_frontier(&self) -> Frontier {
         self.add_unapplied_positions(self.get_table().get_frontier())

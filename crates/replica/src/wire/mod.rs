@@ -280,6 +280,15 @@ pub(crate) enum PeerMessage {
         query: ClockQuery,
         wall_clock: Timestamp,
     },
+    /// Asks for a `ConfirmAudit`, once the receiver has applied `frontier`, and a later audit has found two copies of it.
+    /// Since wire version 8.
+    RequestAudit {
+        id: u64,
+        frontier: Frontier,
+    },
+    ConfirmAudit {
+        id: u64,
+    },
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases

@@ -12,6 +12,7 @@ mod home_region;
 mod key_reads;
 mod moves;
 mod outcome;
+mod redeliveries;
 mod replayed_positions;
 mod request_order;
 mod rules;

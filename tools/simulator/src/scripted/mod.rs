@@ -30,6 +30,7 @@ mod outages;
 mod overload;
 mod probes;
 mod race_order;
+mod redeliveries;
 mod region_removal;
 mod remote_log;
 mod removal;
