@@ -1,5 +1,6 @@
 //! Forwards updates from a learner to an origin, to the home region of their keyspace, or to the owner of their writer.
 
+mod received_ids;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,6 +13,7 @@ use latchdb_stream::Membership;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use self::received_ids::ReceivedIds;
 use self::window::Window;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -111,8 +113,8 @@ pub(crate) struct Forwarder {
     last_id: u64,
     /// The size of the updates in `sent` and in `windows`.
     sent_bytes: usize,
-    /// The highest request ID from each recent process of each member, by issuer, oldest first.
-    received: BTreeMap<ReplicaId, VecDeque<(u64, u64)>>,
+    /// The request IDs from each recent process of each member, by issuer, oldest first.
+    received: BTreeMap<ReplicaId, VecDeque<(u64, ReceivedIds)>>,
     random: ChaCha8Rng,
 }
 
@@ -212,13 +214,13 @@ impl Forwarder {
     /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
     pub fn accept_request(&mut self, membership: &Membership, source: ReplicaId, issuer: u64, id: u64) -> bool {
         let processes = self.received.entry(source).or_default();
-        if let Some((_, last_id)) = processes.iter_mut().rfind(|process| process.0 == issuer) {
-            return std::mem::replace(last_id, id.max(*last_id)) < id;
+        if let Some((_, ids)) = processes.iter_mut().rfind(|process| process.0 == issuer) {
+            return ids.insert_id(id);
         }
         if processes.len() == REMEMBERED_PROCESS_COUNT {
             processes.pop_front();
         }
-        processes.push_back((issuer, id));
+        processes.push_back((issuer, ReceivedIds::new(id)));
         self.received.retain(|&member, _| membership.is_member(member));
         true
     }

@@ -55,6 +55,21 @@ fn has_key(script: &mut Script, node: NodeIndex, key: &str) -> bool {
     script.run_query(node, &Query::Condition(condition)) == Ok(Answer::Yes)
 }
 
+/// A link that moves from TCP to QUIC reorders its messages.
+#[test]
+fn overtaken_forward_is_acknowledged() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        add_home_keyspace(script);
+        let conditions = &mut script.cluster.network.conditions;
+        (conditions.reorder_percent, conditions.max_reorder_delay) = (50, 20 * MILLISECOND);
+        let ids = Vec::from_iter((0..30).map(|index| {
+            script.run_for(MILLISECOND);
+            script.submit_update(SENDER, &format!("wins:{index}"), Operation::Max(1))
+        }));
+        ids.into_iter().for_each(|id| drop(script.wait_for_acknowledgement(id)));
+    });
+}
+
 #[test]
 fn restarted_target_does_not_refuse_a_forward_that_it_has_committed() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
