@@ -496,7 +496,8 @@ impl PendingRemoval {
             let is_included = |member| member == witness || member == leaver || peers.contains(&member);
             membership.is_majority_of_members(state.get_region(), is_included)
         };
-        let is_any_unnoticed = members.iter().find(|&&member| self.is_witness(state, member)).is_some_and(can_register);
+        // The members of a smaller failure group have greater shares of its vote, so every witness needs its own check.
+        let is_any_unnoticed = members.iter().filter(|&&member| self.is_witness(state, member)).any(can_register);
         if is_any_unnoticed { peers } else { Vec::new() }
     }
 

@@ -233,14 +233,15 @@ fn removal_that_timed_out_raises_no_alarm_after_the_loss_of_a_disk_that_it_has_c
     run_scripts(&[6], &Settings::default(), |script| check_timed_out_removal(script, |_| {}));
 }
 
-/// Returns once node 2 of a region of four has removed node 0, before node 1 can report to the second check.
-fn run_until_second_check(script: &mut Script) {
-    script.cluster.submit_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() });
+/// Returns once `coordinator` has removed node 0, before another witness can report to the second check.
+fn run_until_second_check(script: &mut Script, coordinator: usize) {
+    let member_count = script.get_status(coordinator).members.len();
+    script.cluster.submit_admin_request(coordinator, AdminRequest::RemoveReplica { name: "n0".to_owned() });
     let is_removed = (0..100_000).any(|_| {
         script.run_for(20);
-        script.get_status(2).members.len() == 3
+        script.get_status(coordinator).members.len() < member_count
     });
-    assert!(is_removed, "n2 has not removed n0 within 2 s");
+    assert!(is_removed, "n{coordinator} has not removed n0 within 2 s");
 }
 
 /// Without node 3, only the second check confirms the removal. Node 1 reports to it after the request has timed out.
@@ -251,7 +252,7 @@ fn unfenced_removal_is_confirmed_after_its_request_has_timed_out() {
             stop_nodes(script, &[node]);
             script.run_for(5 * SECOND);
         }
-        run_until_second_check(script);
+        run_until_second_check(script, 2);
         stop_nodes(script, &[1]);
         script.run_for(10 * SECOND);
         start_nodes(script, &[1]);
@@ -274,7 +275,7 @@ fn wipe_witness_before_second_check(script: &mut Script) {
     script.run_for(5 * SECOND);
     script.cut(&[3], &[1, 2]);
     script.run_for(5 * SECOND);
-    run_until_second_check(script);
+    run_until_second_check(script, 2);
     script.cluster.suspend_region_checks(0, true);
     script.cut(&[1], &[2]);
     stop_nodes(script, &[1]);
@@ -319,6 +320,29 @@ fn repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check() {
         script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
         assert_eq!(script.get_status(2).key_count, 0);
         script.wait_until(|script| count_loss_alarms(script) == 3);
+    });
+}
+
+/// In a region of five, only node 2 is alone in its failure group, and can therefore register a new log at nodes 0 and 3.
+#[test]
+fn removal_is_unfenced_if_any_witness_can_register_at_the_group_of_the_leaver() {
+    run_scripts(&[5], &Settings::default(), |script| {
+        script.cut(&[0], &[1, 2, 3, 4]);
+        script.run_for(5 * SECOND);
+        script.cut(&[3], &[1, 2, 4]);
+        script.run_for(5 * SECOND);
+        run_until_second_check(script, 1);
+        script.cluster.suspend_region_checks(0, true);
+        script.destroy_node(0);
+        script.cut(&[2], &[1]);
+        stop_nodes(script, &[2]);
+        wipe_disk(script, 2);
+        script.heal(&[3], &[1, 2, 4]);
+        script.heal(&[2], &[1]);
+        start_nodes(script, &[2]);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());
+        script.wait_until(|script| count_loss_alarms(script) == 4);
     });
 }
 
