@@ -133,6 +133,7 @@ class Run:
         fault_tasks += [self.inject_sync_fault] * ("sync" in faults) + [self.jump_clock] * ("clock" in faults)
         fault_tasks += [self.cut_off_region] * ("region" in faults) + [self.hold_single_fault] * ("single" in faults)
         fault_tasks += [self.advance_monotonic_clocks] * ("drift" in faults)
+        fault_tasks += [self.disturb_datagrams] * ("datagrams" in faults)
         fault_tasks += [self.inject_outage] * ("outage" in faults) + [self.fail_shard] * ("shard" in faults)
         operator_tasks = {"schema": self.change_schema, "export": self.export_state, "members": self.change_members}
         operator_tasks |= {"regions": self.change_regions, "upgrade": self.continue_upgrade}
@@ -461,6 +462,14 @@ class Run:
     async def change_links(self) -> None:
         await self.cluster.set_link_conditions(*self.generator.choice([(0, 0), (10, 0), (40, 1), (80, 0), (150, 5)]))
         await self.sleep_within_period(2, 6)
+
+    async def disturb_datagrams(self) -> None:
+        """Moves the links between QUIC and TCP, reorders their datagrams, or cuts one, so that frames take a detour."""
+        regions = self.generator.sample(self.options.topology.regions, 2)
+        choices = [(), ("--block-udp",), ("--reorder-percent", 30), ("--cut-link", ":".join(regions))]
+        conditions = self.generator.choice([(20, 0), (80, 3), (150, 10)])
+        await self.cluster.set_link_conditions(*conditions, *self.generator.choice(choices))
+        await self.sleep_within_period(0.5, 7)
 
     # Operator commands
 
