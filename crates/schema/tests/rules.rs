@@ -224,3 +224,32 @@ fn file_may_omit_the_existing_target_of_its_rule() {
     assert!(Schema::parse_formatted(text).unwrap().find_trigger("count_cup").is_some());
     assert!(Schema::parse(text, &[]).is_err() && Schema::plan_genesis(text, false).is_err());
 }
+
+#[test]
+fn field_cannot_leave_its_string_in_a_json_value() {
+    let text = r#"
+keyspaces.copies.type = "slots(1)"
+keyspaces.results.type = "slots(1)"
+keyspaces.results.triggers.copy = { outcome = "decided", updates = [{ key = "copies:{value}", index = 0, value = '{{"winner":"{value}"}}' }] }
+"#;
+    let schema = Schema::parse(text, &[]).unwrap();
+    let winner = br#"x","bonus":"\u0061"#;
+    let input = RuleInput { name: b"m17", event_id: b"", position: None, slot: Some((0, winner)) };
+    let mut rendered = Vec::new();
+    let visit = |update: &Update<'_>, _: &_| {
+        let Operation::Fill { value, .. } = update.operation else { panic!("expected a fill") };
+        rendered.extend([update.key.to_vec(), value.to_vec()]);
+        Ok(())
+    };
+    schema.visit_rule_updates(schema.iter_rules().next().unwrap().1, input, visit).unwrap();
+    assert_eq!(rendered, [&br#"copies:x","bonus":"\u0061"#[..], br#"{"winner":"x\",\"bonus\":\"\\u0061"}"#]);
+}
+
+#[test]
+fn update_fits_a_rule_with_the_rank_as_its_position() {
+    let text = r#"
+keyspaces.medals.type = "min"
+keyspaces.best = { type = "max", ranked = true, progress_cap = 9, triggers.podium = { rank_at_most = 3, updates = [{ key = "medals:{name}", value = "{position}" }] } }
+"#;
+    assert_eq!(check_operation(&Schema::parse(text, &[]).unwrap(), "best:ada", Operation::Max(1)), Ok(()));
+}

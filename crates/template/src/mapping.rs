@@ -101,6 +101,8 @@ pub struct UpdateTemplate {
     optional_columns: Vec<usize>,
     /// The `{{tag}}` of the key's template.
     constant_tag: Option<String>,
+    /// Whether `value` is a JSON object, in which fields are escaped.
+    has_json_value: bool,
 }
 
 impl UpdateTemplate {
@@ -162,7 +164,9 @@ impl Mapping {
         );
         let optional_columns = if entry.is_optional { columns } else { Vec::new() };
         let constant_tag = find_constant_hash_tag(&texts.key).map(str::to_owned);
-        self.templates.push(UpdateTemplate { fields, optional_columns, constant_tag });
+        let object_content = texts.value.as_ref().and_then(|text| text.strip_prefix("{{"));
+        let has_json_value = object_content.is_some_and(|text| text.trim_start().starts_with('"'));
+        self.templates.push(UpdateTemplate { fields, optional_columns, constant_tag, has_json_value });
         Ok(&self.templates[self.templates.len() - 1])
     }
 
@@ -189,6 +193,28 @@ impl Mapping {
                 Ok(Cow::Owned(bytes))
             }
         };
-        template.fields.map_other_fields(render_template(&template.fields.key)?, render_template).map(Some)
+        let mut fields = template.fields.map_other_fields(render_template(&template.fields.key)?, render_template)?;
+        if let Some(parts) = template.fields.value.as_ref().filter(|_| template.has_json_value)
+            && iter_columns(parts).filter_map(|&index| find_value(index)).any(needs_json_escapes)
+        {
+            let escape_part = |part: &'a Part<usize>| match part {
+                Part::Text(text) => Ok(text.clone()),
+                Part::Column(index) => {
+                    escape_json(render_part(part)?).with_context(|| format!("field {:?}", self.field_names[*index]))
+                }
+            };
+            fields.value = Some(parts.iter().map(escape_part).collect::<anyhow::Result<String>>()?.into_bytes().into());
+        }
+        Ok(Some(fields))
     }
+}
+
+fn needs_json_escapes(bytes: &[u8]) -> bool {
+    bytes.iter().any(|byte| matches!(byte, b'"' | b'\\' | ..b' '))
+}
+
+/// Returns the JSON string of `bytes`, without its quotes.
+fn escape_json(bytes: &[u8]) -> anyhow::Result<String> {
+    let json = serde_json::Value::from(str::from_utf8(bytes)?).to_string();
+    Ok(json[1..json.len() - 1].to_owned())
 }

@@ -17,8 +17,6 @@ pub struct MappedUpdate<'a> {
 
 pub struct Mapping {
     templates: latchdb_template::Mapping,
-    /// For each template, whether its `value` is a JSON object.
-    has_json_values: Vec<bool>,
     literals: Vec<String>,
 }
 
@@ -32,9 +30,7 @@ impl Mapping {
             result.with_context(|| format!("the update of {:?}", entry.texts.key))?;
         }
         check_fills_are_alone(&entries)?;
-        let is_json = |text: &str| text.strip_prefix("{{").is_some_and(|rest| rest.trim_start().starts_with('"'));
-        let has_json_values = entries.iter().map(|entry| entry.texts.value.as_deref().is_some_and(is_json)).collect();
-        Ok(Mapping { templates, has_json_values, literals })
+        Ok(Mapping { templates, literals })
     }
 
     /// Calls `visit` with the updates of the message, unless one of them is invalid.
@@ -54,17 +50,10 @@ impl Mapping {
             }
         }
         let mut rendered_updates = Vec::with_capacity(templates.len());
-        for (template, &has_json_value) in templates.iter().zip(&self.has_json_values) {
+        for template in templates {
             if let Some(mut fields) =
                 self.templates.render_update(template, |index| values[index].as_deref().map(str::as_bytes))?
             {
-                if has_json_value && values.iter().flatten().any(|text| needs_json_escapes(text)) {
-                    let escaped_values = Vec::from_iter(values.iter().map(|text| text.as_deref().map(escape_json)));
-                    let escaped = self
-                        .templates
-                        .render_update(template, |index| escaped_values[index].as_deref().map(str::as_bytes))?;
-                    fields.value = escaped.and_then(|fields| fields.value).map(|value| value.into_owned().into());
-                }
                 fields.key = keyspaces.find_moved_key(&fields.key).map_or(fields.key, Into::into);
                 if let Some(keyspace) = keyspaces.find_keyspace(&fields.key) {
                     template.check_constant_tag(&keyspace.name, keyspace.hash_tag.as_deref())?;
@@ -93,16 +82,6 @@ fn check_fills_are_alone(entries: &[UpdateEntry]) -> anyhow::Result<()> {
         fill.texts.key,
         other.texts.key
     )
-}
-
-fn needs_json_escapes(text: &str) -> bool {
-    text.bytes().any(|byte| matches!(byte, b'"' | b'\\' | ..b' '))
-}
-
-/// Returns the JSON string of `text`, without its quotes.
-fn escape_json(text: &str) -> String {
-    let json = serde_json::Value::from(text).to_string();
-    json[1..json.len() - 1].to_owned()
 }
 
 fn build_update<'a>(

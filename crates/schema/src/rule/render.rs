@@ -80,7 +80,7 @@ impl Schema {
         for trigger in self.iter_triggers(keyspace) {
             let Some(rule) = trigger.rule.as_deref() else { continue };
             let check_input = |slot| {
-                let input = RuleInput { name, event_id: SAMPLE_EVENT_ID, position: trigger.winner_count, slot };
+                let input = RuleInput { name, event_id: SAMPLE_EVENT_ID, position: trigger.get_max_position(), slot };
                 self.visit_rule_updates(rule, input, |update, target| self.check_rule_inputs(update, target))
                     .with_context(|| format!("the updates of trigger {:?}", trigger.name))
             };
