@@ -122,7 +122,8 @@ impl AuditTask {
             if is_filtered { fetch_source().await?.cached_info().state.last_sequence } else { 0 };
         let (consumer, source) = (self.consumer.get_info().await?, fetch_source().await?);
         let (source, delivered_sequence) = (source.cached_info(), consumer.delivered.stream_sequence);
-        let creation_time_us = (source.created.unix_timestamp_nanos() / 1000) as i64;
+        let creation_times_us =
+            [source.created, consumer.created].map(|time| (time.unix_timestamp_nanos() / 1000) as i64);
         let settled_sequence = match (consumer.num_ack_pending, consumer.num_pending) {
             (0, 0) => delivered_sequence.max(earlier_last_sequence),
             (0, _) => delivered_sequence,
@@ -138,7 +139,7 @@ impl AuditTask {
         };
         let is_truncated = source.state.last_sequence < self.stored_record.0.get_audited_sequence();
         let delivered_sequence = delivered_sequence.min(source.state.last_sequence);
-        Ok(Observation { creation_time_us, settled_sequence, delivered_sequence, deleted_sequence, is_truncated })
+        Ok(Observation { creation_times_us, settled_sequence, delivered_sequence, deleted_sequence, is_truncated })
     }
 
     async fn load_record(&mut self) -> anyhow::Result<()> {

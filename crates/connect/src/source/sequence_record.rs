@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 
 /// Beyond this size, only the number of the lost messages is kept.
 const MAX_LOST_SET_BYTES: usize = 64 << 10;
+/// The server stores a slightly later creation time than it reports until its restart.
+const CREATION_TOLERANCE_US: u64 = 100_000;
 
 /// The state of the stream and its consumer. It must be read before the record to which it is applied.
 #[derive(Clone, Copy, Default)]
 pub struct Observation {
-    /// It distinguishes the streams of one name.
-    pub creation_time_us: i64,
+    /// Those of the stream and of its consumer. Only a new stream changes both: after the update of either, a restart of the server
+    /// can change its time.
+    pub creation_times_us: [i64; 2],
     /// The consumer will deliver no message up to this sequence number.
     pub settled_sequence: u64,
     pub delivered_sequence: u64,
@@ -35,7 +38,7 @@ pub struct SequenceRecord {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Header {
-    creation_time_us: i64,
+    creation_times_us: [i64; 2],
     audited_sequence: u64,
     /// The lost messages that are no longer in `lost`.
     earlier_lost_count: u64,
@@ -80,12 +83,14 @@ impl SequenceRecord {
     }
 
     pub fn apply_observation(&mut self, observation: Observation) {
-        let Observation { creation_time_us, settled_sequence, delivered_sequence, deleted_sequence, is_truncated } =
+        let Observation { creation_times_us, settled_sequence, delivered_sequence, deleted_sequence, is_truncated } =
             observation;
-        if creation_time_us != self.header.creation_time_us || is_truncated {
+        let previous_times_us = std::mem::replace(&mut self.header.creation_times_us, creation_times_us);
+        let is_new = |index: usize| previous_times_us[index].abs_diff(creation_times_us[index]) > CREATION_TOLERANCE_US;
+        if is_new(0) && is_new(1) || is_truncated {
             // Nothing is known about the messages that precede the record.
             let audited_sequence = delivered_sequence.max(deleted_sequence);
-            let header = Header { creation_time_us, audited_sequence, earlier_lost_count: self.count_lost_messages() };
+            let header = Header { creation_times_us, audited_sequence, earlier_lost_count: self.count_lost_messages() };
             *self = SequenceRecord { header, ..SequenceRecord::default() };
             return;
         }
@@ -108,7 +113,7 @@ mod tests {
     use super::*;
 
     fn build_observation(settled_sequence: u64, deleted_sequence: u64) -> Observation {
-        Observation { creation_time_us: 1, settled_sequence, deleted_sequence, ..Observation::default() }
+        Observation { creation_times_us: [1_000_000; 2], settled_sequence, deleted_sequence, ..Observation::default() }
     }
 
     #[test]
@@ -132,7 +137,10 @@ mod tests {
         record.apply_observation(build_observation(0, 0));
         record.apply_observation(build_observation(0, 1_000_000_000));
         for deleted_sequence in [0, 5] {
-            record.apply_observation(Observation { creation_time_us: 2, ..build_observation(0, deleted_sequence) });
+            record.apply_observation(Observation {
+                creation_times_us: [2_000_000; 2],
+                ..build_observation(0, deleted_sequence)
+            });
         }
         assert_eq!(record.count_lost_messages(), 1_000_000_005);
     }
