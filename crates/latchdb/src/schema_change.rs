@@ -67,9 +67,13 @@ pub fn change_schema(
     let mut requests = ShardRequests { original: request, resolved: BTreeMap::new() };
     if has_several_shards && !pending.is_empty() {
         let is_move = matches!(request, AdminRequest::MoveKeyspace { .. } | AdminRequest::CancelMove { .. });
-        let needs_every_shard = is_move || request.is_drop() || matches!(request, AdminRequest::RetireKeyspace { .. });
         let needs_arbiter = is_move || matches!(request, AdminRequest::ApplySchema { .. });
         let (mut schemas, mut selected) = (fetch_shard_schemas(shards), shards.list_selected());
+        let awaited_rule_depth = compute_awaited_rule_depth(request, &schemas.values);
+        let needs_every_shard = is_move
+            || request.is_drop()
+            || matches!(request, AdminRequest::RetireKeyspace { .. })
+            || awaited_rule_depth > 0;
         // A shard from a fallback backup can be several moves behind the others, which would reject the repetition.
         if let AdminRequest::MoveKeyspace { source, destination, .. } = request {
             let ahead = schemas.values.iter().filter(|(_, schema)| schema.is_move_superseded(source, destination));
@@ -91,10 +95,16 @@ pub fn change_schema(
         requests = requests.omit_keyspaces(&retired)?;
         // A shard that `--shard` excludes may still know a reason against the change.
         let reachable_indexes = schemas.values.iter().map(|&(index, _)| index);
-        let mut checks = shards.run_on_shards(
-            reachable_indexes.filter(|index| !is_move || selected.contains(index)),
-            |index, connection| check_change(connection, requests.get_request(index), selected.contains(&index)),
-        );
+        let checked_indexes = Vec::from_iter(reachable_indexes.filter(|index| !is_move || selected.contains(index)));
+        let check_shards = || {
+            shards.run_on_shards(checked_indexes.clone(), |index, connection| {
+                check_change(connection, requests.get_request(index), selected.contains(&index))
+            })
+        };
+        let mut checks = check_shards();
+        for _ in 1..awaited_rule_depth {
+            checks = if checks.errors.is_empty() { check_shards() } else { break };
+        }
         checks.errors.append(&mut schemas.errors);
         checks.errors.retain(|(index, error)| selected.contains(index) || is_rejection(error));
         let is_blocking = |(index, error): &(usize, anyhow::Error)| {
@@ -149,6 +159,16 @@ pub fn change_schema(
         Err(error) if is_partial => Err(error.context(INCOMPLETE_MESSAGE)),
         result => Ok(result?.iter().map(|(_, change_count)| change_count).sum()),
     }
+}
+
+/// Before a group without backfill, the check of a shard waits for its own rules. Those can fire the rules of another shard, so all
+/// shards need one check for each rule of the longest chain.
+fn compute_awaited_rule_depth(request: &AdminRequest, schemas: &[(usize, ShardSchema)]) -> usize {
+    let AdminRequest::ApplySchema { backfill: Some(false), .. } = request else { return 0 };
+    let depths = schemas.iter().flat_map(|(_, ShardSchema { schema, .. })| {
+        schema.get_keyspaces().iter().map(|keyspace| schema.compute_rule_depth(keyspace.index))
+    });
+    depths.max().unwrap_or(0)
 }
 
 /// Returns the request that adds the new keyspaces of the file `schema`, or only lists the changes if `is_dry_run`.
@@ -283,6 +303,15 @@ fn check_change(connection: &Connection, request: &AdminRequest, is_selected: bo
         AdminRequest::RetireKeyspace { keyspace: name, discard_events: false } if is_selected => {
             let schema = connection.fetch_schema()?;
             let Some(keyspace) = schema.find_keyspace(name.as_bytes()) else { return Ok(()) };
+            // Each shard needs the scores of all others, so none may delete its keys before all have decided the ranks.
+            for trigger in schema.iter_triggers(keyspace).filter(|trigger| trigger.get_max_rank().is_some()) {
+                let trigger = trigger.name.clone();
+                connection.retry_request(&AdminRequest::DropTrigger {
+                    trigger,
+                    discard_events: false,
+                    is_dry_run: true,
+                })?;
+            }
             for FeedStatus { trigger, group, event_count, .. } in connection.get_status()?.feed_backlogs {
                 ensure!(
                     event_count == 0 || schema.iter_triggers(keyspace).all(|definition| definition.name != trigger),

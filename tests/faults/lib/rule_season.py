@@ -41,6 +41,21 @@ derived = true
 """
 
 
+def build_win_schema(source_settings: str = "", target_settings: str = "") -> str:
+    """The value of each result is the name of its winner."""
+    return f"""
+[keyspaces.results]
+type = "slots(1)"
+{source_settings}
+triggers.count = {{ outcome = "decided", updates = [{{ key = "wins:{{value}}", event_id = "{{name}}" }}] }}
+
+[keyspaces.wins]
+type = "tally"
+derived = true
+{target_settings}
+"""
+
+
 def format_result(match: int, winner: str) -> str:
     return json.dumps({"winner": winner, "round": f"r{match // ROUND_SIZE}", "match": match % ROUND_SIZE})
 

@@ -7,6 +7,7 @@ mod acknowledgements;
 mod activation;
 mod cursor;
 mod dropping;
+mod event_cutoff;
 mod events;
 mod hash_sums;
 mod lazy_box;

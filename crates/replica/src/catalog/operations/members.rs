@@ -216,7 +216,9 @@ impl CatalogOperation {
             return Ok(Step::Done);
         }
         if !catalog.is_draining(member) {
-            if let Some(keyspace) = self.find_unchecked_keyspace(state, &keyspaces)? {
+            let describe_need =
+                |keyspace: &Keyspace| format!("only the home_region of keyspace {:?} can decide it", keyspace.name);
+            if let Some(keyspace) = self.find_unchecked_keyspace(state, &keyspaces, describe_need)? {
                 let message = format!("the rulings and races of the sealed keyspace {keyspace:?} are being checked");
                 return Ok(Step::Wait(CommandError::new(code, message)));
             }
@@ -227,11 +229,13 @@ impl CatalogOperation {
         Ok(Step::Propose(CatalogChange::FinishDrain { region, frontier }, vec![format!("drained region {name}")]))
     }
 
-    /// Returns the name of the first of the sealed `keyspaces` that may still need its home region. Fails if one does.
-    fn find_unchecked_keyspace<'a>(
+    /// Returns the name of the first of the sealed `keyspaces` that may have a dispute without a ruling. Fails if one does, with
+    /// `describe_need` of it as the reason why the request needs that ruling.
+    pub(super) fn find_unchecked_keyspace<'a>(
         &mut self,
         state: &ReplicatedState,
         keyspaces: &[&'a Keyspace],
+        describe_need: fn(&Keyspace) -> String,
     ) -> Result<Option<&'a str>, CommandError> {
         for keyspace in keyspaces {
             let cursor = self.dispute_cursors.entry(keyspace.index).or_insert_with(|| Some(MoveCursor::default()));
@@ -240,9 +244,9 @@ impl CatalogOperation {
                 Some(ControlFlow::Break(Some(key))) => {
                     self.dispute_cursors.remove(&keyspace.index);
                     return Err(CommandError::new_malformed(format!(
-                        "key {} is disputed, and only the home_region of keyspace {:?} can decide it: first send its RULE",
+                        "key {} is disputed, and {}: first send its RULE",
                         quote_bytes(&key),
-                        keyspace.name
+                        describe_need(keyspace)
                     )));
                 }
                 _ => *cursor = None,

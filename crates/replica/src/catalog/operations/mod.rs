@@ -15,6 +15,7 @@ mod keyspace_seal;
 mod loss_acceptance;
 mod members;
 mod report_requests;
+mod rule_sources;
 mod rule_steps;
 mod schema_checks;
 mod seal_requests;
@@ -41,6 +42,7 @@ use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
+use self::rule_sources::RuleBacklogWait;
 use self::rule_steps::plan_rule_wait;
 use self::schema_checks::check_schema_changes;
 use self::seal_requests::SealRequestReader;
@@ -67,7 +69,7 @@ const MAX_OPERATION_COUNT: usize = 16;
 const NOT_FINAL: CommandError =
     CommandError::new_static(ErrorCode::Unknown, "the change is not final yet; repeat the request");
 
-/// By schema index, the search of `DrainRegion` in each sealed keyspace, or `None` once it has ended.
+/// By schema index, the search of `DrainRegion` or `RetireKeyspace` in each sealed keyspace, or `None` once it has ended.
 type DisputeCursors = BTreeMap<u32, Option<MoveCursor>>;
 
 enum Step {
@@ -98,6 +100,7 @@ struct CatalogOperation {
     /// What the search of `move_cursor` has found and passed.
     inconvertible_key: Option<Vec<u8>>,
     dispute_cursors: DisputeCursors,
+    rule_backlogs: RuleBacklogWait,
     version_activation: Option<VersionActivation>,
     /// The key that must become final before `AcceptLoss` succeeds.
     finality_check_key: Option<Vec<u8>>,
@@ -114,7 +117,7 @@ pub(crate) struct Operations {
     key_mover: KeyMover,
     deadline_sealer: DeadlineSealer,
     seal_requests: SealRequestReader,
-    /// The search of the last `DrainRegion`, which its repetition resumes, with its expiry. A cursor keeps cold files open.
+    /// The last search for disputes, which a repeated request resumes, with its expiry. A cursor keeps cold files open.
     saved_dispute_cursors: Option<(Micros, DisputeCursors)>,
     pub relay: RequestRelay,
     memory_limit_bytes: Option<u64>,
@@ -164,7 +167,9 @@ impl Operations {
         if matches!(request, AdminRequest::ApplySchema { .. }) && has_removed_voter(state) {
             task.delay_next_step(state.get_time() + VOTER_CHANGE_DELAY);
         }
-        let saved_cursors = self.saved_dispute_cursors.take_if(|_| matches!(request, AdminRequest::DrainRegion { .. }));
+        let saved_cursors = self
+            .saved_dispute_cursors
+            .take_if(|_| matches!(request, AdminRequest::DrainRegion { .. } | AdminRequest::RetireKeyspace { .. }));
         self.running.push(CatalogOperation {
             id,
             request,
@@ -178,6 +183,7 @@ impl Operations {
             move_cursor: MoveCursor::default(),
             inconvertible_key: None,
             dispute_cursors: saved_cursors.map(|(_, cursors)| cursors).unwrap_or_default(),
+            rule_backlogs: RuleBacklogWait::default(),
             version_activation,
             finality_check_key: None,
             memory_limit_bytes: self.memory_limit_bytes,
@@ -429,7 +435,8 @@ impl CatalogOperation {
                 let changes = (schema.plan_changes(text, regions, *backfill))
                     .map_err(|error| CommandError::new(code, error.to_string()))?;
                 if !changes.is_empty() {
-                    return Ok(propose_schema_changes(changes));
+                    let wait = self.rule_backlogs.plan_wait(state, outbox, &mut self.task, &changes);
+                    return Ok(wait.unwrap_or_else(|| propose_schema_changes(changes)));
                 }
                 let requested = Schema::parse_formatted(text).map_err(convert_schema_error)?;
                 self.awaited_changes = list_activations(schema, &requested);
@@ -441,6 +448,9 @@ impl CatalogOperation {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
                 check_schema_changes(state, &changes)?;
+                if let Some(wait) = self.rule_backlogs.plan_wait(state, outbox, &mut self.task, &changes) {
+                    return Ok(wait);
+                }
                 changes.extend(list_activations(schema, &Schema::parse_formatted(text).map_err(convert_schema_error)?));
                 self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
                 Ok(Step::Done)
@@ -534,6 +544,11 @@ impl CatalogOperation {
                  or pass --discard-events"
             );
             return Err(CommandError::new(code, message));
+        }
+        if !definition.is_retiring
+            && let Some(step) = self.plan_source_completion(state, outbox, definition)?
+        {
+            return Ok(step);
         }
         self.awaited_changes = vec![retirement];
         if definition.is_retiring {

@@ -1,7 +1,7 @@
 //! Takes the steps that `rules::completion` finds due, and keeps operators from ending a keyspace before its rules.
 
-use latchdb_command::CommandError;
 use latchdb_command::admin::AdminRequest;
+use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_schema::SealState;
 
@@ -16,6 +16,25 @@ use crate::updates::UpdatePipeline;
 /// A proposal that waits for an unreachable region is then planned again, perhaps without the targets that need that region.
 const PROPOSAL_TIMEOUT: Micros = 5 * SECOND;
 
+/// Returns a step that waits for the due seal of a derived keyspace whose events `request` counts, since that can fire more.
+fn plan_seal_wait(state: &ReplicatedState, request: &AdminRequest) -> Option<Step> {
+    let schema = state.get_store().get_schema();
+    let keyspace = match request {
+        AdminRequest::RetireKeyspace { keyspace, discard_events: false } => {
+            schema.find_keyspace(keyspace.as_bytes())?
+        }
+        AdminRequest::DropTrigger { trigger, discard_events: false, .. } => {
+            &schema.get_keyspaces()[schema.find_trigger(trigger)?.keyspace_index as usize]
+        }
+        _ => return None,
+    };
+    let can_fire = schema.iter_triggers(keyspace).any(|trigger| trigger.condition.is_outcome());
+    (can_fire && keyspace.is_derived_seal_due() && !keyspace.is_retiring).then(|| {
+        let message = format!("the seal of the derived keyspace {:?} is due, and can fire events", keyspace.name);
+        Step::Wait(CommandError::new(ErrorCode::Refused, message))
+    })
+}
+
 /// Returns a step that waits for the rules of the keyspace that `request` ends, or fails if they cannot finish without an operator.
 pub(super) fn plan_rule_wait(state: &ReplicatedState, request: &AdminRequest) -> Result<Option<Step>, CommandError> {
     let is_open = |name: &String| state.get_store().get_schema().find_seal_state(name) == Ok(SealState::Open);
@@ -24,10 +43,10 @@ pub(super) fn plan_rule_wait(state: &ReplicatedState, request: &AdminRequest) ->
             keyspace
         }
         AdminRequest::RetireKeyspace { keyspace, .. } => keyspace,
-        _ => return Ok(None),
+        _ => return Ok(plan_seal_wait(state, request)),
     };
     match check_target_finished(state, keyspace) {
-        Ok(()) => Ok(None),
+        Ok(()) => Ok(plan_seal_wait(state, request)),
         Err((error, true)) => Ok(Some(Step::Wait(error))),
         Err((error, false)) => Err(error),
     }
