@@ -9,7 +9,7 @@ use crate::feed::EventState;
 use crate::keyspace::{Keyspace, Target};
 use crate::query::RenderError;
 
-impl Preparation<'_> {
+impl<'a> Preparation<'a> {
     /// Rejects what only a rule may do. It also rejects a ruling that a rule could not render.
     #[inline(always)]
     pub(super) fn check_rule_permissions(
@@ -26,9 +26,10 @@ impl Preparation<'_> {
     #[inline(never)]
     fn check_client_update(&self, update: &Update<'_>, keyspace: &Keyspace) -> Result<(), ValidationOutcome> {
         let definition = &keyspace.definition;
+        let has_rule = || self.store.schema.iter_triggers(definition).any(|trigger| trigger.rule.is_some());
         let (code, problem) = match update.operation {
             _ if self.context.is_privileged => return Ok(()),
-            _ if self.context.is_baseline && definition.has_rules => (
+            _ if self.context.is_baseline && has_rule() => (
                 ErrorCode::Malformed,
                 "feeds a rule, whose events cannot be skipped: import with --deliver-events, and add the groups of its \
                  targets afterwards, with --no-backfill",
@@ -60,6 +61,18 @@ impl Preparation<'_> {
         }
         (self.store.schema.check_rule_inputs(update, &keyspace.definition))
             .map_err(|error| reject_update(ErrorCode::Malformed, update.key, &format!("does not fit {error:#}")))
+    }
+
+    /// Returns the group that an acknowledgement for `group_name` concerns. A rule gets a new group after each restore or loss, and
+    /// a client's acknowledgement for any of its groups is for the newest.
+    #[inline(always)]
+    pub(super) fn resolve_group_name(&self, trigger_name: &str, group_name: &'a str) -> &'a str {
+        if self.context.is_rule || !group_name.starts_with('$') {
+            return group_name;
+        }
+        let schema = &self.store.schema;
+        let trigger = schema.find_group(trigger_name, group_name).and(schema.find_trigger(trigger_name));
+        trigger.and_then(|trigger| schema.find_rule_group(trigger)).map_or(group_name, |group| &group.name)
     }
 
     /// A client may acknowledge an event for a built-in group only if the rule never can.

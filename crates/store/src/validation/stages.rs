@@ -73,7 +73,7 @@ impl<'a> Preparation<'a> {
             }
             ConvertedOperation::KeyspaceClose => return self.prepare_keyspace_close(update, keyspace, target),
             ConvertedOperation::FeedAck { trigger, group } => {
-                return self.prepare_acknowledgement(update, target, trigger, group);
+                return self.prepare_acknowledgement(update, target, trigger, self.resolve_group_name(trigger, group));
             }
         };
         check_update_type(update, &lattice_update, keyspace)?;
