@@ -36,6 +36,8 @@ struct OpenPage {
     is_failed: Vec<bool>,
     has_failed_update: bool,
     open_request_count: usize,
+    /// They are sent one at a time. One round can have more bytes than a shard queues, and would otherwise always be refused.
+    full_requests: Vec<Request>,
     is_acknowledging: bool,
 }
 
@@ -53,6 +55,9 @@ struct OpenRequest {
     remote: Option<(usize, Micros)>,
 }
 
+/// The other shard to which the updates belong, the updates, and `OpenRequest::event_indexes`.
+type Request = (Option<usize>, PackedUpdates, Vec<u32>);
+
 /// The updates of one page for one shard.
 #[derive(Default)]
 struct RequestBuilder {
@@ -68,11 +73,6 @@ impl RequestBuilder {
         if self.packer.is_full() {
             self.full_requests.push((self.packer.finish(), std::mem::take(&mut self.event_indexes)));
         }
-    }
-
-    fn finish_requests(mut self) -> impl Iterator<Item = (PackedUpdates, Vec<u32>)> {
-        let last_request = (!self.event_indexes.is_empty()).then(|| (self.packer.finish(), self.event_indexes));
-        self.full_requests.into_iter().chain(last_request)
     }
 }
 
@@ -116,6 +116,7 @@ impl Deliveries {
             is_failed: vec![false; page.keys.len()],
             has_failed_update: false,
             open_request_count: 0,
+            full_requests: Vec::new(),
             is_acknowledging: false,
             page,
         };
@@ -186,16 +187,17 @@ impl Deliveries {
         page_id: u64,
         builders: impl IntoIterator<Item = (Option<usize>, RequestBuilder)>,
     ) {
-        let requests = builders
-            .into_iter()
-            .flat_map(|(shard, builder)| builder.finish_requests().map(move |request| (shard, request)));
-        let requests = Vec::from_iter(requests);
-        let page = self.pages.get_mut(&page_id).expect("the page is open");
+        let (page, mut requests) = (self.pages.get_mut(&page_id).expect("the page is open"), Vec::new());
+        for (shard, RequestBuilder { mut packer, event_indexes, full_requests }) in builders {
+            page.full_requests.extend(full_requests.into_iter().map(|(packed, indexes)| (shard, packed, indexes)));
+            requests.extend((!event_indexes.is_empty()).then(|| (shard, packer.finish(), event_indexes)));
+        }
+        requests.extend(page.full_requests.pop());
         page.open_request_count += requests.len();
         if page.is_idle() {
             self.finished_page_ids.push(page_id);
         }
-        for (shard, (packed, event_indexes)) in requests {
+        for (shard, packed, event_indexes) in requests {
             let (id, remote) = (self.allocate_id(), shard.map(|shard| (shard, state.get_time() + SHARD_TIMEOUT)));
             self.requests.insert(id, OpenRequest { page_id, event_indexes, remote });
             match shard {
@@ -240,6 +242,11 @@ impl Deliveries {
             tracing::warn!(source_key, error = %error.message, "a final key has rejected the update of a rule");
         }
         if let Some(error) = transient_error {
+            // Each of these could wait for its own timeout.
+            let shard = remote.map(|(shard, _)| shard);
+            for (_, _, indexes) in page.full_requests.extract_if(.., |request| request.0 == shard) {
+                indexes.into_iter().for_each(|event_index| page.is_failed[event_index as usize] = true);
+            }
             let prefix = remote.map(|(shard, _)| format!("shard {shard}: ")).unwrap_or_default();
             self.last_errors.insert(page.trigger_index, (now, format!("{prefix}{}", error.message)));
         }
@@ -266,6 +273,10 @@ impl Deliveries {
     ) {
         while let Some(page_id) = self.finished_page_ids.pop() {
             let open_page = self.pages.get_mut(&page_id).expect("a finished page is open");
+            if !open_page.full_requests.is_empty() {
+                self.send_requests(state, outbox, updates, page_id, []);
+                continue;
+            }
             let OpenPage { page, is_failed, has_failed_update, .. } = &*open_page;
             if open_page.is_acknowledging {
                 let failed_count = is_failed.iter().filter(|&&is_failed| is_failed).count();
