@@ -56,8 +56,11 @@ impl Schema {
     }
 
     pub(crate) fn set_closes_at(&mut self, name: &str, closes_at: u64) -> Result<(), SchemaError> {
+        // Even a finished rule is in the schema text, which must stay a valid file.
+        let has_live_rule = (self.iter_writing_triggers(self.require_keyspace(name)?.index))
+            .any(|trigger| !self.keyspaces[trigger.keyspace_index as usize].is_retired);
         let keyspace = self.get_timed_keyspace(name)?;
-        if keyspace.is_derived || keyspace.rule_writes == RuleWrites::Possible {
+        if keyspace.is_derived || has_live_rule || keyspace.rule_writes == RuleWrites::Possible {
             let reason = "closes_at would cut off the updates of a rule: set it on the keyspace of the rule's trigger";
             return Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason: reason.to_owned() });
         }
@@ -124,6 +127,19 @@ mod tests {
         let text = "keyspaces.b = { type = 'tally', closes_at = 1970-01-01T00:00:01Z }";
         schema.plan_move("a", "b", text, &[]).unwrap().iter().for_each(|change| schema.apply_change(change).unwrap());
         assert_eq!(schema.get_keyspaces()[1].closes_at, Some(1_000_000));
+    }
+
+    #[test]
+    fn target_of_a_finished_rule_gets_closes_at_only_after_the_retirement_of_its_source() {
+        let text = "keyspaces.a.type = 'max'\n\
+            keyspaces.b = { type = 'max', triggers.t = { at_least = 1, updates = [{ key = 'a:{name}', value = '1' }] } }";
+        let mut schema = Schema::parse(text, &[]).unwrap();
+        schema.apply_change(&SchemaChange::FinishRules { keyspace: "a".to_owned() }).unwrap();
+        let change = SchemaChange::SetClosesAt { keyspace: "a".to_owned(), closes_at: 1 };
+        assert!(schema.apply_change(&change).unwrap_err().to_string().contains("updates of a rule"));
+        schema.apply_change(&SchemaChange::RetireKeyspace { keyspace: "b".to_owned() }).unwrap();
+        schema.apply_change(&change).unwrap();
+        Schema::plan_genesis(&schema.format_toml(), false).unwrap();
     }
 
     #[test]

@@ -113,8 +113,16 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
     };
     // A shard without a schema here gets no period, even if it answers the later requests.
     record_result(fetch_results.require_success().map(|_| 0).context("cannot read the schema"));
+    let find_rule_depth = |name: &str| {
+        let compute_depth =
+            |holder: &ShardSchema| Some(holder.schema.compute_rule_depth(holder.find_keyspace(name)?.index));
+        schemas.iter().filter_map(|(_, schema)| compute_depth(schema)).max()
+    };
+    // The source of a rule can be added only after its targets.
+    let mut existing_periods = Vec::from_iter(&periods);
+    existing_periods.sort_by_cached_key(|(name, _)| std::cmp::Reverse(find_rule_depth(name)));
     // A period that exists keeps its definitions, so an edit of the file applies to the periods that are created later.
-    for (name, &start_date) in &periods {
+    for (name, &start_date) in existing_periods {
         let mut result = copy_missing_keyspace(&shards, &schemas, name, dry_run, print_report);
         if is_expired(start_date) && matches!(result, Ok(0)) {
             let period_text = text.replace(PLACEHOLDER, &period.format_label(start_date));
@@ -153,11 +161,7 @@ pub fn run_command(connection_arguments: &ConnectionArguments, arguments: Argume
         let mut failure_count = 0;
         // The target of a rule can be retired only after its source.
         let mut names = Vec::from_iter(expired.keys());
-        names.sort_by_cached_key(|name| {
-            let compute_depth =
-                |holder: &ShardSchema| Some(holder.schema.compute_rule_depth(holder.find_keyspace(name)?.index));
-            schemas.iter().filter_map(|(_, schema)| compute_depth(schema)).max()
-        });
+        names.sort_by_cached_key(|name| find_rule_depth(name));
         for name in names {
             let request = AdminRequest::RetireKeyspace { keyspace: name.clone(), discard_events: false };
             if dry_run {
