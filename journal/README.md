@@ -267,6 +267,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Sealing a keyspace](keyspace-seal.md)
 - [Deadlines](deadlines.md)
 - [Rules and derived keyspaces](rules.md)
+- [An independent check of rules, deadlines, drops, ranks and connectors](independent-check-rules.md)
 - [The catalog's home](catalog-home.md)
 
 <details><summary>Bugs</summary>
