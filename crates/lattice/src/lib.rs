@@ -56,7 +56,7 @@ mod types;
 pub use checksum::{combine_words, require_integrity};
 pub use decode::DecodeError;
 pub use dynamic::check::{Threshold, TypeError, Update};
-pub use dynamic::digest::Digester;
+pub use dynamic::digest::{Digester, MapDigester};
 pub use dynamic::lattice_type::{Field, LatticeType};
 pub use dynamic::parse::ParseTypeError;
 pub use dynamic::prefetch::AccessPlan;

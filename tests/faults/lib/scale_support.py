@@ -30,6 +30,11 @@ def encode_tally(key: bytes, event_id: bytes) -> bytes:
     return b"\x00" + encode_bytes(key) + encode_bytes(event_id) + b"\x01"
 
 
+def encode_member_tally(key: bytes, member: bytes, event_id: bytes) -> bytes:
+    """Encodes `TALLY key event_id AT member`."""
+    return b"\x10" + encode_bytes(key) + encode_bytes(encode_bytes(member)) + encode_bytes(event_id) + b"\x01"
+
+
 def encode_member_score(key: bytes, member: bytes, score: int) -> bytes:
     """Encodes `MAX key score AT member`. `score` is not negative."""
     return b"\x13" + encode_bytes(key) + encode_bytes(encode_bytes(member)) + encode_varint(2 * score)

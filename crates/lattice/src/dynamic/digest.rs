@@ -2,8 +2,9 @@
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Value;
+use crate::member::hash_member;
 use crate::pieces::{Cursor, Omissions, append_piece};
+use crate::{Map, Value};
 
 /// Part of the digest's definition: another size gives other pieces and so another digest.
 const PIECE_SIZE: usize = 8 << 10;
@@ -71,6 +72,58 @@ impl Digester {
     }
 }
 
+/// Computes [`Value::compute_digest`] of a map from its members, of which it keeps only those of the current piece.
+pub struct MapDigester {
+    members: Value,
+    /// The heap size of `members` at which the next pieces are hashed.
+    max_bytes: usize,
+    state: DigestState,
+    buffer: Vec<u8>,
+}
+
+impl MapDigester {
+    const WINDOW_BYTES: usize = 32 * PIECE_SIZE;
+
+    pub fn new(as_frozen: bool) -> MapDigester {
+        let state = DigestState::new(as_frozen);
+        MapDigester { members: Value::Bottom, max_bytes: MapDigester::WINDOW_BYTES, state, buffer: Vec::new() }
+    }
+
+    fn insert_member(&mut self, member: &[u8], value: Value) {
+        self.members.raise(|map: &mut Map<Value>| {
+            map.update(member, |absent| std::mem::replace(absent, value) == Value::Bottom)
+        });
+    }
+
+    /// Call it for each member, in the order of [`Map::iter`].
+    pub fn add_member(&mut self, member: &[u8], value: Value) {
+        self.insert_member(member, value);
+        if self.members.get_heap_size() < self.max_bytes {
+            return;
+        }
+        // Only the last piece depends on the members that follow.
+        while let mut state = self.state.clone()
+            && state.hash_next_piece(&self.members, &mut self.buffer).is_none()
+        {
+            self.state = state;
+        }
+        if let (Some(start), Value::Map(map)) = (self.state.cursor.last().copied(), self.members.clone()) {
+            self.members = Value::Bottom;
+            let remaining = map.iter().filter(|(member, _)| hash_member(member) >= start.hash);
+            remaining.for_each(|(member, value)| self.insert_member(member, value.clone()));
+        }
+        self.max_bytes = 2 * self.members.get_heap_size() + MapDigester::WINDOW_BYTES;
+    }
+
+    pub fn finish_digest(mut self) -> u128 {
+        loop {
+            if let Some(digest) = self.state.hash_next_piece(&self.members, &mut self.buffer) {
+                return digest;
+            }
+        }
+    }
+}
+
 impl Value {
     /// Returns a non-cryptographic hash of everything but slot timestamps and the events of saturated tallies. With
     /// `as_frozen`, it omits all event hashes, so
@@ -86,6 +139,35 @@ impl Value {
         loop {
             if let Some(digest) = state.hash_next_piece(self, buffer) {
                 return digest;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LatticeType, Update, combine_words};
+
+    #[test]
+    fn digest_from_the_members_equals_that_of_the_map() {
+        let lattice_type: LatticeType = "map(tally)".parse().unwrap();
+        for (member_count, max_event_count) in [(0, 1), (1, 100_000), (20_000, 3), (300, 3000)] {
+            let mut value = Value::Bottom;
+            for member in 0..member_count {
+                for event in 0..=combine_words([member]) % max_event_count {
+                    let update =
+                        Update::Tally { event_hash: combine_words([member, event]), amount: 1 + event % 5 / 4 };
+                    value.apply_update(&lattice_type, [member.to_string().as_bytes()], &update).unwrap();
+                }
+            }
+            for as_frozen in [false, true] {
+                let mut digester = MapDigester::new(as_frozen);
+                if let Value::Map(map) = &value {
+                    map.iter().for_each(|(member, tally)| digester.add_member(member, tally.clone()));
+                }
+                assert!(digester.members.count_members() <= 10_000, "the window has every member");
+                assert_eq!(digester.finish_digest(), value.compute_digest(as_frozen), "{member_count} members");
             }
         }
     }

@@ -20,7 +20,7 @@ const NUMBER_EVICTION_WIRE_VERSION: u16 = 6;
 /// From this one on, the record of an open tally can have acknowledgements in any keyspace, a large record has stamped
 /// pieces, and a key with counters can have a record before it is final.
 const TALLY_EVICTION_WIRE_VERSION: u16 = 7;
-/// From this one on, cold files are paged, and the record of a tally has the stamps of its events.
+/// From this one on, cold files are paged and have auxiliary records, and the record of a tally has the stamps of its events.
 const PAGED_FILE_WIRE_VERSION: u16 = 8;
 /// The filters and indexes of cold files may take this fraction of the memory limit: 171 MiB of 4 GiB.
 const FILTER_CACHE_DIVISOR: u64 = 24;
@@ -169,6 +169,7 @@ impl ReplicatedState {
         if self.catalog.get_activated_wire_version() >= PAGED_FILE_WIRE_VERSION {
             self.store.enable_paged_files();
             self.store.enable_event_stamps();
+            self.store.enable_auxiliary_records();
         }
     }
 

@@ -1,7 +1,7 @@
 //! Frees memory in batches: it selects keys, waits until a file has them, and then releases them.
 //!
 //! A cursor rotates through the keyspaces while the store is over its threshold, and once in each period of `routine`. A
-//! closed key leaves with its entry once no group needs its events, and until then keeps a stub. An open tally keeps a stub.
+//! closed key leaves with its entry once no group needs its events, and until then keeps a stub. An open tally and a split map keep a stub.
 //! An abandoned round, an open key of a sealed keyspace, and an idle tally with an acknowledged event, leave like a closed
 //! one. The tables are compacted at the end of their keyspace.
 //!
@@ -18,9 +18,11 @@ use latchdb_schema::{SealState, Trigger};
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::routine::{ABANDONMENT_PERIOD_COUNT, DORMANCY_PERIOD_COUNT, is_routine_victim};
 use super::{ColdLane, Series, Task};
+use crate::feed::EventState;
 use crate::finality::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Access, CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
+use crate::query::watch::WatchId;
 use crate::snapshot::scan::KeyHasher;
 use crate::table::{Entry, EntryId, PrefetchQueue};
 use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
@@ -45,6 +47,8 @@ const FULL_SCAN_COMPACTION_DIVISOR: usize = 16;
 const EXAMINATION_COST: usize = 3;
 const SELECTION_COST: usize = 150;
 const RELEASE_COST: usize = 250;
+/// A measurement of the memory visits every keyspace, so a small batch of eviction pays for at most this many.
+const MEASURED_KEYSPACE_COUNT: usize = 64;
 const STEP_COST: usize = STEP_BUDGET / 3;
 const _: () = assert!(STEP_COST / RELEASE_COST <= GROUP_LENGTH);
 
@@ -73,6 +77,9 @@ pub struct Eviction {
     deferred_groups: Vec<u32>,
     /// What the current rotation has freed.
     rotation_bytes: u64,
+    /// The batches and the compactions since eviction last measured the memory, and what they have freed.
+    unmeasured_count: usize,
+    unmeasured_bytes: u64,
     /// Whether the previous rotation freed less than a batch, although eviction was urgent.
     is_full_scan: bool,
     /// After a failure, or a rotation that freed less than a batch, eviction waits for this time or this much memory.
@@ -93,7 +100,7 @@ impl Eviction {
 impl Store {
     fn can_evict_from(&self, keyspace: &Keyspace) -> bool {
         let is_tally = matches!(keyspace.get_type(), LatticeType::Tally { .. });
-        (keyspace.definition.is_sealable || is_tally || self.can_open_keys_leave(keyspace))
+        (keyspace.definition.is_sealable || is_tally || keyspace.has_tally_maps() || self.can_open_keys_leave(keyspace))
             && keyspace.index != CATALOG_INDEX
             && !keyspace.is_retired()
     }
@@ -129,13 +136,16 @@ impl Store {
             && is_round_incomplete(&keyspace.definition, cell)
     }
 
-    /// Whether the open tally `entry` may leave to free its acknowledged events, which a stub would keep in the feeds.
+    /// Whether the open tally `entry` may leave to free its acknowledged or deferred events, which a stub would keep in the feeds.
     fn can_acknowledged_tally_leave(&self, keyspace: &Keyspace, entry: Entry<'_>) -> bool {
+        let (key, feeds) = (|| self.keyspaces.hash_name(entry.name), &self.observers.feeds);
+        let is_pending = |&group_index: &u32| feeds.get_feed(group_index).get_event_state(key()) == EventState::Pending;
         self.cold.can_evict_acknowledged_tallies
             && keyspace.count_groups() > 0
             && self.cold.is_over_threshold()
             && self.is_open_key_idle(keyspace, entry.epoch)
-            && keyspace.iter_acknowledgements(self.keyspaces.hash_name(entry.name), &self.observers.feeds).count() > 0
+            && (keyspace.iter_acknowledgements(key(), feeds).count() > 0
+                || self.cold.eviction.deferred_groups.iter().any(is_pending))
     }
 
     pub fn get_eviction_error(&self) -> Option<&std::io::Error> {
@@ -213,11 +223,22 @@ impl Store {
             Phase::Releasing(keys) => self.release_keys(keys),
             Phase::Compacting if self.compact_tables(self.cold.eviction.keyspace_index) => Phase::Compacting,
             Phase::Compacting => {
-                self.measure_memory();
+                self.refresh_memory_bytes();
                 self.begin_next_keyspace()
             }
         };
         Some(STEP_COST)
+    }
+
+    /// Call it after a batch or a compaction.
+    fn refresh_memory_bytes(&mut self) {
+        self.cold.eviction.unmeasured_count += 1;
+        if self.cold.eviction.unmeasured_count * MEASURED_KEYSPACE_COUNT >= self.keyspaces.get_resident_indexes().len()
+            || self.cold.eviction.unmeasured_bytes >= self.get_batch_bytes() / 2
+        {
+            (self.cold.eviction.unmeasured_count, self.cold.eviction.unmeasured_bytes) = (0, 0);
+            self.measure_memory();
+        }
     }
 
     fn begin_batch(&mut self) -> Phase {
@@ -259,9 +280,11 @@ impl Store {
     fn examine_entry(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> Option<(Victim, usize)> {
         let (cell, residency) = (&*keyspace.read_exact_entry(entry), keyspace.get_residency(entry));
         let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
+        let is_split = self.should_split_map(keyspace, cell, residency);
         let (can_have_stub, can_leave) = match keyspace.get_type() {
             _ if residency == Residency::Unknown => (false, false),
             _ if !self.cold.is_over_threshold() && !is_routine_victim(keyspace, cell, residency) => (false, false),
+            _ if is_split => self.examine_split_map(keyspace, entry, cell),
             lattice_type if is_closed => {
                 [!lattice_type.has_counter() || self.can_evict_counters(keyspace, cell); 2].into()
             }
@@ -313,7 +336,7 @@ impl Store {
                 && !self.is_key_marked(keyspace, entry.name)
         };
         if is_leaving {
-            freed_bytes += ENTRY_BYTES + entry.name.len();
+            freed_bytes += ENTRY_BYTES + entry.name.len() + keyspace.get_totals_bytes(entry.name);
         } else if !can_have_stub || is_closed && freed_bytes == 0 {
             return None;
         }
@@ -330,6 +353,7 @@ impl Store {
             recent_mask: keyspace.find_recent_mask(entry),
             is_complete: residency.is_complete(),
             may_have_record: residency != Residency::Unstored || keyspace.layout != Layout::Cell,
+            is_split,
             group_indexes,
             can_leave,
             lost_trigger_indexes,
@@ -420,9 +444,14 @@ impl Store {
     fn begin_flush(&mut self, victims: Vec<Victim>) -> Phase {
         let keyspace = &self.keyspaces[self.cold.eviction.keyspace_index];
         self.cold.eviction.group_count = keyspace.count_groups();
+        let has_maps = matches!(keyspace.get_type(), LatticeType::Map(_));
         let flush = Flush {
             disk: self.cold.disk.clone().expect("only a store with a disk is over its threshold"),
             file_number: self.cold.files.allocate_number(),
+            // The number of a file that is not written stays unused.
+            auxiliary_file_number: if has_maps { self.cold.files.allocate_number() } else { 0 },
+            min_indexed_member_count: self.find_min_indexed_member_count(),
+            is_keyspace_closed: keyspace.get_seal_state() != SealState::Open,
             layout: self.cold.filter_cache.select_layout(&[]),
             series: Series::new(keyspace).with_stamps(&self.cold.stamps),
             triggers: keyspace.triggers.clone(),
@@ -433,11 +462,11 @@ impl Store {
         };
         // The threads of the background lane have a low priority, which would delay this on a saturated machine.
         let lane = if self.cold.is_urgent() { ColdLane::Repair } else { ColdLane::Background };
-        Phase::Writing(self.cold.jobs.spawn_job(lane, move || flush.write_file(victims)))
+        Phase::Writing(self.cold.jobs.spawn_job(lane, move || flush.write_files(victims)))
     }
 
     fn finish_flush(&mut self, result: Result<FlushResult, ColdError>) -> Phase {
-        let FlushResult { file, keys, new_key_count, digest_increase, lookup_errors } = match result {
+        let FlushResult { files, keys, mut new_key_count, mut digest_increase, lookup_errors } = match result {
             Ok(result) => {
                 self.cold.eviction.write_error = None;
                 result
@@ -454,7 +483,7 @@ impl Store {
         if keys.is_empty() && lookup_errors.is_empty() {
             self.pause_eviction();
         }
-        if let Some(file) = file.map(Arc::new) {
+        for file in files.into_iter().map(Arc::new) {
             self.cold.counters.flushed_bytes += file.get_size();
             self.cold.filter_cache.count_new_file(&file);
             let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
@@ -468,7 +497,10 @@ impl Store {
                 keyspace.cold.has_new_files = true;
                 self.cold.late_increments.track_keyspace(keyspace);
                 keyspace.cold.overlap_count += new_key_count;
-                keyspace.cold.totals.add_flush(new_key_count, digest_increase);
+                keyspace
+                    .cold
+                    .totals
+                    .add_flush(std::mem::take(&mut new_key_count), std::mem::take(&mut digest_increase));
                 self.plan_merge(self.cold.eviction.keyspace_index);
             }
         }
@@ -486,7 +518,7 @@ impl Store {
             return Phase::Releasing(keys);
         }
         self.keyspaces[self.cold.eviction.keyspace_index].cold.selected.clear();
-        self.measure_memory();
+        self.refresh_memory_bytes();
         Phase::Idle
     }
 
@@ -502,7 +534,7 @@ impl Store {
     }
 
     /// A key that was loaded or closed since its selection, or a closed one that has changed, is no longer selected.
-    fn release_key(&mut self, FlushedKey { name, summary, number, group_indexes, is_settled, .. }: FlushedKey) {
+    fn release_key(&mut self, FlushedKey { name, summary, number, group_indexes, is_settled, totals, .. }: FlushedKey) {
         let (key, keyspace) = (self.keyspaces.hash_name(&name), &self.keyspaces[self.cold.eviction.keyspace_index]);
         let found = keyspace.table.find_entry(key).filter(|&(id, entry)| !self.is_entry_awaited(id, entry));
         let found = found.filter(|_| !self.is_key_pinned(keyspace, key));
@@ -534,8 +566,10 @@ impl Store {
             self.observers.feeds.skip_event(group_index, key);
         }
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
+        let later_cell = (summary == Some(Summary::Members)).then(|| later_events.clone());
         let evicted = match summary {
             _ if is_removable => keyspace.evict_key(key, id, &mut self.observers),
+            Some(Summary::Closed { .. }) if !later_events.is_bottom() => return,
             // A tally at its cap takes no memory, and absorbs further events. A saturated one has its events.
             Some(summary @ Summary::Tally { .. })
                 if keyspace.cells[cell_index].value.get_number(keyspace.get_type())
@@ -548,8 +582,23 @@ impl Store {
             None => return,
         };
         keyspace.cold.cached_keys.remove_key(key);
-        let freed_bytes = (evicted.get_heap_size() + usize::from(is_removable) * ENTRY_BYTES) as u64;
+        let mut totals_bytes = 0;
+        if let Some(Cell { value: later_value, .. }) = later_cell {
+            let maps = &mut keyspace.cold.split_maps;
+            let old_totals = if is_removable {
+                maps.remove_map(&name)
+            } else {
+                maps.insert_map(&name, totals.clone(), &later_value)
+            };
+            totals_bytes = if is_removable { old_totals.get_heap_size() } else { 0 };
+            [old_totals, totals].into_iter().for_each(|totals| self.maintenance.release_value(totals));
+            // The reads of the old totals have ended.
+            self.observers.watches.trigger_watch(WatchId::new(keyspace.get_table_id(), key.hash));
+            self.cold.counters.load_count += 1;
+        }
+        let freed_bytes = (totals_bytes + evicted.get_heap_size() + usize::from(is_removable) * ENTRY_BYTES) as u64;
         self.cold.eviction.rotation_bytes += freed_bytes;
+        self.cold.eviction.unmeasured_bytes += freed_bytes;
         self.cold.loads.raise_allowance(freed_bytes, self.get_batch_bytes());
         self.maintenance.release_value(evicted);
     }

@@ -1,12 +1,14 @@
 //! Reads the records of requested keys, and joins them into memory.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use latchdb_disk::ColdLookup;
+use latchdb_disk::{ColdError, ColdLookup};
 use latchdb_lattice::Lattice;
 
 use super::eviction::ENTRY_BYTES;
-use super::{ColdLane, Series, Task};
+use super::{ColdLane, Head, Series, Task};
 use crate::Store;
 use crate::keyspace::cell::Cell;
 use crate::table::HashedName;
@@ -28,6 +30,20 @@ pub enum LoadPriority {
     Background,
 }
 
+/// Set while any keyspace of a store may have a queued load, so that a turn without one visits no keyspace.
+#[derive(Clone, Default)]
+pub struct QueuedLoadFlag(Arc<AtomicBool>);
+
+impl QueuedLoadFlag {
+    fn set_value(&self, has_queued_loads: bool) {
+        self.0.store(has_queued_loads, Ordering::Relaxed);
+    }
+
+    fn is_set(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// The keys of one keyspace that are to be loaded.
 #[derive(Default)]
 pub struct LoadRequests {
@@ -40,27 +56,46 @@ pub struct LoadRequests {
     next_trigger_load_number: u64,
     /// Whether a feed page has waited for a load since the last background jobs were started.
     pub is_feed_waiting: bool,
+    queued_load_flag: QueuedLoadFlag,
 }
 
 struct LoadRequest {
     priority: LoadPriority,
     /// Set if the key may have fired an event that the feeds lack.
     trigger_load_number: Option<u64>,
+    /// Whether a split map is loaded with all its members.
+    needs_members: bool,
 }
 
 impl LoadRequests {
+    pub fn new(queued_load_flag: QueuedLoadFlag) -> LoadRequests {
+        LoadRequests { queued_load_flag, ..LoadRequests::default() }
+    }
+
+    /// The caller adds names to the result.
+    fn open_queue(&mut self, priority: LoadPriority) -> &mut VecDeque<Vec<u8>> {
+        self.queued_load_flag.set_value(true);
+        &mut self.queues[priority as usize]
+    }
+
     /// `may_fire` tells whether the key may have fired an event that the feeds lack.
     pub fn add_name(&mut self, name: &[u8], priority: LoadPriority, may_fire: bool) {
         let old_request = self.requests.get(name);
         if old_request.is_none_or(|request| priority < request.priority) {
             let trigger_load_number = old_request.and_then(|request| request.trigger_load_number);
-            self.requests.insert(name.to_vec(), LoadRequest { priority, trigger_load_number });
-            self.queues[priority as usize].push_back(name.to_vec());
+            let needs_members = old_request.is_some_and(|request| request.needs_members);
+            self.requests.insert(name.to_vec(), LoadRequest { priority, trigger_load_number, needs_members });
+            self.open_queue(priority).push_back(name.to_vec());
         }
         if may_fire && let Some(LoadRequest { trigger_load_number: number @ None, .. }) = self.requests.get_mut(name) {
             self.trigger_load_numbers.insert(*number.insert(self.next_trigger_load_number));
             self.next_trigger_load_number += 1;
         }
+    }
+
+    /// Makes the requested load of `name` bring the whole value of a split map, unless it has begun.
+    pub fn require_members(&mut self, name: &[u8]) {
+        self.requests.get_mut(name).into_iter().for_each(|request| request.needs_members = true);
     }
 
     fn remove_name(&mut self, name: &[u8]) {
@@ -107,8 +142,28 @@ struct Load {
     task: Task<Vec<LoadedKey>>,
 }
 
-/// The cell and the acknowledging groups of a record, if there is one.
-type LoadedKey = Option<(Cell, Vec<u32>)>;
+struct LoadedKey {
+    /// The cell and the acknowledging groups of a record, if there is one.
+    record: Option<(Cell, Vec<u32>)>,
+    /// Whether that cell has only the totals of a split map.
+    is_head: bool,
+}
+
+fn load_key(
+    series: &Series,
+    lookup: &mut ColdLookup<'_>,
+    (hash, name, needs_members): &(u64, Vec<u8>, bool),
+) -> Result<LoadedKey, ColdError> {
+    let Some(record) = series.find_record(lookup, *hash, name)? else {
+        return Ok(LoadedKey { record: None, is_head: false });
+    };
+    let is_head = !needs_members && Head::decode(&record.payload).is_some();
+    let mut cell = if is_head { series.decode_cell(&record)? } else { series.read_whole_cell(lookup, &record)? };
+    if let Some(limits) = series.definition.get_standings_limits().filter(|_| is_head) {
+        cell.value.update_standings(limits, 0);
+    }
+    Ok(LoadedKey { record: Some((cell, record.group_indexes)), is_head })
+}
 
 #[derive(Default)]
 pub struct Loads {
@@ -137,6 +192,9 @@ impl Loads {
 
 impl Store {
     pub(super) fn start_loads(&mut self) {
+        if !self.keyspaces.queued_load_flag.is_set() {
+            return;
+        }
         let is_memory_short = self.cold.is_urgent() && self.is_evicting() && self.cold.loads.background_allowance <= 0;
         for priority in [LoadPriority::Request, LoadPriority::Background] {
             // Each pass gives every keyspace one job, so that none waits for another's queue.
@@ -160,11 +218,14 @@ impl Store {
                 }
             }
         }
+        let has_queued_loads = (self.keyspaces.iter_resident())
+            .any(|keyspace| keyspace.cold.requests.borrow().queues.iter().any(|queue| !queue.is_empty()));
+        self.keyspaces.queued_load_flag.set_value(has_queued_loads);
     }
 
     pub(super) fn retry_failed_loads(&mut self) {
         for (keyspace_index, priority, name) in std::mem::take(&mut self.cold.loads.failed) {
-            self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize].push_back(name);
+            self.keyspaces[keyspace_index].cold.requests.get_mut().open_queue(priority).push_back(name);
         }
     }
 
@@ -172,18 +233,23 @@ impl Store {
         let keyspace = &self.keyspaces[keyspace_index];
         let (series, flush_count) =
             (Series::new(keyspace).with_stamps(&self.cold.stamps), keyspace.cold.totals.flush_count);
-        let keys = Vec::from_iter(names.iter().map(|name| (self.keyspaces.hash_name(name).hash, name.clone())));
+        let needs_members = |name: &Vec<u8>| {
+            !keyspace.can_split_maps()
+                || keyspace.cold.requests.borrow().requests.get(name).is_some_and(|request| request.needs_members)
+        };
+        let keys = Vec::from_iter(
+            names.iter().map(|name| (self.keyspaces.hash_name(name).hash, name.clone(), needs_members(name))),
+        );
         let file_numbers = series.files.iter().map(|file| file.get_id().number).collect();
         let max_bytes = MIN_JOB_BYTES.max(self.get_batch_bytes() as usize / 8);
         let task = self.cold.jobs.spawn_job(ColdLane::Read, move || {
             let mut lookup = ColdLookup::new(&series.files);
             let (mut records, mut byte_count) = (Vec::new(), 0);
             while byte_count < max_bytes
-                && let Some((hash, name)) = keys.get(records.len())
+                && let Some(key) = keys.get(records.len())
             {
-                let found = series.find_key(&mut lookup, *hash, name)?;
-                byte_count += found.as_ref().map_or(0, |(_, cell)| cell.value.get_heap_size());
-                records.push(found.map(|(record, cell)| (cell, record.group_indexes)));
+                let loaded = records.push_mut(load_key(&series, &mut lookup, key)?);
+                byte_count += loaded.record.as_ref().map_or(0, |(cell, _)| cell.value.get_heap_size());
             }
             Ok(records)
         });
@@ -205,16 +271,23 @@ impl Store {
                 let (has_flushed, mut outdated_names) = (flush_count != keyspace.cold.totals.flush_count, Vec::new());
                 let mut new_files = keyspace.cold.files.clone();
                 new_files.retain(|file| has_flushed && !file_numbers.contains(&file.get_id().number));
-                let queue = &mut self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize];
-                names[records.len()..].iter().rev().for_each(|name| queue.push_front(name.clone()));
-                for (name, mut record) in names.iter().zip(records) {
+                let requests = self.keyspaces[keyspace_index].cold.requests.get_mut();
+                for name in names[records.len()..].iter().rev() {
+                    requests.open_queue(priority).push_front(name.clone());
+                }
+                for (name, LoadedKey { mut record, is_head }) in names.iter().zip(records) {
                     let key = self.keyspaces.hash_name(name);
                     // An eviction may have moved a part of the value from memory to a newer record.
-                    if new_files.iter().any(|file| file.may_contain(key.hash)) {
+                    if new_files.iter().any(|file| file.may_contain(key.hash))
+                        || is_head && !self.keyspaces[keyspace_index].can_split_maps()
+                    {
                         outdated_names.push(name.clone());
                         continue;
                     }
-                    self.join_unmarked_record(keyspace_index, name, record.as_ref().map(|(cell, _)| cell));
+                    // A split map has only triggers on its outcome, which read no value.
+                    let head_cell = record.as_ref().filter(|_| is_head).map(|(cell, _)| cell.copy_close_timestamp());
+                    let record_cell = head_cell.as_ref().or(record.as_ref().map(|(cell, _)| cell));
+                    self.join_unmarked_record(keyspace_index, name, record_cell);
                     let keyspace = &mut self.keyspaces[keyspace_index];
                     keyspace.cold.requests.get_mut().remove_name(name);
                     let increments = keyspace.cold.deferred_increments.take_increments(name);
@@ -229,7 +302,13 @@ impl Store {
                         record.as_ref().map(|(cell, _)| cell),
                     );
                     let entry_bytes = if keyspace.table.find_entry(key).is_none() { ENTRY_BYTES } else { 0 };
-                    keyspace.join_record(key, record, &mut self.observers);
+                    match record {
+                        Some(head) if is_head => keyspace.join_head(key, head, &mut self.observers),
+                        record => {
+                            self.maintenance.release_value(keyspace.cold.split_maps.remove_map(name));
+                            keyspace.join_record(key, record, &mut self.observers)
+                        }
+                    }
                     self.cold.counters.load_count += 1;
                     if let Some(heap_bytes) = heap_bytes {
                         self.count_loaded_key(keyspace_index, priority, key, heap_bytes, entry_bytes);

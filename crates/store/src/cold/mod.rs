@@ -11,6 +11,9 @@
 //! | `eviction` | Selects keys, and frees them once they are on disk |
 //! | `routine` | When and what to evict while memory is not short |
 //! | `flush` | Writes the selected keys to a new file |
+//! | `auxiliary`, `auxiliary_flush` | The records that hold the parts of a large key |
+//! | `split_record`, `split_eviction`, `split_reads` | A `map(tally)` with a record for each member |
+//! | `rank_index`, `rank_reads` | The blocks that answer the queries on a final map |
 //! | `load` | Brings requested keys back |
 //! | `late_increments` | Whether a batch that increments closed keys waits for loads |
 //! | `deferred_increments` | The increments that a record has yet to get |
@@ -29,6 +32,8 @@
 //!
 //! See `journal/cold-data.md` for the alternatives.
 
+mod auxiliary;
+mod auxiliary_flush;
 mod deferred_increments;
 mod event_stamps;
 mod eviction;
@@ -41,17 +46,23 @@ mod late_increments;
 mod load;
 mod manifest;
 mod pacing;
+mod rank_index;
+mod rank_reads;
 mod read_cache;
 mod recent_events;
 mod record;
 mod routine;
 mod scan;
+mod split_eviction;
+mod split_reads;
+mod split_record;
 mod spool;
 mod stamped_payload;
 mod sweep;
 
 use std::sync::Arc;
 
+pub use auxiliary::AuxiliaryKind;
 pub use deferred_increments::{DeferredIncrements, KeyIncrements};
 use eviction::Eviction;
 use files::FileUpkeep;
@@ -62,16 +73,21 @@ pub use job::{ColdDamage, ColdJob, ColdLane, Jobs, Task};
 use latchdb_disk::{ColdFile, FileSystem};
 use late_increments::LateIncrements;
 use load::Loads;
-pub use load::{LoadPriority, LoadRequests};
+pub use load::{LoadPriority, LoadRequests, QueuedLoadFlag};
 use manifest::StampMap;
 pub use manifest::{ColdManifest, SeriesTotals};
 use pacing::Pacing;
+pub use rank_index::{PAGE_LENGTH, RankDirectory, decode_page, find_score_type, search_bucket};
+use rank_reads::RankReads;
 pub use read_cache::CachedKeys;
 use read_cache::Pins;
 pub use recent_events::{Growth, RecentEvents};
 pub use record::{Record, Series, decode_stub, encode_stub};
 use routine::Routine;
 pub use scan::ColdScan;
+use split_reads::SplitDemands;
+pub use split_reads::SplitRead;
+pub use split_record::{Head, find_tally_element};
 pub use spool::{Spool, SpoolRange};
 use sweep::Sweeps;
 
@@ -122,6 +138,8 @@ pub struct ColdTier {
     can_stamp_pieces: bool,
     /// See `enable_event_stamps`.
     can_stamp_events: bool,
+    /// See `enable_auxiliary_records`.
+    can_write_auxiliary_records: bool,
     /// See `track_recent_events`.
     is_tracking_events: bool,
     late_increments: LateIncrements,
@@ -132,6 +150,8 @@ pub struct ColdTier {
     routine: Routine,
     pacing: Pacing,
     loads: Loads,
+    split_demands: SplitDemands,
+    rank_reads: RankReads,
     pins: Pins,
     files: FileUpkeep,
     filter_cache: FilterCache,
@@ -221,7 +241,14 @@ impl Store {
             }
             return self.advance_eviction();
         }
-        let tasks = [Store::finish_loads, Store::advance_eviction, Store::advance_sweeps, Store::maintain_files];
+        let tasks = [
+            Store::finish_loads,
+            Store::finish_split_reads,
+            Store::finish_rank_read,
+            Store::advance_eviction,
+            Store::advance_sweeps,
+            Store::maintain_files,
+        ];
         tasks.iter().filter_map(|run_task| run_task(self)).reduce(|total, cost| total + cost)
     }
 
@@ -229,6 +256,7 @@ impl Store {
     pub fn take_cold_jobs(&mut self) -> Vec<ColdJob> {
         if self.cold.is_in_use() {
             self.start_loads();
+            self.start_split_reads();
         }
         self.cold.jobs.take_jobs()
     }

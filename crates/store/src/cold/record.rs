@@ -11,6 +11,7 @@ use latchdb_schema::Keyspace as Definition;
 use super::DeferredIncrements;
 use super::event_stamps::EventStamps;
 use super::manifest::StampMap;
+use super::split_record::Head;
 use super::stamped_payload::{StampedPiece, find_piece_list, read_pieces};
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, Summary};
@@ -21,7 +22,7 @@ pub struct Record {
     pub stamp: u64,
     /// The groups that have acknowledged a key that may lose its entry, in ascending order. Those of others stay in memory.
     pub group_indexes: Vec<u32>,
-    /// The cell, encoded as in a snapshot, in `stamped_payload` or in `event_stamps`.
+    /// The cell, encoded as in a snapshot, in `stamped_payload`, in `event_stamps` or as a `Head`.
     pub payload: Vec<u8>,
 }
 
@@ -40,6 +41,7 @@ pub struct Series {
     pub keyspace_index: u32,
     pub definition: Definition,
     pub files: Vec<Arc<ColdFile>>,
+    pub(super) name_seed: u64,
     /// Empty, except after `with_deferred_increments`.
     pub deferred_increments: DeferredIncrements,
     /// The hash, the name and the cell of each key that a `ColdScan` completes. Empty, except after `with_partial_keys`.
@@ -55,6 +57,7 @@ impl Series {
             keyspace_index: keyspace.index,
             definition,
             files,
+            name_seed: keyspace.cold.name_seed,
             deferred_increments: Default::default(),
             partial_keys: Vec::new(),
             stamps: None,
@@ -89,7 +92,7 @@ impl Series {
     }
 
     /// The loss of any file makes the next start discard them all, so the error need not name the right one.
-    fn reject_record(&self) -> ColdError {
+    pub(super) fn reject_record(&self) -> ColdError {
         self.files[0].build_damage_error("a record of its keyspace does not match the schema")
     }
 
@@ -125,7 +128,11 @@ impl Series {
         self.join_payload(&mut cell, payload).map(|_| cell)
     }
 
+    /// Returns only the totals of a head.
     pub fn decode_cell(&self, record: &Record) -> Result<Cell, ColdError> {
+        if let Some(head) = Head::decode(&record.payload) {
+            return self.decode_totals(&head);
+        }
         let Some(pieces) = self.list_stamped_pieces(record)? else {
             return self.decode_payload(&self.select_payload(record, 0)?);
         };
@@ -137,18 +144,38 @@ impl Series {
         Ok(cell)
     }
 
-    /// Returns the newest record of `name`, with its cell. `lookup` is over `files`.
+    /// Returns the newest record of `name`. `lookup` is over `files`.
+    pub fn find_record(
+        &self,
+        lookup: &mut ColdLookup<'_>,
+        hash: u64,
+        name: &[u8],
+    ) -> Result<Option<Record>, ColdError> {
+        lookup.find_record(hash, name)?.map(|record| self.decode_record(record)).transpose()
+    }
+
+    /// Returns the whole value of the key of `record`, which is its newest.
+    pub fn read_whole_cell(&self, lookup: &mut ColdLookup<'_>, record: &Record) -> Result<Cell, ColdError> {
+        match Head::decode(&record.payload) {
+            Some(head) => self.assemble_map(lookup, &record.name, &head),
+            None => self.decode_cell(record),
+        }
+    }
+
+    /// Returns the results of `find_record` and `read_whole_cell`.
     pub fn find_key(
         &self,
         lookup: &mut ColdLookup<'_>,
         hash: u64,
         name: &[u8],
     ) -> Result<Option<(Record, Cell)>, ColdError> {
-        let Some(record) = lookup.find_record(hash, name)? else { return Ok(None) };
-        let record = self.decode_record(record)?;
-        self.decode_cell(&record).map(|cell| Some((record, cell)))
+        let Some(record) = self.find_record(lookup, hash, name)? else { return Ok(None) };
+        self.read_whole_cell(lookup, &record).map(|cell| Some((record, cell)))
     }
 }
+
+/// The number of a stub with `Summary::Members`. That of a closed one is 0 or 1.
+const MEMBERS_STUB_NUMBER: u32 = 2;
 
 /// Writes a cell without a value, followed by `summary`.
 pub fn encode_stub(cell: &Cell, summary: Summary, output: &mut Vec<u8>) {
@@ -157,6 +184,7 @@ pub fn encode_stub(cell: &Cell, summary: Summary, output: &mut Vec<u8>) {
     match summary {
         Summary::Tally { total } => put_varint(output, total.into()),
         Summary::Closed { has_conflict } => put_varint(output, has_conflict.into()),
+        Summary::Members => put_varint(output, MEMBERS_STUB_NUMBER.into()),
     }
 }
 
@@ -166,8 +194,10 @@ pub fn decode_stub(payload: &[u8], definition: &Definition) -> Option<(Cell, Sum
     let is_closed = cell.close_at(Cell::read_header(&mut reader)?);
     let is_open_tally = !is_closed && matches!(definition.lattice_type, LatticeType::Tally { .. });
     let number = reader.read_byte().filter(|&value_tag| value_tag == 0).and_then(|_| reader.read_u32())?;
-    Some((
-        cell,
-        if is_open_tally { Summary::Tally { total: number } } else { Summary::Closed { has_conflict: number != 0 } },
-    ))
+    let summary = match number {
+        total if is_open_tally => Summary::Tally { total },
+        MEMBERS_STUB_NUMBER => Summary::Members,
+        _ => Summary::Closed { has_conflict: number != 0 },
+    };
+    Some((cell, summary))
 }

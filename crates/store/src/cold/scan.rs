@@ -5,6 +5,7 @@ use std::task::Poll;
 
 use latchdb_disk::{BlockCursor, ColdError, ColdLookup};
 
+use super::auxiliary::AuxiliaryRecord;
 use super::{ColdLane, Jobs, Record, Series, Task};
 use crate::keyspace::cell::Cell;
 
@@ -21,6 +22,8 @@ struct Cursor<T> {
     position: BlockCursor,
     since: u64,
     includes_name: Box<NameFilter>,
+    /// See `ColdScan::summarize_split_maps`.
+    includes_members: bool,
     convert_records: Box<ConvertRecords<T>>,
 }
 
@@ -75,9 +78,23 @@ impl<T> Cursor<T> {
         {
             byte_count += block.get_size();
             for record in block.iter_records().filter(|record| record.stamp >= self.since) {
-                if (self.includes_name)(record.name) && newer_records.find_record(record.hash, record.name)?.is_none() {
-                    records.push(series.decode_record(record)?);
+                let auxiliary = AuxiliaryRecord::decode(record);
+                let is_included = match &auxiliary {
+                    Some(auxiliary) => {
+                        self.includes_members && auxiliary.member.is_some() && (self.includes_name)(auxiliary.key_name)
+                    }
+                    None => (self.includes_name)(record.name),
+                };
+                if !is_included || newer_records.find_record(record.hash, record.name)?.is_some() {
+                    continue;
                 }
+                records.extend(match auxiliary {
+                    Some(AuxiliaryRecord { key_name, member: Some(member), payload }) => {
+                        Some(series.convert_member((key_name, member), (record.stamp, payload), self.since)?)
+                    }
+                    _ if self.includes_members => series.decode_record(record)?.remove_totals(),
+                    _ => Some(series.decode_record(record)?),
+                });
             }
         }
         (self.convert_records)(series, records)
@@ -85,7 +102,7 @@ impl<T> Cursor<T> {
 }
 
 /// Yields the converted newest record of each key, as of its creation. It first yields a second record for each key of
-/// `Series::partial_keys`, which has its whole value.
+/// `Series::partial_keys`, which has its whole value. A split map has several records, whose join is its value.
 #[derive(Default)]
 pub struct ColdScan<T> {
     /// `None` while a job has it, and after the last block.
@@ -108,6 +125,7 @@ impl<T: Send + 'static> ColdScan<T> {
             position: BlockCursor::default(),
             since,
             includes_name: Box::new(|_| true),
+            includes_members: true,
             convert_records: Box::new(convert_records),
         };
         ColdScan { cursor: Some(cursor), task: None, has_failed: false, items: VecDeque::new() }
@@ -121,6 +139,12 @@ impl<T: Send + 'static> ColdScan<T> {
         self
     }
 
+    /// Yields only the head of each split map.
+    pub fn summarize_split_maps(mut self) -> ColdScan<T> {
+        self.cursor.iter_mut().for_each(|cursor| cursor.includes_members = false);
+        self
+    }
+
     /// Whether `poll_item` returns `Pending` until a job has been executed.
     pub fn is_waiting(&self) -> bool {
         self.items.is_empty() && self.task.as_ref().is_some_and(|task| !task.is_finished())
@@ -129,6 +153,11 @@ impl<T: Send + 'static> ColdScan<T> {
     /// Whether a read has failed, so that `poll_item` returns `Pending` forever.
     pub fn has_failed(&self) -> bool {
         self.has_failed
+    }
+
+    /// Returns an item that a finished `poll_item` has left. It starts no job.
+    pub fn take_ready_item(&mut self) -> Option<T> {
+        self.items.pop_front()
     }
 
     pub fn poll_item(&mut self, jobs: &Jobs) -> Poll<Option<T>> {

@@ -6,7 +6,8 @@
 //!
 //! A restore, a repair and a move bring the keys that their source has not swept yet too. If they do not fit, eviction
 //! **reopens** their sweeps. So it does for the keys whose outcome waits for finality, as during the outage of a region. The
-//! sweep leaves those on disk while memory is short, and is repeated once the first of them is final.
+//! sweep leaves those on disk while memory is short, and is repeated once the first of them is final. The backlog of a
+//! consumer that is absent or slow moves to disk in the same way.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,8 @@ const REQUEST_COST: usize = 100;
 const FINALITY_STALL_TIMEOUT: Timestamp = 2_000_000;
 /// A part of a group counts as starved for this long after its consumer has found no pending event.
 const STARVATION_TIMEOUT: Timestamp = 1_000_000;
+/// While no sweep is due, the keyspaces are searched for one once in this interval, and after each new group or flush.
+const SEARCH_INTERVAL: Timestamp = 100_000;
 
 struct Sweep {
     /// Each with the result of `compute_firing_timestamp`.
@@ -50,12 +53,16 @@ fn compute_firing_timestamp(trigger: &Trigger, close_timestamp: Option<Timestamp
     close_timestamp.filter(|_| trigger.condition.is_outcome()).unwrap_or(0)
 }
 
-/// Both fields are indexed by group.
+/// The collections are indexed by group.
 #[derive(Default)]
 pub struct Sweeps {
     running: BTreeMap<u32, Sweep>,
     /// The complete sweeps that `SeriesTotals::swept_group_count` cannot count, because an earlier one is incomplete.
     complete: BTreeSet<u32>,
+    /// The wall clock time at which eviction first deferred an event of each incomplete sweep.
+    deferred_at: BTreeMap<u32, Timestamp>,
+    /// The group count and the `SEARCH_INTERVAL` of the last search, if that has found no incomplete sweep.
+    searched_at: Option<(usize, Timestamp)>,
 }
 
 impl Sweep {
@@ -70,7 +77,7 @@ impl Sweep {
             }
             Ok(names)
         };
-        let names = ColdScan::new([Series::new(keyspace)], 0, select_names);
+        let names = ColdScan::new([Series::new(keyspace)], 0, select_names).summarize_split_maps();
         Sweep { names, load_cutoff: None, repeat_at: None, is_scanned: false, starved_until: Cell::new(0) }
     }
 
@@ -201,11 +208,17 @@ impl Store {
         self.exceeds_sweep_limit(self.count_swept_keys(group_index)) || self.has_stalled_outcomes(group_index)
     }
 
-    /// Whether the events of a bulk load, or those that wait for finality, have to move to disk, because nothing else can.
+    /// Whether the events of the group have to move to disk, because nothing else can. Those of a bulk load, and those that wait
+    /// for finality, are likely to be acknowledged soon, so they stay up to the install ceiling. `first` bounds those of a race.
     fn must_reopen_sweep(&self, group_index: u32) -> bool {
-        (self.is_bulk_loading(self.get_group_keyspace(group_index)) || self.has_stalled_outcomes(group_index))
+        let is_transient =
+            self.is_bulk_loading(self.get_group_keyspace(group_index)) || self.has_stalled_outcomes(group_index);
+        let is_memory_short = match is_transient {
+            true => self.cold.would_reach_ceiling(0),
+            false => self.get_group_trigger(group_index).winner_count.is_none(),
+        };
+        is_memory_short
             && self.cold.eviction.is_full_scan()
-            && self.cold.would_reach_ceiling(0)
             && self.schema.get_groups()[group_index as usize].is_active
             && self.has_excess_events(group_index)
     }
@@ -222,6 +235,7 @@ impl Store {
 
     /// Makes the sweeps of those of `group_indexes` incomplete for which `must_reopen_sweep` holds.
     pub(super) fn reopen_sweeps(&mut self, keyspace_index: usize, mut group_indexes: Vec<u32>) {
+        self.cold.sweeps.searched_at.take_if(|_| self.keyspaces[keyspace_index].count_groups() > 0);
         group_indexes.retain(|&index| self.must_reopen_sweep(index));
         let (keyspace, complete) = (&mut self.keyspaces[keyspace_index], &mut self.cold.sweeps.complete);
         let mut counted_groups = keyspace.list_groups();
@@ -237,12 +251,23 @@ impl Store {
     pub(super) fn repeat_sweep(&mut self, group_index: u32, close_timestamp: Option<Timestamp>) {
         let firing_timestamp = compute_firing_timestamp(self.get_group_trigger(group_index), close_timestamp);
         self.cold.sweeps.running.entry(group_index).and_modify(|sweep| sweep.schedule_repetition(firing_timestamp));
+        self.cold.sweeps.deferred_at.entry(group_index).or_insert(self.wall_clock);
+    }
+
+    /// Returns the time for which the group has had pending events that eviction has moved to disk, or 0.
+    pub(crate) fn measure_deferral_age(&self, group_index: u32) -> u64 {
+        self.cold.sweeps.deferred_at.get(&group_index).map_or(0, |&time| self.wall_clock.saturating_sub(time))
     }
 
     /// Does one step of each sweep.
     pub(super) fn advance_sweeps(&mut self) -> Option<usize> {
-        let keyspaces = self.keyspaces.iter_resident();
+        let search = Some((self.observers.feeds.get_group_count(), self.wall_clock / SEARCH_INTERVAL));
+        if self.cold.sweeps.searched_at == search {
+            return None;
+        }
+        let keyspaces = self.keyspaces.iter_with_cold_files();
         let group_indexes = Vec::from_iter(keyspaces.flat_map(|keyspace| self.list_unswept_groups(keyspace)));
+        self.cold.sweeps.searched_at = search.filter(|_| group_indexes.is_empty());
         self.cold.sweeps.running.retain(|index, _| group_indexes.contains(index));
         let costs = group_indexes.into_iter().filter_map(|index| self.advance_sweep(index));
         costs.reduce(|total, cost| total + cost)
@@ -261,7 +286,9 @@ impl Store {
         let sweep = self.cold.sweeps.running.get(&group_index);
         let is_starved = sweep.is_some_and(|sweep| self.wall_clock < sweep.starved_until.get());
         let limit = self.get_sweep_event_limit() + if is_starved { 3 * WINDOW_KEY_COUNT as u64 } else { 0 };
-        self.cold.is_over_threshold() && self.count_swept_keys(group_index) >= limit
+        // Otherwise the backlog of an absent consumer would be loaded and evicted forever.
+        let was_deferred = self.cold.sweeps.deferred_at.contains_key(&group_index);
+        (self.cold.is_over_threshold() || was_deferred) && self.count_swept_keys(group_index) >= limit
     }
 
     fn advance_sweep(&mut self, group_index: u32) -> Option<usize> {
@@ -314,6 +341,7 @@ impl Store {
     }
 
     fn complete_sweep(&mut self, keyspace_index: usize, group_index: u32) {
+        self.cold.sweeps.deferred_at.remove(&group_index);
         let (keyspace, complete) = (&mut self.keyspaces[keyspace_index], &mut self.cold.sweeps.complete);
         complete.insert(group_index);
         let counted_groups = keyspace.list_uncounted_groups().into_iter().take_while(|index| complete.remove(index));

@@ -61,6 +61,7 @@ impl Store {
         let has_conflict = match keyspace.get_residency(entry) {
             Residency::Unstored | Residency::Stored => cell.has_conflict(),
             Residency::Stub(Summary::Closed { has_conflict }) => has_conflict,
+            Residency::Stub(Summary::Members) => false,
             Residency::Stub(Summary::Tally { .. }) | Residency::Unknown => return false,
         };
         let needs_ruling = has_conflict && trigger.condition == TriggerCondition::Decided;

@@ -118,6 +118,10 @@ impl Store {
     /// Reads the close keys if the catalog keyspace has changed, and seals the keyspaces whose close is final.
     pub(crate) fn refresh_keyspace_closes(&mut self) {
         let catalog_change_count = self.keyspaces[CATALOG_INDEX as usize].change_count;
+        let version = Some((catalog_change_count, self.keyspaces.len()));
+        if std::mem::replace(&mut self.keyspaces.closes_checked_at, version) == version {
+            return;
+        }
         for resident_index in 0..self.keyspaces.get_resident_indexes().len() {
             let index = self.keyspaces.get_resident_indexes()[resident_index];
             let Keyspace { definition, close, .. } = &self.keyspaces[index];
@@ -127,6 +131,9 @@ impl Store {
             }
             if close.catalog_change_count != catalog_change_count {
                 self.keyspaces[index].close = self.read_close(definition);
+            }
+            if self.keyspaces[index].close.timestamp.is_some() {
+                self.keyspaces.closes_checked_at = None;
             }
             let keyspace = &mut self.keyspaces[index];
             if keyspace.has_closed_by(keyspace.watermark)

@@ -51,6 +51,11 @@ impl Cell {
         self.value.is_bottom() && self.close_timestamp == OPEN
     }
 
+    /// Returns a cell without a value.
+    pub fn copy_close_timestamp(&self) -> Cell {
+        Cell { value: Value::Bottom, close_timestamp: self.close_timestamp }
+    }
+
     /// Returns whether the close timestamp fell.
     #[inline(always)]
     pub fn close_at(&mut self, timestamp: Timestamp) -> bool {

@@ -8,6 +8,7 @@ use latchdb_lattice::LatticeType;
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Target};
+use crate::cold::{LoadRequests, QueuedLoadFlag};
 use crate::store::build_key_error;
 use crate::table::{Candidate, HashedName, NameHasher};
 
@@ -69,6 +70,9 @@ pub struct Keyspaces {
     pub proposed_races: Vec<String>,
     /// The names of the keyspaces with `is_seal_requested`.
     pub requested_seals: Vec<String>,
+    pub queued_load_flag: QueuedLoadFlag,
+    /// The change count of the catalog keyspace and the number of keyspaces, when no keyspace had an unprocessed close.
+    pub closes_checked_at: Option<(u64, usize)>,
 }
 
 /// Returns the permanent error that `Keyspaces::reject_unknown_name` has converted to `error`, if it has.
@@ -88,6 +92,8 @@ impl Keyspaces {
             is_schema_current: true,
             proposed_races: Vec::new(),
             requested_seals: Vec::new(),
+            queued_load_flag: QueuedLoadFlag::default(),
+            closes_checked_at: None,
         };
         keyspaces.add_keyspace(Definition {
             // The catalog is not part of the schema.
@@ -121,7 +127,10 @@ impl Keyspaces {
     pub fn add_keyspace(&mut self, definition: Definition) {
         let (prefix, index) = (NamePrefix::new(definition.name.as_bytes()), self.keyspaces.len() as u32);
         self.indexes.insert_unique(prefix.compute_hash(), (prefix, index), |(prefix, _)| prefix.compute_hash());
-        self.keyspaces.push(Keyspace::new(index, definition));
+        let mut keyspace = Keyspace::new(index, definition);
+        keyspace.cold.requests = LoadRequests::new(self.queued_load_flag.clone()).into();
+        keyspace.cold.name_seed = self.hasher.get_public_seed();
+        self.keyspaces.push(keyspace);
         self.resident_indexes.push(index as usize);
     }
 

@@ -7,6 +7,7 @@ mod directory;
 mod join;
 mod lookup;
 mod residency;
+mod split_maps;
 mod transfer;
 
 use std::borrow::Cow;
@@ -20,6 +21,7 @@ use latchdb_schema::{Keyspace as Definition, Trigger};
 pub use lookup::{Access, prefetch_cells};
 use residency::ColdKeys;
 pub use residency::{Requirement, Residency, Summary};
+pub use split_maps::{ChangedMembers, SplitMap};
 
 use crate::Epoch;
 use crate::feed::{DroppedFeeds, Feeds};

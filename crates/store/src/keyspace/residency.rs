@@ -10,6 +10,7 @@ use latchdb_disk::ColdFile;
 use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
 
+use super::split_maps::SplitMaps;
 use super::{Keyspace, Layout, Observers, Target, get_cell_index};
 use crate::cold::{CachedKeys, DeferredIncrements, LoadPriority, LoadRequests, RecentEvents, SeriesTotals};
 use crate::finality::decision::Decisions;
@@ -24,6 +25,8 @@ pub enum Summary {
     Tally { total: u32 },
     /// A closed key, or one of a sealed keyspace, that has not changed. Its cell has at most a close timestamp.
     Closed { has_conflict: bool },
+    /// A split map, open or closed, whose cell has the later events. See `split_maps`.
+    Members,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,9 +57,9 @@ pub enum Requirement {
     FinalValue,
     /// Whether the result of `read_summary` has reached this bound.
     Bound(i64),
-    /// The exact result of `read_summary`.
+    /// The exact result of `read_summary`. That of a split map also needs `Store::request_split_totals`.
     Total,
-    /// Whether the key is an open tally, and otherwise its value.
+    /// Whether the key is an open tally or a split map, and otherwise its value.
     OpenTally,
     /// Its events and acknowledgements.
     Events,
@@ -70,6 +73,9 @@ pub struct ColdKeys {
     /// Whether this process has written any of `files`.
     pub has_new_files: bool,
     pub totals: SeriesTotals,
+    /// The seed of `HashedName::hash`.
+    pub name_seed: u64,
+    pub split_maps: SplitMaps,
     /// The number of table entries that have a record, or that a filter has matched and no load has checked yet.
     pub overlap_count: u64,
     pub requests: RefCell<LoadRequests>,
@@ -122,6 +128,7 @@ impl ColdKeys {
             + self.residencies.get_memory_bytes()
             + self.requests.borrow().get_memory_bytes()
             + self.absent_names.1
+            + self.split_maps.get_memory_bytes()
             + self.recent_events.get_memory_bytes()
             + self.deferred_increments.get_memory_bytes() as usize
     }
@@ -167,7 +174,11 @@ impl Keyspace {
     pub fn request_if_cold(&self, target: &Target<'_>, requirement: Requirement) -> bool {
         let is_cold = self.cold.has_files() && !self.meets_requirement(target, requirement);
         if is_cold {
-            self.cold.requests.borrow_mut().add_name(target.key.name, LoadPriority::Request, false);
+            let mut requests = self.cold.requests.borrow_mut();
+            requests.add_name(target.key.name, LoadPriority::Request, false);
+            if self.is_key_split(target) && !matches!(requirement, Requirement::Total) {
+                requests.require_members(target.key.name);
+            }
         }
         is_cold
     }
@@ -183,6 +194,10 @@ impl Keyspace {
         match (self.get_residency(entry), requirement) {
             (Residency::Stub(_), Requirement::Events) => true,
             (Residency::Stub(_), Requirement::FinalValue) => !self.is_final(cell),
+            (Residency::Stub(Summary::Members), Requirement::OpenTally) => self.can_split_maps(),
+            (Residency::Stub(Summary::Members), Requirement::Total) => {
+                self.can_split_maps() && self.cold.split_maps.find_map(target.key.name).is_some()
+            }
             (Residency::Stub(Summary::Tally { total }), _) => {
                 let (lowest, highest) = self.compute_total_range(cell, total).into_inner();
                 match requirement {
@@ -196,7 +211,8 @@ impl Keyspace {
         }
     }
 
-    /// Does what `read_key` does, but presents the stub of a tally as a `Max` of its lowest possible total.
+    /// Does what `read_key` does, but presents the stub of a tally as a `Max` of its lowest possible total, and a split map
+    /// as its totals.
     #[inline(always)]
     pub fn read_summary(&self, target: &Target<'_>) -> Cow<'_, Cell> {
         let cell = self.read_key(target);
@@ -205,6 +221,11 @@ impl Keyspace {
             && let Residency::Stub(Summary::Tally { total }) = self.get_residency(entry)
         {
             return Cow::Owned(Cell::new(Max::new(*self.compute_total_range(&cell, total).start()).into()));
+        }
+        if let Some(map) = self.cold.split_maps.find_map(target.key.name) {
+            let mut summary = cell.copy_close_timestamp();
+            summary.value = map.totals.clone();
+            return Cow::Owned(summary);
         }
         cell
     }
@@ -265,6 +286,7 @@ impl Keyspace {
                 (lowest < highest && highest == self.get_tally_cap() && total != u32::MAX, LoadPriority::Request)
             }
             Summary::Closed { .. } => (false, LoadPriority::Background),
+            Summary::Members => (!self.can_split_maps(), LoadPriority::Background),
         };
         for trigger in &self.triggers {
             match self.evaluate_stub(trigger, key.name, cell, summary, &observers.decisions) {

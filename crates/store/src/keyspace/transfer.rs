@@ -1,6 +1,6 @@
 //! Moves keys into and out of memory. No function here changes the value of a key.
 
-use latchdb_lattice::{LatticeType, Value};
+use latchdb_lattice::{Lattice, LatticeType, Map, Value};
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Layout, Observers, Residency, Summary, Target, get_cell_index};
@@ -50,6 +50,7 @@ impl Keyspace {
         // replica's checkpoint, where its stub follows.
         let can_keys_leave = self.definition.is_sealable
             || self.definition.seal_state != SealState::Open
+            || self.has_tally_maps()
             || matches!(self.get_type(), LatticeType::Tally { .. }) && observers.epoch >= FIRST_EPOCH;
         if can_keys_leave && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
             match self.layout {
@@ -80,10 +81,19 @@ impl Keyspace {
         key: HashedName<'_>,
         cell_index: u32,
         (previous_epoch, growth): (Epoch, Growth),
-        repeat_change: impl FnOnce(&mut Cell, &Definition) -> bool,
+        mut repeat_change: impl FnMut(&mut Cell, &Definition) -> bool,
     ) {
         self.cold.recent_events.record_growth(cell_index, previous_epoch, growth);
-        if !matches!(self.get_type(), LatticeType::Tally { .. })
+        if self.has_tally_maps()
+            && !matches!(self.cold.get_residency(cell_index), Residency::Stub(Summary::Closed { .. }))
+        {
+            self.cold.split_maps.track_change(key.name, &self.definition, &mut repeat_change);
+            self.cold
+                .selected
+                .get_mut(&cell_index)
+                .into_iter()
+                .for_each(|later| _ = repeat_change(later, &self.definition));
+        } else if !matches!(self.get_type(), LatticeType::Tally { .. })
             || self.cells[cell_index].get_close_timestamp().is_some()
         {
             self.cold.selected.remove(&cell_index);
@@ -159,6 +169,51 @@ impl Keyspace {
         self.track_full_round(key.name, get_cell_index(self.table.get_entry(id)));
         self.restore_acknowledgements(key, group_indexes, observers);
         self.notify_observers(&key, id, observers);
+    }
+
+    /// Makes a stub of the split map `key`. `head` has its totals, and `group_indexes` have acknowledged it.
+    pub fn join_head(
+        &mut self,
+        key: HashedName<'_>,
+        (head, group_indexes): (Cell, Vec<u32>),
+        observers: &mut Observers,
+    ) {
+        observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        let id = match self.table.find_entry(key) {
+            Some((_, entry)) if self.get_residency(entry).is_complete() => return,
+            Some(_) if self.cold.split_maps.find_map(key.name).is_some() => return,
+            Some((id, entry)) => {
+                self.preserve_entry(id, entry, observers);
+                self.table.stamp_entry(id, observers.epoch);
+                id
+            }
+            None => self.insert_overlapping_entry(key, observers).0,
+        };
+        let residency = Residency::Stub(Summary::Members);
+        let mut cell = self.replace_cell(id, Cell::default(), residency);
+        head.get_close_timestamp().into_iter().for_each(|timestamp| _ = cell.close_at(timestamp));
+        self.cold.split_maps.insert_map(key.name, head.value, &cell.value);
+        self.replace_cell(id, cell, residency);
+        self.report_closed_keys(observers);
+        self.restore_acknowledgements(key, group_indexes, observers);
+        self.notify_observers(&key, id, observers);
+    }
+
+    /// Adds the tallies that some members of the split map `key` have on disk to its cell.
+    pub fn join_members(&mut self, key: HashedName<'_>, tallies: Vec<(Vec<u8>, Value)>, observers: &mut Observers) {
+        let Some((id, entry)) = self.table.find_entry(key).filter(|_| !tallies.is_empty()) else { return };
+        let (cell_index, mut members) = (get_cell_index(entry), Map::default());
+        self.preserve_entry(id, entry, observers);
+        self.table.stamp_entry(id, observers.epoch);
+        for (member, tally) in tallies {
+            members.update(&member, |value: &mut Value| std::mem::replace(value, tally).is_bottom());
+        }
+        self.heap_bytes -= self.get_verified_cell(cell_index).value.get_heap_size();
+        let value = &mut self.cells[cell_index].value;
+        value.set_stamp(observers.epoch);
+        value.join_with(&members.into(), &self.definition.lattice_type);
+        self.heap_bytes += value.get_heap_size();
+        self.update_checksum(cell_index);
     }
 
     pub(super) fn restore_acknowledgements(

@@ -17,6 +17,8 @@ pub struct FeedWait {
     load_cutoffs: BTreeMap<u32, u64>,
     /// The same for the queries on ranked keyspaces, by the index of the keyspace and by whether it was sealed.
     score_load_cutoffs: BTreeMap<(u32, bool), u64>,
+    /// The `Store::get_version` whose changes the totals of a split map must include.
+    pub(super) min_version: Option<u64>,
     /// Makes a page with any event the answer, even if more events are due.
     pub is_timed_out: bool,
     /// Whether a page has waited for a step, whose end triggers no watch.

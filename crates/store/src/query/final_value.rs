@@ -37,7 +37,7 @@ pub(super) struct PageBudget {
 }
 
 /// Returns the cap of a `map(tally(cap))`.
-fn get_member_cap(lattice_type: &LatticeType) -> Option<u64> {
+pub(super) fn get_member_cap(lattice_type: &LatticeType) -> Option<u64> {
     match lattice_type {
         LatticeType::Map(element) if let LatticeType::Tally { cap } = **element => cap,
         _ => None,
@@ -49,12 +49,16 @@ fn has_tie_at_cap(ranking: &Ranking, cap: u64) -> bool {
     ranking.iter_from(1).next().is_some_and(|(_, score)| score as u64 >= cap)
 }
 
-fn build_tie_error(key: &[u8], cap: u64) -> CommandError {
+pub(super) fn build_tie_error(key: &[u8], cap: u64) -> CommandError {
     let problem = format!(
         "has several members at the cap of tally({cap}), whose ranks are unknown: rank by a tally without a cap, or read \
          the totals with FINAL and UNRANKED"
     );
     build_key_error(ErrorCode::WrongType, key, &problem)
+}
+
+pub(super) fn build_absent_member_error(key: &[u8], member: &[u8]) -> CommandError {
+    build_key_error(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
 }
 
 /// One entry of a collection: a member, a field or a slot value, with its nested value if it has one.
@@ -149,7 +153,7 @@ impl<'a> Evaluation<'a> {
             );
             return Err(build_key_error(ErrorCode::WrongType, key, &problem));
         }
-        let final_cell = Some(keyspace.read_key(&target)).filter(|cell| keyspace.is_final(cell));
+        let final_cell = Some(keyspace.read_summary(&target)).filter(|cell| keyspace.is_final(cell));
         if final_cell.is_none() {
             self.add_watch(get_watch(target));
         }
@@ -230,9 +234,8 @@ impl<'a> Evaluation<'a> {
         let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
         let value = cell.value.get_path(root_type, path.iter());
         let ranking = self.require_ranking(key, target, path, (value, lattice_type), RankSelection::Member(member))?;
-        let (index, score) = ranking.find_member(value, member).ok_or_else(|| {
-            build_key_error(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
-        })?;
+        let (index, score) =
+            ranking.find_member(value, member).ok_or_else(|| build_absent_member_error(key, member))?;
         drop(ranking);
         if get_member_cap(lattice_type).is_some_and(|cap| score as u64 >= cap) {
             self.reject_tie_at_cap(key, target, path, (value, lattice_type))?;

@@ -1,6 +1,7 @@
 //! Queries. Every answer is either undecided or can never be taken back.
 
 mod cold;
+mod cold_ranks;
 mod condition;
 mod feed;
 mod feed_wait;
@@ -190,6 +191,9 @@ impl Evaluation<'_> {
     #[inline(always)]
     fn evaluate_query(&mut self, query: &Query<'_>, target: Option<Target<'_>>) -> Result<Answer, CommandError> {
         if self.store.cold.is_in_use() {
+            if let Some(result) = target.and_then(|target| self.evaluate_with_rank_index(query, target)) {
+                return result;
+            }
             self.check_residency(query, target)?;
         }
         if let Some(target) = target.filter(|_| !matches!(query, Query::Condition(_))) {

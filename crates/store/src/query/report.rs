@@ -77,8 +77,10 @@ impl Store {
 
     pub fn list_feed_statuses(&self) -> impl Iterator<Item = FeedStatus> {
         self.list_backlogs().map(|FeedBacklog { trigger, group, event_count }| {
-            let age_us = (self.find_group(&trigger, &group, false))
-                .map_or(0, |(group, _)| self.observers.feeds.measure_oldest_age(group.index, self.wall_clock));
+            let age_us = (self.find_group(&trigger, &group, false)).map_or(0, |(group, _)| {
+                let age_us = self.observers.feeds.measure_oldest_age(group.index, self.wall_clock);
+                age_us.max(self.measure_deferral_age(group.index))
+            });
             FeedStatus { trigger, group, event_count, oldest_age_ms: age_us / 1000 }
         })
     }

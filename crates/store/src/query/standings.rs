@@ -10,7 +10,7 @@ use latchdb_lattice::{Standings, StandingsLimits};
 use super::partial_page::{PAGE_STEP_LENGTH, PageState};
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, get_watch};
 use crate::Store;
-use crate::keyspace::{Target, get_cell_index};
+use crate::keyspace::{SplitMap, Target, get_cell_index};
 use crate::store::build_key_error;
 
 /// The keyspace index and the name of each key that was queried without an index, because it was large before its
@@ -82,7 +82,7 @@ impl Evaluation<'_> {
             return Err(keyspaces.reject_unknown_name(build_key_error(ErrorCode::WrongType, key, problem)));
         };
         self.lookup_count += SEARCH_COST;
-        let cell = keyspace.read_key(&target);
+        let cell = keyspace.read_summary(&target);
         let mut require_standings = || {
             cell.value.get_standings(limits, cap as i64).ok_or_else(|| {
                 self.unindexed_keys.insert((target.keyspace_index, target.key.name.to_vec()));
@@ -167,8 +167,14 @@ impl Store {
         let Some((keyspace_index, name)) = self.unindexed_keys.first().cloned() else { return false };
         let target = self.keyspaces.locate_name(keyspace_index, &name);
         let keyspace = &mut self.keyspaces[keyspace_index as usize];
-        if let Some(cell_index) = keyspace.find_entry(&target).map(|(_, entry)| get_cell_index(entry))
-            && let Some(limits) = keyspace.definition.get_standings_limits()
+        let limits = keyspace.definition.get_standings_limits();
+        let backfill_totals = |map: &mut SplitMap| limits.is_some_and(|limits| map.totals.backfill_standings(limits));
+        if let Some(has_more) = keyspace.cold.split_maps.modify_map(&name, backfill_totals) {
+            if has_more {
+                return true;
+            }
+        } else if let Some(cell_index) = keyspace.find_entry(&target).map(|(_, entry)| get_cell_index(entry))
+            && let Some(limits) = limits
         {
             let value = &mut keyspace.cells[cell_index].value;
             let old_heap_bytes = value.get_heap_size();

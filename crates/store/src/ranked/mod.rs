@@ -74,7 +74,7 @@ impl Keyspace {
                 let (lowest, highest) = self.compute_total_range(&cell, total).into_inner();
                 (lowest == highest).then_some(Some(lowest).filter(|&score| score != 0))
             }
-            Residency::Stub(Summary::Closed { .. }) | Residency::Unknown => None,
+            Residency::Stub(Summary::Closed { .. } | Summary::Members) | Residency::Unknown => None,
         }
     }
 
@@ -143,7 +143,7 @@ impl Keyspace {
     pub fn evaluate_stub_rank(&self, trigger: &Trigger, cell: &Cell, summary: Summary) -> Option<bool> {
         let (lowest, highest) = match summary {
             Summary::Tally { total } => self.compute_total_range(cell, total).into_inner(),
-            Summary::Closed { .. } => (i64::MIN, i64::MAX),
+            Summary::Closed { .. } | Summary::Members => (i64::MIN, i64::MAX),
         };
         let can_fire = highest != 0 && self.find_trigger_rank(trigger, Some(highest)).is_some();
         (!can_fire || lowest == highest).then_some(can_fire)

@@ -46,6 +46,15 @@ impl Keyspace {
 }
 
 impl Store {
+    /// Returns the part of `chunk`, from an earlier backup of a chain, that the later backups neither repeat nor retire.
+    pub fn remove_superseded_records(&self, chunk: &[u8]) -> Result<Vec<Vec<u8>>, DecodeError> {
+        filter_chunk(chunk, |record, _| match record.table {
+            TableId::Dots => Some(false),
+            TableId::Keyspace(index) => Some(!self.keyspaces.get(index as usize)?.is_retired()),
+            TableId::Group(_) | TableId::Proposals => Some(true),
+        })
+    }
+
     /// Returns the part of `chunk`, from a store with this schema, for the shard whose keys `owns_key` accepts.
     pub fn divide_chunk(&self, chunk: &[u8], owns_key: impl Fn(&[u8]) -> bool) -> Result<Vec<Vec<u8>>, DecodeError> {
         let (feeds, mut key) = (&self.observers.feeds, Vec::new());

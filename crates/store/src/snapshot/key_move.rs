@@ -166,6 +166,7 @@ impl Store {
             LatticeType::Tally { cap } => {
                 Requirement::Bound(keyspace.get_tally_cap().min(cap.unwrap_or(MAX_TOTAL) as i64))
             }
+            LatticeType::Map(_) => Requirement::Value,
             _ => Requirement::Events,
         };
         if is_every_key_convertible {

@@ -17,6 +17,12 @@ pub struct HashedName<'a> {
     pub(super) tag: Tag,
 }
 
+/// Returns `HashedName::hash`.
+#[inline(always)]
+pub fn compute_public_hash(name: &[u8], public_seed: u64) -> u64 {
+    xxh3_64_with_seed(name, public_seed)
+}
+
 #[derive(Clone)]
 pub struct NameHasher {
     public_seed: u64,
@@ -34,6 +40,10 @@ impl NameHasher {
         NameHasher { public_seed, secret_seed, expanded_secret_seed: SharedSeed::from_u64(secret_seed) }
     }
 
+    pub fn get_public_seed(&self) -> u64 {
+        self.public_seed
+    }
+
     pub fn set_secret_seed(&mut self, secret_seed: u64) {
         *self = NameHasher::with_seeds(self.public_seed, secret_seed);
     }
@@ -44,7 +54,7 @@ impl NameHasher {
         tag_hasher.write(name);
         HashedName {
             name,
-            hash: xxh3_64_with_seed(name, self.public_seed),
+            hash: compute_public_hash(name, self.public_seed),
             tag: compute_tag(tag_hasher.finish() as u32),
         }
     }

@@ -20,7 +20,7 @@ use std::ops::Range;
 
 use arena::{Arena, FREE_EPOCH, OpenWord};
 pub use arena::{Entry, OpenValue};
-pub use hasher::{HashedName, NameHasher};
+pub use hasher::{HashedName, NameHasher, compute_public_hash};
 use index::Index;
 pub use index_allocator::IndexAllocator;
 pub use lookup::{Candidate, Target, find_candidates, find_ordered_candidates};

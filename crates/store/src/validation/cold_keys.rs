@@ -6,7 +6,7 @@ use super::{Preparation, ValidationOutcome};
 use crate::keyspace::{Keyspace, Requirement, Target};
 
 impl<'a> Preparation<'a> {
-    /// Defers an update until its key is loaded. The stub of an open tally accepts an event that its record may have,
+    /// Defers an update until its key is loaded. The stub of an open tally or a split map accepts an event that its record may have,
     /// since joining that again changes nothing, but it refuses none.
     #[inline(never)]
     pub(super) fn prepare_unless_cold(
@@ -28,12 +28,16 @@ impl<'a> Preparation<'a> {
             }
             _ => Requirement::Value,
         };
-        if keyspace.request_if_cold(target, requirement) {
+        let is_cold = match requirement {
+            Requirement::Value => self.store.request_updated_value(keyspace, target, update),
+            _ => keyspace.request_if_cold(target, requirement),
+        };
+        if is_cold {
             return Err(ValidationOutcome::Loading);
         }
         match self.prepare_update(update, target) {
             Err(ValidationOutcome::Rejected(_) | ValidationOutcome::Deferred | ValidationOutcome::Late { .. })
-                if keyspace.request_if_cold(target, Requirement::Value) =>
+                if self.store.request_updated_value(keyspace, target, update) =>
             {
                 Err(ValidationOutcome::Loading)
             }

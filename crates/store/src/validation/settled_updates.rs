@@ -4,7 +4,6 @@ use latchdb_command::{Operation, Update};
 use latchdb_lattice as lattice;
 
 use crate::Store;
-use crate::keyspace::Requirement;
 
 impl Store {
     /// Whether the state contains `update`, or its retry would be rejected permanently. A cold key is loaded for a later call.
@@ -34,7 +33,7 @@ impl Store {
         {
             return true;
         }
-        if keyspace.request_if_cold(&target, Requirement::Value) {
+        if self.request_updated_value(keyspace, &target, update) {
             return false;
         }
         let cell = keyspace.read_key(&target);

@@ -197,7 +197,7 @@ fn load_is_not_repeated_after_the_eviction_of_another_key() {
 }
 
 /// Evaluates `query` as a request with `feed_wait`, and executes no job.
-fn evaluate_once(replica: &mut Replica, query: &Query<'_>, feed_wait: &mut FeedWait) -> Result<Answer, ErrorCode> {
+pub fn evaluate_once(replica: &mut Replica, query: &Query<'_>, feed_wait: &mut FeedWait) -> Result<Answer, ErrorCode> {
     let (mut packer, mut results) = (QueryPacker::default(), Vec::new());
     packer.push(query).unwrap();
     let mut budget = QueryBudget { feed_wait: feed_wait.clone(), ..QueryBudget::default() };

@@ -13,6 +13,7 @@ mod harness;
 mod keyspace_seal;
 mod large_deltas;
 mod large_pages;
+mod large_values;
 mod late_increments;
 mod memory;
 mod model;

@@ -532,6 +532,27 @@ fn rounds_that_wait_for_finality_move_to_disk_and_fire_once_it_resumes() {
 }
 
 #[test]
+fn events_of_an_absent_consumer_move_to_disk_once_and_are_all_delivered_after_a_restart() {
+    const KEY_COUNT: u64 = 40_000;
+    let (mut replica, disk) = create_replica(1 << 20);
+    for start in (0..KEY_COUNT).step_by(2000) {
+        fill_rounds(&mut replica, start..start + 2000, "ada");
+        replica.finalize_keys(u64::MAX / 2);
+        (0..3).for_each(|_| replica.finish_eviction());
+        assert!(replica.measure_memory() < 2 << 20, "the store has {} bytes", replica.measure_memory());
+    }
+    let load_count = replica.get_load_count();
+    (0..10).for_each(|_| replica.finish_eviction());
+    assert_eq!(replica.get_load_count(), load_count, "an idle store keeps loading events");
+    let status = replica.list_feed_statuses().find(|status| status.group == "brackets").unwrap();
+    assert!(status.event_count > 0 && status.oldest_age_ms > 60_000, "{status:?}");
+    let (mut restarted, _) = create_replica(1 << 20);
+    restarted.load_checkpoint(&disk, &replica.take_checkpoint(Vec::new())).unwrap();
+    restarted.finalize_keys(u64::MAX / 2);
+    assert_eq!(drain_round_events(&mut restarted), KEY_COUNT);
+}
+
+#[test]
 fn backfill_delivers_the_events_of_one_part_although_the_other_has_no_consumer() {
     const KEY_COUNT: u64 = 40_000;
     let ((mut replica, _), mut reference) = (create_replica(0), Replica::new(0));

@@ -11,7 +11,7 @@ use latchdb_schema::Schema;
 
 use super::digest::KeyHasher;
 use crate::Epoch;
-use crate::cold::{ColdLane, Jobs, Series, Task};
+use crate::cold::{ColdLane, Head, Jobs, Series, Task};
 use crate::feed::Feeds;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Keyspaces, Layout};
@@ -42,8 +42,15 @@ fn compute_correction(
     parts.sort_unstable_by_key(|part| part.hash);
     let (mut lookup, mut sum) = (ColdLookup::new(&series.files), 0u128);
     for MemoryPart { hash, name, mut cell, group_indexes } in parts {
-        if let Some((mut record, mut stored_cell)) = series.find_key(&mut lookup, hash, &name)? {
+        if let Some(mut record) = series.find_record(&mut lookup, hash, &name)? {
             record.group_indexes.retain(|index| group_indexes.contains(index));
+            if let Some(head) = Head::decode(&record.payload) {
+                let (totals, value_digest) = series.summarize_map(&mut lookup, &name, Some(&head), &cell)?;
+                let value_hash = hasher.hash_value_digest(&name, &totals, value_digest);
+                sum = sum.wrapping_sub(hasher.hash_head(&record, &head)).wrapping_add(value_hash);
+                continue;
+            }
+            let mut stored_cell = series.decode_cell(&record)?;
             sum = sum.wrapping_sub(hasher.hash_record(&record, &stored_cell));
             if let Some(increments) = series.deferred_increments.find_increments(&name) {
                 increments.apply_to_record(&mut stored_cell, &series.definition.lattice_type);

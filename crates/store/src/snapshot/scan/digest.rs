@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::Sink;
 use super::cold_digest::ColdDigest;
-use crate::cold::Record;
+use crate::cold::{Head, Record};
 use crate::keyspace::cell::{Cell, RELEASE_COST};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Layout, Residency, Summary};
 use crate::table::Entry;
@@ -49,9 +49,20 @@ impl KeyHasher {
         let (seed, is_closed) = compute_cell_seed(self.keyspace_seed, name, cell);
         match self.layout {
             _ if cell.is_bottom() => 0,
-            Layout::Cell => xxh3_128_with_seed(&cell.value.compute_digest(is_closed).to_le_bytes(), seed),
+            Layout::Cell => self.hash_value_digest(name, cell, cell.value.compute_digest(is_closed)),
             layout => xxh3_128_with_seed(layout.trim_number(&layout.encode_number(cell)), seed),
         }
+    }
+
+    /// Returns what `hash_cell` would if the value of `cell` had `value_digest`.
+    pub fn hash_value_digest(&self, name: &[u8], cell: &Cell, value_digest: u128) -> u128 {
+        xxh3_128_with_seed(&value_digest.to_le_bytes(), compute_cell_seed(self.keyspace_seed, name, cell).0)
+    }
+
+    /// Returns what `hash_record` would for the whole value of a split map. `head` is the payload of `record`.
+    pub fn hash_head(&self, record: &Record, head: &Head<'_>) -> u128 {
+        let value_hash = self.hash_value_digest(&record.name, &head.cell, head.value_digest);
+        self.hash_record(record, &Cell::default()).wrapping_add(value_hash)
     }
 
     /// Covers `cell`, the value of `record`, and its acknowledgements.

@@ -383,6 +383,12 @@ impl Store {
         }
     }
 
+    /// Returns a chunk of the cold files of the running snapshot `scan`, if `poll_snapshot` has reached those and a job has
+    /// encoded one. That takes no time.
+    pub fn take_cold_chunk(&mut self, scan: ScanId) -> Option<Vec<u8>> {
+        find_scan(&mut self.observers.scans.snapshots, scan).sink.cold_chunks.take_ready_item()
+    }
+
     /// Returns the size of what the running snapshot `scan` has encoded and not yet returned.
     pub fn get_snapshot_backlog(&mut self, scan: ScanId) -> usize {
         find_scan(&mut self.observers.scans.snapshots, scan).sink.get_memory_bytes()

@@ -14,7 +14,7 @@ use crate::deduplication::writers::{DotRecordName, Writers};
 use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::finality::decision::ProposalScan;
 use crate::keyspace::cell::{Cell, RELEASE_COST};
-use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, Summary};
 use crate::table::Entry;
 use crate::table::table_id::TableId;
 use crate::{Epoch, STEP_BUDGET};
@@ -280,7 +280,8 @@ impl Sink for SnapshotSink {
                     put_marks(&mut self.writer, &self.inactive_groups, table, name);
                     self.writer.put_record_with(table, name, |output| encode_stub(cell, summary, output));
                 }
-                cell.value.is_bottom()
+                // A split map can be closed after its head was written.
+                if summary == Summary::Members { cell.is_bottom() } else { cell.value.is_bottom() }
             }
             _ => cell.is_bottom() && !is_stamped,
         };
