@@ -113,6 +113,9 @@ pub enum AdminRequest {
         /// Whether only the keyspaces with `survives = "region"` must be complete.
         #[serde(default)]
         is_spanning_only: bool,
+        /// Makes the backup a link of a chain. It is the position in the first chunk of the previous link, or empty.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        base_position: Option<Binary>,
     },
     /// Returns `BackupChunks`. `chunk_index` is the number of chunks that the client has received.
     ReadBackup { backup_id: u64, chunk_index: u64 },

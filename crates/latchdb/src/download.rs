@@ -1,20 +1,24 @@
 //! Receives the snapshots behind `backup` and `export` from one replica of each shard.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
+use std::sync::mpsc;
 
 use anyhow::{Context, bail, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_replica::BackupHeader;
-use latchdb_server::{Backup, BackupWriter};
+use latchdb_replica::{BackupHeader, BackupLink};
+use latchdb_server::{Backup, BackupWriter, ShardChain};
 
 use crate::connection::{Connection, build_response_error};
 use crate::shards::{Shards, format_shards};
+use crate::transfer_progress::TransferProgress;
 
 /// A replica cancels a snapshot that is read too slowly, so only this many shards share the link and the disk at a time.
 const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
+/// About two replies wait for the thread that compresses and writes them.
+const QUEUED_CHUNK_COUNT: usize = 64;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct CompletenessArguments {
@@ -79,38 +83,74 @@ pub struct Download<'a> {
     progress: ProgressBar,
 }
 
-pub fn create_progress_bar() -> anyhow::Result<ProgressBar> {
-    let style = ProgressStyle::with_template("{spinner} received {bytes} ({bytes_per_sec})")?;
-    Ok(ProgressBar::new_spinner().with_style(style))
+/// Makes a backup the next part of a chain.
+#[derive(Clone, Copy)]
+pub struct PartOptions<'a> {
+    pub name: &'a str,
+    /// By shard index. A shard without one gets a full backup.
+    pub chains: &'a BTreeMap<usize, ShardChain>,
 }
 
-/// Writes a snapshot of each selected shard to the new file `path`, and returns their headers.
+pub struct DownloadedShard {
+    pub index: usize,
+    pub header: BackupHeader,
+    /// Only a part has one.
+    pub link: Option<BackupLink>,
+    /// See `ChainLink::applied_chunk_count`.
+    pub applied_chunk_count: usize,
+}
+
+/// Writes the remaining chunks of `download` on another thread, and returns the number of those before an empty one.
+fn copy_chunks(download: &mut Download<'_>, writer: &BackupWriter, shard_index: usize) -> anyhow::Result<usize> {
+    std::thread::scope(|scope| {
+        let (sender, receiver) = mpsc::sync_channel(QUEUED_CHUNK_COUNT);
+        let write_chunks = move || receiver.into_iter().try_for_each(|chunk| writer.write_chunk(shard_index, chunk));
+        let writer_thread = std::thread::Builder::new().name("writer".to_owned()).spawn_scoped(scope, write_chunks)?;
+        let (mut chunk_count, mut applied_chunk_count) = (0, None);
+        while let Some(chunk) = download.read_chunk()? {
+            if chunk.is_empty() {
+                applied_chunk_count = Some(chunk_count);
+            } else if sender.send(chunk).is_err() {
+                break;
+            }
+            chunk_count += 1;
+        }
+        drop(sender);
+        writer_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        Ok(applied_chunk_count.unwrap_or(chunk_count))
+    })
+}
+
+/// Writes a snapshot of each selected shard to the new file `path`.
 pub fn download_backup(
     shards: &Shards<'_>,
     completeness: CompletenessArguments,
     path: &Path,
-) -> anyhow::Result<Vec<BackupHeader>> {
-    let (writer, progress) = (BackupWriter::create(path, shards.get_map())?, create_progress_bar()?);
+    part: Option<PartOptions<'_>>,
+) -> anyhow::Result<Vec<DownloadedShard>> {
+    let writer = BackupWriter::create(path, shards.get_map(), part.map(|part| part.name))?;
+    let progress = TransferProgress::start("received", None)?;
     let download_shard = |index, connection: &Connection| {
-        let mut download = Download::request_snapshot(connection, completeness, progress.clone())?;
+        let base_position =
+            part.map(|part| part.chains.get(&index).map_or(Binary(Default::default()), |chain| chain.position.clone()));
+        let mut download = Download::request_snapshot(connection, completeness, base_position, progress.bar.clone())?;
         let header = completeness.decode_header(&download.header.0)?;
         writer.write_chunk(index, download.header.0.to_vec())?;
-        while let Some(chunk) = download.read_chunk()? {
-            writer.write_chunk(index, chunk)?;
-        }
+        let link = part.map(|_| download.read_link()).transpose()?;
+        let applied_chunk_count = copy_chunks(&mut download, &writer, index)?;
         writer.finish_shard(index)?;
-        Ok(header)
+        Ok(DownloadedShard { index, header, link, applied_chunk_count })
     };
     let mut results = shards.collect_results([]);
     for indexes in shards.list_selected().chunks(CONCURRENT_DOWNLOAD_COUNT) {
         results.append_results(shards.run_on_shards(indexes.to_vec(), download_shard));
     }
-    progress.finish_and_clear();
+    drop(progress);
     let has_any_shard = !results.values.is_empty();
     for (index, error) in results.errors.extract_if(.., |_| has_any_shard && completeness.allow_incomplete) {
         eprintln!("warning: the snapshot is marked as incomplete, and lacks shard {index}: {error:#}");
     }
-    let headers = match results.require_success() {
+    let downloads = match results.require_success() {
         Err(error) if has_any_shard => {
             return Err(
                 error.context("nothing was written, since a shard is missing and --allow-incomplete is not given")
@@ -119,17 +159,18 @@ pub fn download_backup(
         result => result?,
     };
     writer.finish_file()?;
-    Ok(headers.into_iter().map(|(_, header)| header).collect())
+    Ok(downloads.into_iter().map(|(_, download)| download).collect())
 }
 
 impl<'a> Download<'a> {
     pub fn request_snapshot(
         connection: &'a Connection,
         completeness: CompletenessArguments,
+        base_position: Option<Binary>,
         progress: ProgressBar,
     ) -> anyhow::Result<Download<'a>> {
         let CompletenessArguments { allow_incomplete, spanning_keyspaces: is_spanning_only } = completeness;
-        let request = AdminRequest::BeginBackup { allow_incomplete, is_spanning_only };
+        let request = AdminRequest::BeginBackup { allow_incomplete, is_spanning_only, base_position };
         let (backup_id, header) = match connection.retry_request(&request) {
             Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
             Ok(response) => return Err(build_response_error(&response)),
@@ -147,6 +188,11 @@ impl<'a> Download<'a> {
         };
         let chunks = VecDeque::new();
         Ok(Download { connection, backup_id, header, received_count: 0, chunks, is_finished: false, progress })
+    }
+
+    fn read_link(&mut self) -> anyhow::Result<BackupLink> {
+        let link = self.read_chunk()?.and_then(|chunk| BackupLink::decode_chunk(&chunk));
+        link.context("the snapshot does not start with its position")
     }
 
     /// Returns `None` after the last chunk.

@@ -5,6 +5,7 @@ mod printing;
 
 mod allocator;
 mod backup;
+mod backup_directory;
 mod bench;
 mod bootstrap;
 mod check;
@@ -39,6 +40,7 @@ mod status;
 mod survival_default;
 mod table;
 mod token;
+mod transfer_progress;
 
 use std::process::ExitCode;
 

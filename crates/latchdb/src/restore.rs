@@ -17,7 +17,7 @@ const MAX_VERIFIED_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The file or the `s3://bucket/key` that `latchdb backup` wrote.
+    /// The file or the `s3://bucket/key` that `latchdb backup` wrote. A directory or `s3://bucket/prefix/` selects its last backup.
     backup_file: PathBuf,
     /// Take each shard that the backup lacks from this earlier backup of the same cluster.
     #[arg(long, value_name = "FILE")]

@@ -1,5 +1,6 @@
 //! File arguments of the form `s3://bucket/key`. The `AWS_*` environment variables configure the client.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
@@ -13,6 +14,8 @@ use object_store::{
     ClientOptions, GetOptions, GetRange, HeaderMap, HeaderValue, MultipartId, ObjectStore, ObjectStoreExt, RetryConfig,
 };
 use tokio::runtime::{Builder, Runtime};
+
+use crate::transfer_progress::TransferProgress;
 
 const MIN_PART_BYTES: u64 = 8 << 20;
 /// The limit of S3.
@@ -73,6 +76,13 @@ impl S3Object {
         }
     }
 
+    /// Returns the size of each object whose key is this one, a slash and a name, by that name.
+    pub fn list_children(&self) -> anyhow::Result<BTreeMap<String, u64>> {
+        let listing = self.runtime.block_on(self.store.list_with_delimiter(Some(&self.key))).map_err(flatten_error);
+        let objects = listing.with_context(|| format!("cannot list {:?}", self.url))?.objects;
+        Ok(objects.iter().filter_map(|object| Some((object.location.filename()?.to_owned(), object.size))).collect())
+    }
+
     /// The object appears only once it is complete. Of simultaneous uploads, the server completes only one.
     pub fn upload_file(&self, file: &File) -> anyhow::Result<()> {
         let context = || format!("cannot upload {:?}", self.url);
@@ -97,11 +107,15 @@ impl S3Object {
     async fn upload_parts(&self, upload_id: &MultipartId, file: &File) -> anyhow::Result<Vec<PartId>> {
         let file_bytes = file.metadata()?.len();
         let part_bytes = MIN_PART_BYTES.max(file_bytes.div_ceil(MAX_PART_COUNT));
+        let progress = &TransferProgress::start("uploaded", Some(file_bytes))?;
         let requests = (0..file_bytes.div_ceil(part_bytes) as usize).map(|index| {
             let mut part = Vec::new();
             let request = (file.take(part_bytes).read_to_end(&mut part))
-                .map(|_| self.store.put_part(&self.key, upload_id, index, part.into()));
-            async { request?.await.map_err(flatten_error) }
+                .map(|byte_count| (byte_count, self.store.put_part(&self.key, upload_id, index, part.into())));
+            async {
+                let (byte_count, upload) = request?;
+                upload.await.map_err(flatten_error).inspect(|_| progress.bar.inc(byte_count as u64))
+            }
         });
         stream::iter(requests).buffered(CONCURRENT_PART_COUNT).try_collect().await
     }
@@ -109,6 +123,7 @@ impl S3Object {
     /// The retries of `object_store` end `RETRY_TIMEOUT` after the start of a request, so each request that has delivered
     /// bytes before its failure is followed by one for the rest of the same object.
     pub fn download_object(&self, output: &mut File) -> anyhow::Result<()> {
+        let progress = TransferProgress::start("downloaded", None)?;
         self.runtime.block_on(async {
             let (mut options, mut offset) = (GetOptions::default(), 0);
             loop {
@@ -121,6 +136,7 @@ impl S3Object {
                         Ok(Some(chunk)) => {
                             output.write_all(&chunk)?;
                             offset += chunk.len() as u64;
+                            progress.bar.set_position(offset);
                         }
                         Ok(None) => return Ok(()),
                         Err(_) if offset == object_bytes => return Ok(()),

@@ -36,7 +36,7 @@ mod timing;
 mod updates;
 mod wire;
 
-pub use backup::{BACKUP_VERSION, BackupHeader};
+pub use backup::{BACKUP_VERSION, BackupHeader, BackupLink};
 pub use catalog::genesis::{Genesis, StartError};
 pub use catalog::join_catalog::{encode_initial_catalog, has_member_changes_of, merge_join_catalogs};
 pub use catalog::validate_genesis;

@@ -18,7 +18,7 @@ use latchdb_stream::LogId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::backup::BackupSource;
+use crate::backup::{BackupOptions, BackupSource};
 use crate::catalog::genesis::StartError;
 use crate::catalog::join_catalog::JoinCatalog;
 use crate::catalog::operations::{Operations, describe_join, has_open_appeal_window};
@@ -488,8 +488,9 @@ impl Replica {
             {
                 Err(CommandError::new(ErrorCode::Refused, "the state of this replica differs from that of a peer"))
             }
-            AdminRequest::BeginBackup { allow_incomplete, is_spanning_only } => {
-                return self.backups.begin_backup(state, outbox, id, allow_incomplete, is_spanning_only);
+            AdminRequest::BeginBackup { allow_incomplete, is_spanning_only, base_position } => {
+                let options = BackupOptions { allow_incomplete, is_spanning_only, base_position };
+                return self.backups.begin_backup(state, outbox, id, options);
             }
             AdminRequest::ReadBackup { backup_id, chunk_index } => {
                 return self.backups.read_backup(state.get_time(), outbox, id, backup_id, chunk_index);
@@ -887,7 +888,7 @@ impl Replica {
         self.removals.fences.update_alarm(state, alarms);
         self.tie_pledges.run_timers(state, outbox);
         self.minority_baseline.run_timers(state, outbox);
-        self.backups.run_timers(state, outbox);
+        self.backups.run_timers(state, &self.deltas, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);
         let memory_limit = (self.updates.memory_pressure != MemoryPressure::Normal).then_some(Impairment::MemoryLimit);
         state.set_reached_limit(memory_limit.or(self.is_at_connection_limit.then_some(Impairment::ConnectionLimit)));

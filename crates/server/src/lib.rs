@@ -35,8 +35,8 @@ pub use memory::UsableMemory;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
 pub use server::{ServeOptions, run_server};
 pub use setup::{
-    Backup, BackupSnapshot, BackupWriter, ClusterDirectory, InitOptions, JoinOptions, NEWEST_BACKUP_VERSION, Permit,
-    Topology, TopologyReplica, initialize_cluster,
+    Backup, BackupManifest, BackupSnapshot, BackupWriter, ChainLink, ClusterDirectory, InitOptions, JoinOptions,
+    NEWEST_BACKUP_VERSION, Permit, ShardChain, Topology, TopologyReplica, initialize_cluster,
 };
 pub use signals::Signals;
 pub use system::raise_open_file_limit;

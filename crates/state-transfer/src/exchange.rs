@@ -1,6 +1,6 @@
 //! Routes the messages and the timers of state deltas.
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{Frontier, ReplicaId};
 use latchdb_replication::Micros;
 use latchdb_store::Epoch;
 use rand::SeedableRng;
@@ -44,6 +44,11 @@ impl DeltaExchange {
     /// Returns the epochs with which to stamp a checkpoint, and what to pass to `new` after loading it.
     pub fn save_history(&self, now: Micros) -> (Vec<Epoch>, SavedHistory) {
         self.source.history.save_samples(now)
+    }
+
+    /// Returns an epoch from which on the changes of the store complete any state that has all of `full_frontier`.
+    pub fn find_base_epoch(&self, full_frontier: &Frontier) -> Epoch {
+        self.source.history.find_base(full_frontier, 0).0
     }
 
     pub fn get_counters(&self) -> DeltaCounters {

@@ -23,13 +23,25 @@ impl Backup {
     pub fn download(
         requested_at: Micros,
         allow_incomplete: bool,
+        run_request: impl FnMut(AdminRequest) -> Result<Result<AdminResponse, CommandError>, Violation>,
+    ) -> Result<Result<Backup, String>, Violation> {
+        Backup::download_chunks(requested_at, (allow_incomplete, None), run_request)
+    }
+
+    /// With a `base_position`, the chunks include the link and the empty chunk of a chain.
+    pub fn download_chunks(
+        requested_at: Micros,
+        (allow_incomplete, base_position): (bool, Option<Binary>),
         mut run_request: impl FnMut(AdminRequest) -> Result<Result<AdminResponse, CommandError>, Violation>,
     ) -> Result<Result<Backup, String>, Violation> {
-        let (backup_id, header) =
-            match run_request(AdminRequest::BeginBackup { allow_incomplete, is_spanning_only: false })? {
-                Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
-                response => return Ok(Err(format!("{response:?}"))),
-            };
+        let (backup_id, header) = match run_request(AdminRequest::BeginBackup {
+            allow_incomplete,
+            is_spanning_only: false,
+            base_position,
+        })? {
+            Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
+            response => return Ok(Err(format!("{response:?}"))),
+        };
         let header = BackupHeader::decode(&header.0).map_err(|error| violation!("malformed_reply", "{error}"))?;
         let mut backup = Backup { requested_at, header, chunks: Vec::new() };
         loop {

@@ -20,11 +20,12 @@ use self::flatten::visit_rows;
 use self::split_move::find_split_move;
 use self::writer::RowWriter;
 use crate::connection::ConnectionArguments;
-use crate::download::{CompletenessArguments, Download, create_progress_bar, download_backup};
+use crate::download::{CompletenessArguments, Download, download_backup};
 use crate::input_file::{InputFile, is_standard_stream};
 use crate::output_file::OutputFile;
 use crate::row::Format;
 use crate::shards::Shards;
+use crate::transfer_progress::TransferProgress;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -107,16 +108,18 @@ fn visit_snapshots(
     }
     let shards = Shards::discover(&arguments.connection)?;
     if let [index] = shards.list_selected()[..] {
+        let progress = TransferProgress::start("received", None)?;
         let mut download =
-            Download::request_snapshot(shards.get_connection(index)?, *completeness, create_progress_bar()?)?;
+            Download::request_snapshot(shards.get_connection(index)?, *completeness, None, progress.bar.clone())?;
         let header = completeness.decode_header(&download.header.0)?;
         let store = load_store(&header, move || download.read_chunk())?;
+        drop(progress);
         return visit(&store, is_incomplete(&header, keyspaces)?);
     }
     // The first row must say whether any shard is incomplete, and all shards together may not fit in memory.
     let directory = tempfile::tempdir().context("cannot create a temporary directory: set TMPDIR")?;
     let path = directory.path().join("backup");
-    download_backup(&shards, *completeness, &path)?;
+    download_backup(&shards, *completeness, &path, None)?;
     visit_backup(&Backup::open(&path)?, arguments, visit)
 }
 

@@ -123,7 +123,13 @@ async fn cancels_scans_of_clients_that_vanish() {
     let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], LEDGER_SCHEMA)).await;
     let client = cluster.connect_pinned_client("eu-1").await.unwrap();
     let begin_backup = async || {
-        client.send_admin_request(AdminRequest::BeginBackup { allow_incomplete: false, is_spanning_only: false }).await
+        client
+            .send_admin_request(AdminRequest::BeginBackup {
+                allow_incomplete: false,
+                is_spanning_only: false,
+                base_position: None,
+            })
+            .await
     };
     let Ok(AdminResponse::BackupStarted { backup_id, .. }) = begin_backup().await else { panic!("no backup started") };
     begin_backup().await.unwrap();

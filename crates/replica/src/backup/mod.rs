@@ -3,8 +3,10 @@
 
 mod header;
 mod logs;
+mod position;
 mod source;
 mod survey;
 
 pub use header::{BACKUP_VERSION, BackupHeader};
-pub(crate) use source::BackupSource;
+pub use position::BackupLink;
+pub(crate) use source::{BackupOptions, BackupSource};

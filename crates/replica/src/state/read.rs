@@ -168,6 +168,11 @@ impl ReplicatedState {
         self.store.poll_snapshot(scan)
     }
 
+    /// See `Store::take_cold_chunk`.
+    pub fn take_cold_chunk(&mut self, scan: ScanId) -> Option<Vec<u8>> {
+        self.store.take_cold_chunk(scan)
+    }
+
     pub fn get_snapshot_backlog(&mut self, scan: ScanId) -> usize {
         self.store.get_snapshot_backlog(scan)
     }

@@ -259,7 +259,11 @@ mod tests {
         assert!(rights.authorize_admin(&AdminRequest::CreateWriter).is_ok());
         assert!(
             rights
-                .authorize_admin(&AdminRequest::BeginBackup { allow_incomplete: false, is_spanning_only: false })
+                .authorize_admin(&AdminRequest::BeginBackup {
+                    allow_incomplete: false,
+                    is_spanning_only: false,
+                    base_position: None
+                })
                 .is_err()
         );
     }

@@ -5,6 +5,7 @@
 //! shard as an extra last byte. A shard starts with its header, and is missing unless it ends with an empty chunk
 //! and its source had data.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 use std::path::Path;
@@ -14,10 +15,11 @@ use latchdb_command::shards::ShardMap;
 use latchdb_disk::{CheckpointError, CheckpointReader, CheckpointWriter, create_backup_file, open_backup_file};
 use latchdb_replica::BackupHeader;
 
+use super::backup_chain::{BackupManifest, PART_VERSION};
 use crate::ServerError;
 
 /// It shares its numbers with `BACKUP_VERSION`, so that an earlier release names the version that it cannot read.
-pub const SHARDED_VERSION: u8 = 3;
+const SHARDED_VERSION: u8 = 3;
 
 /// One thread for each shard may write at a time. Dropping it removes the partial file.
 pub struct BackupWriter {
@@ -26,8 +28,12 @@ pub struct BackupWriter {
 }
 
 impl BackupWriter {
-    pub fn create(path: &Path, map: Option<&ShardMap>) -> io::Result<BackupWriter> {
+    /// With a `part_name`, the file is that part of a chain.
+    pub fn create(path: &Path, map: Option<&ShardMap>, part_name: Option<&str>) -> io::Result<BackupWriter> {
         let mut writer = create_backup_file(path)?;
+        if let Some(name) = part_name {
+            writer.write_chunk(&[&[PART_VERSION], name.as_bytes()].concat())?;
+        }
         if let Some(map) = map {
             writer.write_chunk(&[vec![SHARDED_VERSION], serde_json::to_vec(map)?].concat())?;
         }
@@ -49,21 +55,51 @@ impl BackupWriter {
     }
 }
 
+/// The chunks of one shard in one file, after its header.
+struct ChunkList {
+    reader: Arc<CheckpointReader>,
+    offsets: Vec<u64>,
+    is_sharded: bool,
+}
+
+impl ChunkList {
+    fn iter_chunks(&self) -> impl Iterator<Item = Result<Vec<u8>, CheckpointError>> {
+        self.offsets.iter().map(|&(mut offset)| {
+            let mut chunk = self.reader.read_chunk_at(&mut offset)?.unwrap_or_default();
+            chunk.pop_if(|_| self.is_sharded);
+            Ok(chunk)
+        })
+    }
+}
+
 /// The snapshot of one shard.
 pub struct BackupSnapshot {
     pub header: BackupHeader,
-    reader: Arc<CheckpointReader>,
-    chunk_offsets: Vec<u64>,
+    /// Those of the earlier parts of a chain, oldest first.
+    earlier_chunks: Vec<ChunkList>,
+    chunks: ChunkList,
 }
 
 impl BackupSnapshot {
     /// Yields the chunks after the header.
     pub fn iter_chunks(&self) -> impl Iterator<Item = Result<Vec<u8>, CheckpointError>> {
-        self.chunk_offsets.iter().map(|&(mut offset)| {
-            let mut chunk = self.reader.read_chunk_at(&mut offset)?.unwrap_or_default();
-            chunk.pop_if(|_| self.header.get_shard().is_some());
-            Ok(chunk)
-        })
+        let mut store = None;
+        let mut filter_chunk = move |chunk: Vec<u8>| -> Result<_, Box<dyn Error>> {
+            let store = match &store {
+                Some(store) => store,
+                None => store.insert(self.header.create_store()?),
+            };
+            Ok(store.remove_superseded_records(&chunk)?)
+        };
+        let earlier_chunks = self.earlier_chunks.iter().flat_map(ChunkList::iter_chunks).flat_map(move |chunk| {
+            match chunk
+                .and_then(|chunk| filter_chunk(chunk).map_err(|error| CheckpointError::Corrupt(error.to_string())))
+            {
+                Ok(chunks) => chunks.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        });
+        earlier_chunks.chain(self.chunks.iter_chunks())
     }
 }
 
@@ -82,14 +118,54 @@ struct Section {
 }
 
 impl Backup {
-    /// Checks every checksum, so that a damaged backup is rejected before anything is written.
+    /// Opens a whole backup, or the chain of a manifest. Checks every checksum, so that a damaged backup is rejected before
+    /// anything is written.
     pub fn open(path: &Path) -> Result<Backup, ServerError> {
-        Backup::read_file(path).map_err(|error| ServerError::from_file(path, error))
+        let result = match BackupManifest::read_file(path)? {
+            Some(manifest) => Backup::read_chain(path, &manifest),
+            None => Backup::read_file(path, None),
+        };
+        result.map_err(|error| ServerError::from_file(path, error))
     }
 
-    fn read_file(path: &Path) -> Result<Backup, Box<dyn Error>> {
+    fn read_chain(manifest_path: &Path, manifest: &BackupManifest) -> Result<Backup, Box<dyn Error>> {
+        manifest.check_parts(|name| Some(manifest_path.with_file_name(name).metadata().ok()?.len()))?;
+        let (mut parts, mut problems) = (BTreeMap::new(), Vec::new());
+        for name in manifest.part_sizes.keys() {
+            match Backup::read_file(&manifest_path.with_file_name(name), Some(name)) {
+                Ok(part) => _ = parts.insert(name, part),
+                Err(error) => problems.push(format!("part {name:?} is damaged: {error}")),
+            }
+        }
+        let mut backup =
+            parts.remove(&manifest.part_name).filter(|_| problems.is_empty()).ok_or_else(|| problems.join(", and "))?;
+        for (index, snapshot) in backup.snapshots.iter_mut().enumerate() {
+            let Some(snapshot) = snapshot else { continue };
+            let chain = manifest.chains.get(&index).ok_or_else(|| format!("the manifest lacks shard {index}"))?;
+            for link in chain.links.iter().filter(|link| link.part_name != manifest.part_name) {
+                let part = parts.get_mut(&link.part_name).and_then(|part| part.snapshots.get_mut(index)?.take());
+                let mut chunks = part.ok_or_else(|| format!("part {:?} lacks shard {index}", link.part_name))?.chunks;
+                chunks.offsets.truncate(link.applied_chunk_count);
+                snapshot.earlier_chunks.push(chunks);
+            }
+        }
+        Ok(backup)
+    }
+
+    /// `part_name` is that of a part, which the file must then be.
+    fn read_file(path: &Path, part_name: Option<&str>) -> Result<Backup, Box<dyn Error>> {
         let mut reader = open_backup_file(path)?;
-        let first_chunk = reader.read_chunk()?.unwrap_or_default();
+        let mut first_chunk = reader.read_chunk()?.unwrap_or_default();
+        match (first_chunk.strip_prefix(&[PART_VERSION]), part_name) {
+            (None, None) => {}
+            (Some(name), Some(expected)) if name == expected.as_bytes() => {
+                first_chunk = reader.read_chunk()?.unwrap_or_default()
+            }
+            (_, Some(_)) => return Err("another file has replaced it".into()),
+            (Some(_), None) => {
+                return Err("this is one part of a backup: pass its directory, or a .backup file there".into());
+            }
+        }
         let map: Option<ShardMap> =
             first_chunk.strip_prefix(&[SHARDED_VERSION]).map(serde_json::from_slice).transpose()?;
         let mut sections = match &map {
@@ -119,7 +195,8 @@ impl Backup {
         let convert_section = |Section { header, chunk_offsets, is_complete }| {
             // The replicas of a shard that has lost every disk may run again.
             let header = header.filter(|header| is_complete && !(map.is_some() && header.lacks_all_data()))?;
-            Some(BackupSnapshot { header, reader: reader.clone(), chunk_offsets })
+            let chunks = ChunkList { reader: reader.clone(), offsets: chunk_offsets, is_sharded: map.is_some() };
+            Some(BackupSnapshot { header, earlier_chunks: Vec::new(), chunks })
         };
         let snapshots = sections.into_iter().map(convert_section).collect();
         Ok(Backup { map, snapshots })

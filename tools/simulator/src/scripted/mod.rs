@@ -1,6 +1,7 @@
 //! Fault sequences that random schedules reach too rarely. They run on the simulated cluster, under its invariants.
 
 mod backfill;
+mod backup_chains;
 mod backups;
 mod broadcast;
 mod catalog_home;
@@ -21,6 +22,7 @@ mod heavy_requests;
 mod history;
 mod immediate_queries;
 mod invented_tokens;
+mod large_values;
 mod loss_recovery;
 mod lost_logs;
 mod member_changes;

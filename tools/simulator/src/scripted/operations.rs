@@ -58,9 +58,10 @@ fn backup_waits_for_the_copy_of_a_move_that_finishes_after_its_peers_have_report
         wait_for_keyspace(script, 3, "moved", Keyspace::is_receiving_keys);
         // Without the report of n2, the backup begins 2 s after the other reports.
         script.cluster.network.stall_lane((2, 3), Lane::Control, script.cluster.get_time() + 3 * SECOND);
-        let request = script
-            .cluster
-            .submit_admin_request(3, AdminRequest::BeginBackup { allow_incomplete: false, is_spanning_only: false });
+        let request = script.cluster.submit_admin_request(
+            3,
+            AdminRequest::BeginBackup { allow_incomplete: false, is_spanning_only: false, base_position: None },
+        );
         script.wait_until(|script| script.get_status(3).key_count > script.key_count as u64);
         let stall_end = script.cluster.get_time() + 3 * SECOND;
         for link in list_links(&[0, 1, 2], &[3]) {
