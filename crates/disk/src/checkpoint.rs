@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use crate::compression::{ChunkCompressor, encode_literal_header};
 use crate::file_system::{WRITEBACK_BYTES, install_file};
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
+use crate::parity::{append_parity, repair_segment};
 use crate::{COLD_FILE_PREFIX, File, FileSystem, quarantine_files};
 
 pub(crate) const MAGIC: &Magic = b"LTCHCKPT";
@@ -40,6 +41,10 @@ pub struct CheckpointWriter {
     compressor: ChunkCompressor,
     /// After a failed sync, a later one can succeed although data was lost.
     has_failed: bool,
+    /// Whether each write is a segment with its parity. A reader must then know the offset of each chunk.
+    pub(crate) has_parity: bool,
+    /// Whether all further chunks belong to the current segment, so that a reader finds them in sequence.
+    pub(crate) is_in_last_segment: bool,
 }
 
 impl CheckpointWriter {
@@ -66,6 +71,8 @@ impl CheckpointWriter {
             buffer,
             compressor: ChunkCompressor::default(),
             has_failed: false,
+            has_parity: false,
+            is_in_last_segment: false,
         })
     }
 
@@ -100,7 +107,8 @@ impl CheckpointWriter {
             false => (encode_literal_header(chunk.len()), chunk),
         };
         self.encode_chunk([&head, tail], chunk.len() as u32);
-        if self.buffer.len() as u64 >= WRITEBACK_BYTES {
+        if self.buffer.len() as u64 >= WRITEBACK_BYTES && !self.is_in_last_segment {
+            self.end_segment(false);
             for part in self.buffer.chunks(2 * WRITEBACK_BYTES as usize) {
                 self.file.write_all_at(part, self.length)?;
                 self.file.sync_data()?;
@@ -113,9 +121,16 @@ impl CheckpointWriter {
         Ok(())
     }
 
+    fn end_segment(&mut self, is_last: bool) {
+        if self.has_parity {
+            append_parity(&mut self.buffer, self.salt, self.length, is_last);
+        }
+    }
+
     fn write_end_marker(&mut self) -> io::Result<()> {
         self.check_not_failed()?;
         self.encode_chunk([&[], &[]], END_MARKER_LENGTH);
+        self.end_segment(true);
         self.file.write_all_at(&self.buffer, self.length)
     }
 
@@ -285,6 +300,23 @@ impl CheckpointReader {
         }
         *cursor += (CHUNK_HEADER_BYTES + compressed.len()) as u64;
         Ok(Some(chunk))
+    }
+
+    /// Like `read_chunk_at`, for the file `name`, which has parity. A corrupt chunk is repaired if that suffices.
+    pub(crate) fn read_or_repair_chunk(
+        &self,
+        name: &str,
+        cursor: &mut u64,
+    ) -> Result<Option<Vec<u8>>, CheckpointError> {
+        let result = self.read_chunk_at(cursor);
+        let Err(CheckpointError::Corrupt(reason)) = &result else { return result };
+        match repair_segment(&*self.file, self.salt, *cursor) {
+            Ok(0) => {}
+            Ok(sector_count) => tracing::warn!(name, sector_count, reason, "repaired a file from its parity"),
+            Err(error) => tracing::warn!(name, %error, "cannot repair a file from its parity"),
+        }
+        // Another thread may have repaired it.
+        self.read_chunk_at(cursor)
     }
 
     fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>, CheckpointError> {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{File, FileSystem};
+use crate::{File, FileSystem, PARITY_MARKER};
 
 /// The unit in which a write tears. It is far below a real sector, so that short records tear too.
 const SECTOR_BYTES: usize = 16;
@@ -256,6 +256,17 @@ impl MemoryFileSystem {
         true
     }
 
+    /// Like `flip_bit`, and also invalidates the parity that could restore the bit. A second call undoes the first.
+    pub fn flip_bit_and_parity(&self, name: &str, offset: usize, bit_index: u32) -> bool {
+        let marker_offset = {
+            let state = lock_state(&self.state);
+            let bytes = state.entries.get(name).map_or(&[][..], |number| &state.inodes[number].durable);
+            (offset..bytes.len()).find(|&start| bytes[start..].starts_with(PARITY_MARKER))
+        };
+        marker_offset.is_none_or(|marker_offset| self.flip_bit(name, marker_offset + PARITY_MARKER.len(), 0))
+            && self.flip_bit(name, offset, bit_index)
+    }
+
     /// Flips a random bit, outside trailing zeros, of a random file whose name starts with `name_prefix`. Returns the
     /// name, or `None` if there is no such bit.
     pub fn flip_random_bit(&self, name_prefix: &str) -> Option<String> {
@@ -399,6 +410,8 @@ impl File for MemoryFile {
             state.check_space()?;
         }
         let inode = self.get_inode(&mut state.inodes);
+        // A disk replaces a bad sector when it is written.
+        inode.unreadable_offset.take_if(|unreadable| (offset..offset + bytes.len()).contains(unreadable));
         apply_write(&mut inode.cached, offset, bytes);
         inode.unsynced_writes.push((offset, bytes.to_vec()));
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use latchdb_disk::{
     BlockCursor, CheckpointWriter, ColdError, ColdFile, ColdLayout, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
-    DiskFileSystem, FileSystem, MemoryFileSystem, remove_other_cold_files,
+    DiskFileSystem, FileSystem, MemoryFileSystem, PARITY_MARKER, remove_other_cold_files,
 };
 
 const PAGED: ColdLayout = ColdLayout::Paged { is_filter_loaded: false };
@@ -108,10 +108,10 @@ fn verification_finds_a_flip_in_any_block_or_page() {
     let disk = Arc::new(MemoryFileSystem::new(0));
     let id = write_file(&disk, 1, 0..24).unwrap().get_id();
     for offset in 48..id.index_offset as usize {
-        disk.flip_bit("cold-0000000000000001", offset, 0);
+        disk.flip_bit_and_parity("cold-0000000000000001", offset, 0);
         let result = ColdFile::open(&*disk, id).unwrap().verify_blocks(&mut BlockCursor::default(), 24);
         assert!(matches!(result, Err(ColdError::Damaged { .. })), "offset {offset}");
-        disk.flip_bit("cold-0000000000000001", offset, 0);
+        disk.flip_bit_and_parity("cold-0000000000000001", offset, 0);
     }
 }
 
@@ -124,8 +124,13 @@ fn check_bit_flips(layout: ColdLayout) {
     let disk = Arc::new(MemoryFileSystem::new(0));
     let original = write_file_with_layout(&disk, 1, 0..24, layout).unwrap();
     let (name, mut error_count) = (&disk.list_files().unwrap()[0], 0);
-    for offset in 0..original.get_size() as usize {
-        disk.flip_bit(name, offset, offset as u32 % 8);
+    let contents = disk.open_file(name).unwrap().unwrap().read_all().unwrap();
+    // The last chunk is the end marker, whose length is `u32::MAX`.
+    let marker_offset = contents.windows(PARITY_MARKER.len()).position(|window| window == PARITY_MARKER);
+    let chunks_end =
+        1 + contents[..marker_offset.unwrap_or(contents.len())].iter().rposition(|&byte| byte != 0).unwrap();
+    for offset in 0..chunks_end {
+        disk.flip_bit_and_parity(name, offset, offset as u32 % 8);
         let stamps = ColdFile::open(&*disk, original.get_id())
             .map(|file| [Arc::new(file)])
             .and_then(|files| (0..24).map(|key| find_stamp(&files, key)).collect::<Result<Vec<_>, _>>());
@@ -133,9 +138,9 @@ fn check_bit_flips(layout: ColdLayout) {
             Ok(stamps) => assert_eq!(stamps, [Some(1); 24]),
             Err(error) => error_count += u64::from(matches!(error, ColdError::Damaged { .. })),
         }
-        disk.flip_bit(name, offset, offset as u32 % 8);
+        disk.flip_bit_and_parity(name, offset, offset as u32 % 8);
     }
-    assert_eq!(error_count, original.get_size() - 48, "only the header is stored twice");
+    assert_eq!(error_count, chunks_end as u64 - 48, "only the header is stored twice");
 }
 
 #[test]

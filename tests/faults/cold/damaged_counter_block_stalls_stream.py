@@ -1,7 +1,7 @@
 """A damaged cold block fails only its keys, also if another region has incremented one of them before it saw the seal.
 
 Steps: cut off us. Seal 200 boards in eu, where they move to disk. In us, increment each board, and then write an unrelated tally.
-Kill eu-3, so that no replica may exit. Flip one bit in a cold file of eu-1, and heal the network.
+Kill eu-3, so that no replica may exit. Flip one bit, and one of its parity, in a cold file of eu-1, and heal the network.
 With CONTROL=1, the bit is flipped too, but us increments no board.
 Promises: R4 (a damaged block fails only its keys), G2.
 Expected: eu-1 has the tally of us, and acknowledges an update of another tally, 15 s after the heal.
@@ -12,6 +12,7 @@ Tags: hang
 import os
 import time
 
+from cold_corruption import flip_bit_and_parity, list_cold_files
 from convergence import build_options, write_with_retries
 from fault_steps import IS_CONTROL, create_writer
 from harness import Cluster, Verdict, require_equal, run_checks, wait_until
@@ -33,15 +34,6 @@ def increment_boards(cluster: Cluster, name: str) -> None:
     write_with_retries(cluster.open_session(name), increments)
 
 
-def flip_bit(cluster: Cluster, name: str) -> None:
-    """Flips one bit in the middle of the largest cold file of replica `name`, if it has one."""
-    paths = (cluster.get_directory(name) / "data").glob("cold-" + "?" * 16)
-    if path := max(paths, key=lambda path: path.stat().st_size, default=None):
-        offset = path.stat().st_size // 2
-        with path.open("r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
-
-
 def check_unrelated_keys(cluster: Cluster) -> Verdict:
     options = build_options({"eviction_threshold_bytes": 1, "checkpoint_interval_ms": 1000})
     cluster.start_regions("eu,us", *options, schema=SCHEMA)
@@ -56,7 +48,8 @@ def check_unrelated_keys(cluster: Cluster) -> Verdict:
     time.sleep(3)
     cluster.kill_replicas("eu-3")
     time.sleep(2)
-    flip_bit(cluster, "eu-1")
+    for path in list_cold_files(cluster, "eu-1")[-1:]:
+        flip_bit_and_parity(path, 0.5)
     cluster.run_action("heal")
     cluster.require_replies(["eu-2"], ("ATLEAST", "wins:ada", 1), 1)
     time.sleep(15)

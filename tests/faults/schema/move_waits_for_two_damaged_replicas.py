@@ -8,21 +8,12 @@ Promises: O12, R4. Expected: the move succeeds within 15 s.
 Tags: hang
 """
 
-import os
-
-from fault_steps import IS_CONTROL, get_data_directory, list_alarms
+from cold_corruption import flip_bit_and_parity, list_cold_files
+from fault_steps import IS_CONTROL, list_alarms
 from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 
 KEY_COUNT = 100
 SCHEMA = 'keyspaces.{name}.type = "slots(1)"'
-# The first data of the first block. See docs/storage-format.md.
-BLOCK_OFFSET = 256 + 62
-
-
-def flip_bits(cluster: Cluster, name: str) -> None:
-    for path in get_data_directory(cluster, name).glob("cold-" + "?" * 16):
-        with path.open("r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, BLOCK_OFFSET)[0] ^ 1]), BLOCK_OFFSET)
 
 
 def check_move(cluster: Cluster) -> Verdict:
@@ -33,7 +24,8 @@ def check_move(cluster: Cluster) -> Verdict:
     cluster.run_action("partition", *EU_NAMES)
     require_equal(wait_until(lambda: not any(map(cluster.are_ready, EU_NAMES)), 30), True, "the end of readiness")
     for name in () if IS_CONTROL else EU_NAMES[:2]:
-        flip_bits(cluster, name)
+        for path in list_cold_files(cluster, name):
+            flip_bit_and_parity(path, 0)
         is_detected = wait_until(lambda name=name: "is damaged" in str(list_alarms(cluster, [name])), 60)
         require_equal(is_detected, True, f"cold_file_damaged at {name}")
     cluster.run_action("heal")

@@ -65,7 +65,10 @@ impl ColdFile {
     /// Reads only the index. The filter of a paged file is not loaded.
     pub fn open(file_system: &dyn FileSystem, id: ColdFileId) -> Result<ColdFile, ColdError> {
         let (reader, mut offset, mut bytes) = (open_reader(file_system, id)?, id.index_offset, Vec::new());
-        while let Some(chunk) = reader.read_chunk_at(&mut offset).map_err(|error| convert_error(id, error))? {
+        let name = format_file_name(id.number);
+        while let Some(chunk) =
+            reader.read_or_repair_chunk(&name, &mut offset).map_err(|error| convert_error(id, error))?
+        {
             bytes.extend(chunk);
         }
         let (index, filter) =
@@ -214,13 +217,17 @@ impl ColdFile {
         })
     }
 
-    /// A failed read is repeated, because the repair of a damaged file is expensive.
+    /// A failed read is repeated, and repaired from the parity, because replacing a damaged file is expensive.
     fn read_with_retries(&self, offset: u64) -> Result<Vec<u8>, String> {
         let read_chunk = || self.reader.read_chunk_at(&mut { offset });
-        let mut result = read_chunk().or_else(|_| read_chunk());
+        let retry_chunk = || match self.is_paged() {
+            true => self.reader.read_or_repair_chunk(&self.get_name(), &mut { offset }),
+            false => read_chunk(),
+        };
+        let mut result = read_chunk().or_else(|_| retry_chunk());
         for _ in 2..OUTAGE_ATTEMPT_COUNT {
             if let Err(CheckpointError::Io(_)) = result {
-                result = read_chunk();
+                result = retry_chunk();
             }
         }
         result.map_err(|error| error.to_string())?.ok_or_else(|| "its index points to the end marker".to_owned())

@@ -47,7 +47,8 @@ impl ColdWriter {
         max_record_count: u64,
         layout: ColdLayout,
     ) -> io::Result<ColdWriter> {
-        let chunks = CheckpointWriter::create_named(file_system.clone(), MAGIC, format_file_name(number))?;
+        let mut chunks = CheckpointWriter::create_named(file_system.clone(), MAGIC, format_file_name(number))?;
+        chunks.has_parity = layout != ColdLayout::Unpaged;
         let filter_block_count = count_filter_blocks(max_record_count);
         let partitions = match layout {
             ColdLayout::Unpaged => Partitions::Unpaged(Arc::default()),
@@ -153,6 +154,7 @@ impl ColdWriter {
         self.write_block()?;
         self.write_pages()?;
         let (salt, index_offset) = (self.chunks.get_salt(), self.chunks.get_next_offset());
+        self.chunks.is_in_last_segment = self.chunks.has_parity;
         self.index.write_chunks(&self.filter, &mut self.chunks)?;
         self.chunks.finish_contents()?;
         let id = ColdFileId { number: self.number, salt, index_offset };

@@ -98,8 +98,9 @@ async fn keeps_four_times_the_memory_limit_through_restarts_and_a_damaged_file()
     let entries = fs::read_dir(cluster.find_replica("eu-2").unwrap().data_directory).unwrap().flatten();
     let cold_files = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(COLD_FILE_PREFIX));
     let largest = cold_files.max_by_key(|entry| entry.metadata().map_or(0, |metadata| metadata.len())).unwrap();
+    // The parity restores at most 16 KiB of a segment.
     let file = fs::File::options().write(true).open(largest.path()).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", file.metadata().unwrap().len() / 2).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[0xff; 40 << 10], file.metadata().unwrap().len() / 2).unwrap();
     wait_for_exit(&cluster, "eu-2", "was damaged: start the replica again").await;
     cluster.restart_replicas(&["eu-2"]).await.unwrap();
     check_cold_data(&cluster, "rounds").await;

@@ -1,4 +1,4 @@
-//! Flips bits of cold files, and follows each damaged file until its replica has discarded or replaced it.
+//! Damages cold files beyond their parity, and follows each damaged file until its replica has discarded or replaced it.
 
 use std::ops::Range;
 
@@ -52,7 +52,7 @@ impl Cluster {
     fn flip_cold_bit(&mut self, node: NodeIndex, file_name: String) {
         let offset = FIRST_BLOCK_OFFSETS.start + self.random.draw_index(FIRST_BLOCK_OFFSETS.len());
         let (disk, bit_index) = (self.nodes[node].disk.clone(), self.random.draw_index(8) as u32);
-        if disk.flip_bit(&file_name, offset, bit_index) {
+        if disk.flip_bit_and_parity(&file_name, offset, bit_index) {
             self.trace_event(node, || format!("DISK bit {bit_index} of byte {offset} of {file_name}"));
             self.coverage.count_event("disk.damaged_cold_file");
             let version = find_version(&disk, &file_name).expect("the file is durable");
@@ -77,7 +77,7 @@ impl Cluster {
     pub fn restore_cold_bits(&mut self, node: NodeIndex) {
         let state = &self.nodes[node];
         for damage in state.cold_damage.iter().filter(|damage| damage.is_present(&state.disk)) {
-            state.disk.flip_bit(&damage.file_name, damage.offset, damage.bit_index);
+            state.disk.flip_bit_and_parity(&damage.file_name, damage.offset, damage.bit_index);
         }
     }
 

@@ -41,7 +41,7 @@ fn has_discarded_file(script: &Script, node: NodeIndex) -> bool {
 fn flip_cold_bits(script: &mut Script, node: NodeIndex) {
     let disk = script.cluster.get_node(node).disk.clone();
     let mut names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(COLD_FILE_PREFIX));
-    assert!(names.all(|name| disk.flip_bit(&name, LABEL_BYTES + 62, 0)));
+    assert!(names.all(|name| disk.flip_bit_and_parity(&name, LABEL_BYTES + 62, 0)));
 }
 
 fn damage_cold_files(script: &mut Script, node: NodeIndex) {
