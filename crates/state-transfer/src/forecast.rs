@@ -1,34 +1,43 @@
-//! Prepares for the state deltas after a partition: estimates their memory, tracks their events, and keeps their keys out
-//! of cold files.
+//! Prepares for the state deltas after an absence: tracks their events, and in a partition also estimates their memory and
+//! keeps their keys out of cold files.
 
+use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 
 use crate::host::Host;
+use crate::tracking::{TrackingSchedule, TrackingStep};
 
 /// A delta of every key is about a quarter of the store.
 const STORE_DIVISOR: u64 = 4;
 /// Bounds the growth of checkpoints in a longer partition. See `journal/parallel-repair.md`.
 const MAX_EVICTION_DEFERRAL: Micros = 15 * 60 * SECOND;
-/// Events are tracked for this long after a heal, since a failed delta is requested again.
-const TRACKING_EXTENSION: Micros = 30 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct RepairForecast {
     /// When every region was last reachable, or the start, and the size of all applied batches then.
     last_connected: Option<(Micros, u64)>,
-    tracking_end: Micros,
+    tracking: TrackingSchedule,
     /// 0 unless a region is unreachable.
     pub expected_bytes: u64,
 }
 
 impl RepairForecast {
+    fn schedule_tracking(&mut self, host: &mut impl Host, is_partitioned: bool) {
+        // Under overload, no member keeps up, and none should spend time on this.
+        let is_keeping_up = |member| host.get_replicator().is_keeping_up(member);
+        let is_absent = |&member: &ReplicaId| is_keeping_up(host.get_id()) && !is_keeping_up(member);
+        let absent_members = host.get_local_members().iter().copied().filter(is_absent).collect();
+        let step = self.tracking.plan_step(host.get_time(), is_partitioned, absent_members);
+        if step == TrackingStep::Restart {
+            host.track_recent_events(false);
+        }
+        host.track_recent_events(step != TrackingStep::Stop);
+    }
+
     pub fn run_timers(&mut self, host: &mut impl Host) {
         let applied_bytes: u64 = host.get_table().get_region_bytes().iter().sum();
         let is_partitioned = host.get_replicator().has_unreachable_region();
-        if is_partitioned {
-            self.tracking_end = host.get_time() + TRACKING_EXTENSION;
-        }
-        host.track_recent_events(host.get_time() < self.tracking_end);
+        self.schedule_tracking(host, is_partitioned);
         if !is_partitioned {
             (self.last_connected, self.expected_bytes) = (Some((host.get_time(), applied_bytes)), 0);
             return host.defer_routine_eviction(false);

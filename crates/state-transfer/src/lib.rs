@@ -34,6 +34,7 @@ mod snapshot_shard;
 mod source;
 mod stripe;
 mod timing;
+mod tracking;
 
 pub use exchange::DeltaExchange;
 pub use history::SavedHistory;

@@ -78,7 +78,7 @@ impl EventList {
     /// `events` are `(hash, amount)` in ascending order of hash, with positive amounts whose sum is `total`. They are
     /// within `MAX_LENGTH` and `MAX_TOTAL`.
     #[inline]
-    fn from_events(events: &[(u64, u64)], total: u64) -> EventList {
+    pub fn from_events(events: &[(u64, u64)], total: u64) -> EventList {
         let length = events.len() as u8;
         if events.len() <= INLINE_CAPACITY && events.iter().all(|event| event.1 <= u16::MAX.into()) {
             let events: [_; INLINE_CAPACITY] =

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use latchdb_encoding::{Reader, put_varint};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_128;
@@ -155,6 +156,24 @@ fn merge_events<'a>(
 }
 
 impl Tally {
+    /// Returns the tally without a cap that has `events`, each a hash and an amount. If the hashes ascend, a small one takes
+    /// a single allocation.
+    pub fn from_ascending_events(mut events: impl Iterator<Item = (u64, u64)>) -> Tally {
+        let (mut list, mut total) = (ArrayVec::<(u64, u64), { EventList::MAX_LENGTH }>::new(), 0);
+        let first_other = events.find(|&(hash, amount)| {
+            let is_listed = (1..=EventList::MAX_TOTAL - total).contains(&amount)
+                && list.last().is_none_or(|last| last.0 < hash)
+                && list.try_push((hash, amount)).is_ok();
+            total += if is_listed { amount } else { 0 };
+            !is_listed
+        });
+        let mut tally = Tally(State::Small(EventList::from_events(&list, total)));
+        if let Some(first_other) = first_other {
+            [first_other].into_iter().chain(events).for_each(|(hash, amount)| _ = tally.add(hash, amount, MAX_TOTAL));
+        }
+        tally
+    }
+
     /// Returns the sum of the amounts, which is at most the cap.
     #[inline]
     pub fn get_total(&self) -> u64 {
@@ -461,6 +480,19 @@ impl Lattice for Tally {
 mod tests {
     use super::*;
     use crate::checksum::is_corruption_reported;
+
+    #[test]
+    fn tally_from_events_equals_the_one_that_adds_them() {
+        let ascending =
+            [0, 1, 2, 3, 128, 129, 300].map(|count| Vec::from_iter((0..count).map(|hash| (hash, 1 + hash % 3))));
+        let others =
+            [vec![(2, 1), (1, 1), (2, 5)], vec![(1, 0), (2, 1)], vec![(1, EventList::MAX_TOTAL), (2, 1), (3, 1)]];
+        for events in ascending.into_iter().chain(others) {
+            let mut expected = Tally::default();
+            events.iter().for_each(|&(hash, amount)| _ = expected.add(hash, amount, MAX_TOTAL));
+            assert_eq!(Tally::from_ascending_events(events.iter().copied()), expected, "{events:?}");
+        }
+    }
 
     #[test]
     fn repeated_event_of_a_large_tally_stamps_no_leaf() {

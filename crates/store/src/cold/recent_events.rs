@@ -1,10 +1,10 @@
-//! Remembers which events the tallies in memory gain while a region is cut off, so that a state delta omits the others.
+//! Remembers which events the tallies in memory gain while a peer is absent, so that a state delta omits the others.
 //!
 //! An event has no room for a stamp. So each changed tally gets a **mark** of 8 bytes instead: when it last changed before
 //! the tracking began, and a mask with one bit for each later event, chosen by its hash. The mask selects every later
 //! event, and a few earlier ones. A tally without a mark is sent whole.
 
-use latchdb_lattice::{LatticeType, MAX_TOTAL, Tally, Value};
+use latchdb_lattice::{Lattice, LatticeType, Tally, Value};
 
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Layout, get_cell_index};
@@ -79,6 +79,12 @@ impl RecentEvents {
         self.marks.set_element(cell_index, mark | added_bits);
     }
 
+    /// Returns the memory that `record_growth` and `select_changes` read, for the caller to prefetch.
+    #[inline(always)]
+    pub fn find_mark(&self, cell_index: u32) -> Option<&u64> {
+        self.marks.find_element(cell_index)
+    }
+
     /// Call it when a compaction moves a cell.
     pub fn move_mark(&mut self, old_index: u32, index: u32) {
         let mark = self.marks.replace_element(old_index, 0);
@@ -118,9 +124,8 @@ pub(super) fn iter_open_events(cell: &Cell) -> Option<impl Iterator<Item = (u64,
 
 /// `events` are some of those of `iter_open_events`, so they reach no cap.
 pub(super) fn build_tally_cell(events: impl Iterator<Item = (u64, u64)>) -> Cell {
-    let mut tally = Tally::default();
-    let has_events = events.fold(false, |has_events, (hash, amount)| tally.add(hash, amount, MAX_TOTAL) || has_events);
-    Cell::new(if has_events { Value::Tally(tally) } else { Value::Bottom })
+    let tally = Tally::from_ascending_events(events);
+    Cell::new(if tally.is_bottom() { Value::Bottom } else { Value::Tally(tally) })
 }
 
 impl Keyspace {

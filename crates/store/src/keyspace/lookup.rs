@@ -81,6 +81,9 @@ pub fn prefetch_cells<'a, 'k>(
             if let Some(checksum) = keyspace.checksums.find_element(cell_index) {
                 queue.push_address(std::ptr::from_ref(checksum).cast());
             }
+            if let Some(mark) = keyspace.cold.recent_events.find_mark(cell_index) {
+                queue.push_address(std::ptr::from_ref(mark).cast());
+            }
             cells.push((cell, index));
         } else if target.candidate.get_id().is_none() {
             keyspace.cold.files.iter().for_each(|file| queue.push_address(file.get_filter_address(target.key.hash)));
