@@ -12,7 +12,7 @@ use latchdb_command::{ClusterId, Frontier, RegionSet};
 use latchdb_disk::{DataDirectory, FileSystem};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_state_transfer::{SaveState, SnapshotPosition};
-use latchdb_store::SnapshotSection;
+use latchdb_store::{ColdJob, ColdLane, SnapshotSection};
 use serde::{Deserialize, Serialize};
 
 use super::remote_record::{encode_record, format_file_name};
@@ -67,37 +67,30 @@ impl DeltaWrite {
             true => directory.create_file(&name)?,
             false => directory.open_file(&name)?.ok_or(io::ErrorKind::NotFound)?,
         };
-        let (offset, mut encoded) = (file.get_size()?, Vec::new());
-        self.chunks.iter().for_each(|chunk| encoded.append(&mut encode_record(chunk, cluster_id)));
-        if let Some(commit) = &self.commit {
-            let commit_offset = offset + encoded.len() as u64;
-            encoded.append(&mut encode_record(commit, cluster_id));
-            encoded.extend(commit_offset.to_le_bytes());
+        // One record at a time stays in the processor's cache.
+        let mut offset = file.get_size()?;
+        for encoded in self.chunks.iter().map(|chunk| encode_record(chunk, cluster_id)) {
+            file.write_all_at(&encoded, offset)?;
+            offset += encoded.len() as u64;
         }
-        file.write_all_at(&encoded, offset)?;
+        if let Some(commit) = &self.commit {
+            file.write_all_at(&[&encode_record(commit, cluster_id)[..], &offset.to_le_bytes()].concat(), offset)?;
+        }
         file.sync_data()?;
         if self.commit.is_some() { directory.sync_directory() } else { Ok(()) }
     }
 }
 
 pub(super) struct DeltaJob {
-    obsolete_numbers: Vec<u64>,
-    write: Option<(DeltaWrite, Arc<OnceLock<bool>>)>,
+    write: DeltaWrite,
+    is_ok: Arc<OnceLock<bool>>,
 }
 
 impl DeltaJob {
     pub fn execute_writes(self, directory: &DataDirectory, cluster_id: ClusterId) {
-        for number in self.obsolete_numbers {
-            if let Err(error) = directory.remove_file(&format_file_name(DELTA_FILE_PREFIX, number)) {
-                tracing::warn!(%error, "cannot remove the file of a state delta");
-            }
-        }
-        if let Some((write, is_ok)) = self.write {
-            let result = write.append_records(directory, cluster_id);
-            is_ok.get_or_init(|| {
-                result.inspect_err(|error| tracing::warn!(%error, "cannot save a state delta")).is_ok()
-            });
-        }
+        let result = self.write.append_records(directory, cluster_id);
+        self.is_ok
+            .get_or_init(|| result.inspect_err(|error| tracing::warn!(%error, "cannot save a state delta")).is_ok());
     }
 }
 
@@ -178,7 +171,7 @@ impl DeltaLog {
     /// Call it when no job runs, and every applied entry is written or part of the same job.
     pub(super) fn plan_job(&mut self) -> Option<DeltaJob> {
         let has_work = |file: &DeltaFile| !file.queued.is_empty() || file.commit.is_some();
-        let write = self.files.iter_mut().find(|(_, file)| has_work(file)).map(|(&number, file)| {
+        self.files.iter_mut().find(|(_, file)| has_work(file)).map(|(&number, file)| {
             let (mut chunks, initial_bytes) = (Vec::new(), file.queued_bytes);
             while initial_bytes - file.queued_bytes < MAX_JOB_BYTES
                 && let Some(record) = file.queued.pop_front()
@@ -188,10 +181,25 @@ impl DeltaLog {
             }
             let (commit, is_ok) = (file.commit.take_if(|_| file.queued.is_empty()), Arc::<OnceLock<bool>>::default());
             self.running = Some(RunningWrite { number, has_commit: commit.is_some(), is_ok: is_ok.clone() });
-            (DeltaWrite { number, is_new: !std::mem::replace(&mut file.is_created, true), chunks, commit }, is_ok)
-        });
-        let obsolete_numbers = std::mem::take(&mut self.obsolete_numbers);
-        (write.is_some() || !obsolete_numbers.is_empty()).then_some(DeltaJob { obsolete_numbers, write })
+            let write = DeltaWrite { number, is_new: !std::mem::replace(&mut file.is_created, true), chunks, commit };
+            DeltaJob { write, is_ok }
+        })
+    }
+
+    /// Returns the removal of the obsolete files that no write uses. Freeing a large file takes a quarter of a second, for
+    /// which the entries of other regions must not wait.
+    pub(super) fn take_removal_job(&mut self, directory: &Arc<DataDirectory>) -> Option<ColdJob> {
+        let is_unused = |number: &mut u64| self.running.as_ref().is_none_or(|write| write.number != *number);
+        let numbers = Vec::from_iter(self.obsolete_numbers.extract_if(.., is_unused));
+        let directory = (!numbers.is_empty()).then(|| directory.clone())?;
+        // A full disk needs the space, and merges can occupy the background lane for minutes.
+        Some(ColdJob::new(ColdLane::Repair, move || {
+            for number in numbers {
+                if let Err(error) = directory.remove_file(&format_file_name(DELTA_FILE_PREFIX, number)) {
+                    tracing::warn!(%error, "cannot remove the file of a state delta");
+                }
+            }
+        }))
     }
 
     /// Call it when the job has ended.

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::wire::encoding::encode_value;
+use crate::wire::encoding::encode_with_prefix;
 
 /// The length and the checksum of a record.
 const HEADER_BYTES: usize = 16;
@@ -25,9 +25,11 @@ pub(super) fn parse_file_numbers(prefix: &str, names: &[String]) -> Vec<u64> {
 
 /// The seed rejects the files of another cluster.
 pub(super) fn encode_record(record: &impl Serialize, cluster_id: ClusterId) -> Vec<u8> {
-    let payload = encode_value(record);
-    let [length, checksum] = [payload.len() as u64, xxh3_64_with_seed(&payload, cluster_id.0)].map(u64::to_le_bytes);
-    [&length[..], &checksum, &payload].concat()
+    let mut encoded = encode_with_prefix(&[0; HEADER_BYTES], record);
+    let (header, payload) = encoded.split_at_mut(HEADER_BYTES);
+    let fields = [payload.len() as u64, xxh3_64_with_seed(payload, cluster_id.0)].map(u64::to_le_bytes);
+    header.copy_from_slice(fields.as_flattened());
+    encoded
 }
 
 /// Returns the record at `offset`, and advances that. Returns `None` at the end of the intact records.
