@@ -36,16 +36,6 @@ impl Member {
         }
     }
 
-    /// Returns `self <= other`, usually without a branch. `other_words` are the prefix words of `other`.
-    #[inline(always)]
-    pub(crate) fn is_at_most(&self, other: &Member, other_words: (u128, u64)) -> bool {
-        let words = self.get_prefix_words();
-        if matches!(other.0, Storage::Shared(_)) && words == other_words {
-            return **self <= **other;
-        }
-        (words.0 < other_words.0) | (words.0 == other_words.0) & (words.1 <= other_words.1)
-    }
-
     /// Does what `sorted.binary_search(self)` does, with fewer branches.
     #[inline]
     pub(crate) fn search_slice(&self, sorted: &[Member]) -> Result<usize, usize> {

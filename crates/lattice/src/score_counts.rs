@@ -106,7 +106,9 @@ impl ScoreCounts {
     fn append_change(&mut self, change: Run) {
         let index = self.find_chunk_index(change.score);
         let chunk = &mut self.chunks[index];
-        chunk.checksum = chunk.checksum.wrapping_add(chunk.changes.push_mut(change).compute_checksum());
+        // Reading the change back from `changes` would wait for the cache miss of its store.
+        chunk.checksum = chunk.checksum.wrapping_add(change.compute_checksum());
+        chunk.changes.push(change);
         self.score_counts[index] += change.count;
         self.score_count += change.count;
         if chunk.changes.len() == CHANGE_CAPACITY {

@@ -2,17 +2,14 @@
 //!
 //! The members are in a copy-on-write B-tree in byte order. A branch has the highest score below each child, so a search
 //! for the members that have reached a score enters only subtrees that have one. See `journal/live-standings.md`.
-//!
-//! The tree takes changes in batches, and a search merges it with those that are pending.
 
-use std::hint::select_unpredictable;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use arrayvec::ArrayVec;
 use triomphe::Arc;
 
-use crate::checksum::{combine_words, require_integrity, sum_words};
-use crate::lattice::{get_arc_size, preload_words};
+use crate::checksum::{require_integrity, sum_words};
+use crate::lattice::{get_address_range, get_arc_size, preload_words};
 use crate::member::hash_member;
 use crate::pieces::Position;
 use crate::score_counts::ScoreCounts;
@@ -20,11 +17,6 @@ use crate::{Member, StandingsLimits};
 
 const NODE_CAPACITY: usize = 32;
 const SCORES_PER_CACHE_LINE: usize = 8;
-/// Every node but the root is at least half full.
-const MAX_HEIGHT: usize = 12;
-/// The number of changes whose cache misses overlap.
-const PENDING_CAPACITY: usize = 64;
-const MIN_BATCHED_NODE_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 struct Node {
@@ -82,16 +74,6 @@ impl Node {
             *node_count += 1;
         }
         old_score
-    }
-
-    /// Sets the score of the member at `path`, and returns its previous one.
-    fn raise_score_at(&mut self, path: &[u8], score: i64) -> i64 {
-        let (&member_index, child_indexes) = path.split_last().expect("a path ends in a leaf");
-        let leaf = child_indexes.iter().map(|&index| usize::from(index)).fold(self, |node, index| {
-            node.replace_score(index, node.scores[index].max(score));
-            Arc::make_mut(&mut node.children[index])
-        });
-        leaf.replace_score(member_index.into(), score)
     }
 
     fn split_child(&mut self, index: usize) {
@@ -164,54 +146,28 @@ fn visit_nodes(
         .try_for_each(|nodes| visit_nodes(nodes, minimum_score, start.take(), visit_member))
 }
 
-/// A change to a score that the tree lacks.
-#[derive(Clone, Debug)]
-struct PendingScore {
+/// A search that pauses before it reads each node, so that the node can be prefetched.
+pub(crate) struct IndexDescent<'a> {
+    node: &'a Node,
     member: Member,
-    old_score: Option<i64>,
-    score: i64,
+    /// The child to enter next. The list of children is an allocation of its own.
+    child: Option<&'a Arc<Node>>,
 }
 
-impl PendingScore {
-    fn compute_checksum(&self) -> u64 {
-        combine_words([hash_member(&self.member), self.score as u64])
-    }
-}
-
-/// The index of a child in each branch, and then that of a member in the leaf.
-type TreePath = ArrayVec<u8, MAX_HEIGHT>;
-
-/// Returns the path of the member of each of `changes`, if the tree has it. Every step of the binary searches runs for all of
-/// them before the next, so that their cache misses overlap.
-fn find_paths(root: &Node, changes: &[PendingScore]) -> ArrayVec<Option<TreePath>, PENDING_CAPACITY> {
-    let words =
-        ArrayVec::<_, PENDING_CAPACITY>::from_iter(changes.iter().map(|change| change.member.get_prefix_words()));
-    let mut nodes = ArrayVec::<_, PENDING_CAPACITY>::from_iter(changes.iter().map(|_| root));
-    let mut paths = ArrayVec::<_, PENDING_CAPACITY>::from_iter(changes.iter().map(|_| TreePath::new()));
-    loop {
-        preload_words(&nodes, |node| node.members.len() ^ node.scores.len() ^ node.children.len());
-        // Each index ends at the last member that is not greater, or at 0.
-        let mut indexes = [0; PENDING_CAPACITY];
-        for step in (0..NODE_CAPACITY.ilog2()).rev().map(|exponent| 1 << exponent) {
-            let probes = ArrayVec::<_, PENDING_CAPACITY>::from_iter(
-                nodes.iter().zip(indexes).map(|(node, index)| (index + step).min(node.members.len() - 1)).zip(&nodes),
-            );
-            preload_words(&probes, |&(probe, node)| node.members[probe].len());
-            for (((probe, node), index), (words, change)) in
-                probes.into_iter().zip(&mut indexes).zip(words.iter().zip(changes))
-            {
-                *index = select_unpredictable(node.members[probe].is_at_most(&change.member, *words), probe, *index);
-            }
+impl IndexDescent<'_> {
+    /// Calls `visit_range` with the next node, or with the reference to it. Returns `false` after the leaf.
+    #[inline(never)]
+    pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
+        if let Some(child) = self.child.take() {
+            self.node = child;
+            visit_range(get_address_range(std::slice::from_ref(self.node)));
+        } else if self.node.children.is_empty() {
+            return false;
+        } else {
+            let child = self.child.insert(&self.node.children[self.node.find_child_index(&self.member)]);
+            visit_range(get_address_range(std::slice::from_ref(*child)));
         }
-        let found = ArrayVec::<_, PENDING_CAPACITY>::from_iter(nodes.iter().copied().zip(indexes));
-        preload_words(&found, |&(node, index)| node.scores[index] as usize);
-        paths.iter_mut().zip(indexes).for_each(|(path, index)| path.push(index as u8));
-        if nodes[0].children.is_empty() {
-            let is_found =
-                found.iter().zip(changes).map(|(&(leaf, index), change)| leaf.members[index] == change.member);
-            return is_found.zip(paths).map(|(is_found, path)| is_found.then_some(path)).collect();
-        }
-        nodes = found.iter().map(|&(node, index)| &*node.children[index]).collect();
+        true
     }
 }
 
@@ -239,10 +195,6 @@ fn verify_score([score, copy]: &[i64; 2]) -> &i64 {
 pub(crate) struct ScoreIndex {
     root: Arc<Node>,
     node_count: usize,
-    /// In the order of their arrival. It is empty during the backfill.
-    pending: Vec<PendingScore>,
-    /// The sum of the checksums of `pending`.
-    pending_checksum: u64,
     /// The highest `top_count` scores, descending.
     top_scores: TopScores,
     /// Every score, if `top_scores` has too few to count up to `above_count`.
@@ -259,8 +211,6 @@ impl ScoreIndex {
         ScoreIndex {
             root: Arc::default(),
             node_count: 1,
-            pending: Vec::new(),
-            pending_checksum: 0,
             top_scores: TopScores::default(),
             all_scores,
             limits,
@@ -271,13 +221,15 @@ impl ScoreIndex {
     /// Sets the score of `member`, which must not be lower than its previous one. `map_score` is that previous one in the map.
     #[inline(never)]
     pub fn raise_score(&mut self, member: &Member, map_score: Option<i64>, score: i64) {
-        // During the backfill, only the tree tells whether the member is indexed. A small tree has no cache misses.
-        let old_score = if self.backfill_position.is_some() || self.node_count < MIN_BATCHED_NODE_COUNT {
-            self.raise_tree_score(member, map_score, score)
-        } else {
-            self.defer_change(PendingScore { member: member.clone(), old_score: map_score, score });
-            map_score
-        };
+        let old_score = Arc::make_mut(&mut self.root).raise_score(member, score, &mut self.node_count);
+        require_integrity(old_score == map_score || old_score.is_none() && self.backfill_position.is_some());
+        if self.root.members.is_full() {
+            let child = std::mem::take(&mut self.root);
+            let root = Arc::make_mut(&mut self.root);
+            root.insert_child(0, child);
+            root.split_child(0);
+            self.node_count += 2;
+        }
         if let Some(all_scores) = &mut self.all_scores {
             all_scores.replace_score(old_score, score);
         }
@@ -294,45 +246,6 @@ impl ScoreIndex {
             self.top_scores.0.copy_within(new_index..old_index, new_index + 1);
             self.top_scores.0[new_index] = [score; 2];
         }
-    }
-
-    fn raise_tree_score(&mut self, member: &Member, map_score: Option<i64>, score: i64) -> Option<i64> {
-        let old_score = Arc::make_mut(&mut self.root).raise_score(member, score, &mut self.node_count);
-        require_integrity(old_score == map_score || old_score.is_none() && self.backfill_position.is_some());
-        if self.root.members.is_full() {
-            let child = std::mem::take(&mut self.root);
-            let root = Arc::make_mut(&mut self.root);
-            root.insert_child(0, child);
-            root.split_child(0);
-            self.node_count += 2;
-        }
-        old_score
-    }
-
-    fn defer_change(&mut self, change: PendingScore) {
-        self.pending_checksum = self.pending_checksum.wrapping_add(self.pending.push_mut(change).compute_checksum());
-        if self.pending.len() == PENDING_CAPACITY {
-            self.apply_pending_changes();
-        }
-    }
-
-    fn get_verified_changes(&self) -> &[PendingScore] {
-        require_integrity(self.pending_checksum == sum_words(self.pending.iter().map(PendingScore::compute_checksum)));
-        &self.pending
-    }
-
-    #[inline(never)]
-    fn apply_pending_changes(&mut self) {
-        let paths = find_paths(&self.root, self.get_verified_changes());
-        let (mut changes, root) = (std::mem::take(&mut self.pending), Arc::make_mut(&mut self.root));
-        for (change, path) in changes.iter().zip(&paths).filter_map(|(change, path)| Some((change, path.as_ref()?))) {
-            require_integrity(Some(root.raise_score_at(path, change.score)) == change.old_score);
-        }
-        // An insertion invalidates paths, so the new members come last.
-        for (change, _) in changes.drain(..).zip(&paths).filter(|(_, path)| path.is_none()) {
-            self.raise_tree_score(&change.member, change.old_score, change.score);
-        }
-        (self.pending, self.pending_checksum) = (changes, 0);
     }
 
     pub fn count_members_above(&self, score: i64) -> usize {
@@ -353,22 +266,13 @@ impl ScoreIndex {
         start: &[u8],
         mut visit_member: impl FnMut(&[u8], i64) -> ControlFlow<()>,
     ) {
-        let changes = self.get_verified_changes().iter().map(|change| (&*change.member, change.score));
-        let mut changes = Vec::from_iter(changes.filter(|&(member, score)| score >= minimum_score && member >= start));
-        // The last element is the first member, and only the highest score of each remains.
-        changes.sort_unstable_by(|left, right| right.cmp(left));
-        changes.dedup_by_key(|change| change.0);
-        let mut merge_member = |member: &[u8], score| {
-            while let Some((earlier_member, score)) = changes.pop_if(|change| change.0 < member) {
-                visit_member(earlier_member, score)?;
-            }
-            visit_member(member, changes.pop_if(|change| change.0 == member).map_or(score, |change| change.1))
-        };
-        if !self.root.members.is_empty()
-            && visit_nodes(&[&self.root], minimum_score, Some(&start.into()), &mut merge_member).is_continue()
-        {
-            _ = changes.into_iter().rev().try_for_each(|(member, score)| visit_member(member, score));
+        if !self.root.members.is_empty() {
+            _ = visit_nodes(&[&self.root], minimum_score, Some(&start.into()), &mut visit_member);
         }
+    }
+
+    pub fn begin_descent(&self, member: &[u8]) -> IndexDescent<'_> {
+        IndexDescent { node: &self.root, member: member.into(), child: None }
     }
 
     /// Frees one node. Returns `false` if only the root is left. The index may only be dropped afterwards.
@@ -381,7 +285,6 @@ impl ScoreIndex {
     pub fn get_heap_size(&self) -> usize {
         size_of::<ScoreIndex>()
             + self.node_count * (get_arc_size::<Node>() + size_of::<Arc<Node>>())
-            + usize::from(self.node_count >= MIN_BATCHED_NODE_COUNT) * size_of::<[PendingScore; PENDING_CAPACITY]>()
             + size_of_val(self.top_scores.0.as_slice())
             + self.all_scores.as_ref().map_or(0, ScoreCounts::get_heap_size)
     }
@@ -404,24 +307,5 @@ mod tests {
         Arc::make_mut(&mut index.root).scores[0] ^= 1;
         assert!(is_corruption_reported(|| index.visit_members(7, b"", |_, _| ControlFlow::Continue(()))));
         assert!(is_corruption_reported(|| index.raise_score(&member, Some(7), 8)));
-    }
-
-    #[test]
-    fn changed_pending_score_is_detected_before_it_is_read_or_applied() {
-        let corruptions: [fn(&mut PendingScore); 2] =
-            [|change| change.score ^= 1, |change| change.member = b"other"[..].into()];
-        for corrupt_change in corruptions {
-            let mut index = ScoreIndex::new(StandingsLimits { top_count: 3, above_count: 0 });
-            index.backfill_position = None;
-            for number in 0u32.. {
-                index.raise_score(&number.to_be_bytes()[..].into(), None, 7);
-                if let Some(change) = index.pending.first_mut() {
-                    corrupt_change(change);
-                    break;
-                }
-            }
-            assert!(is_corruption_reported(|| index.visit_members(8, b"", |_, _| ControlFlow::Continue(()))));
-            assert!(is_corruption_reported(|| index.apply_pending_changes()));
-        }
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::Value;
 use crate::lattice::get_address_range;
+use crate::score_index::IndexDescent;
 use crate::trie::Descent;
 use crate::types::map::MapEntry;
 use crate::types::set::Presence;
@@ -21,6 +22,7 @@ enum Stage<'a> {
     EventsRoot(&'a Events, u64),
     Events(EventDescent<'a>),
     Map(Descent<'a, MapEntry<Value>>),
+    IndexedMap(Option<Descent<'a, MapEntry<Value>>>, IndexDescent<'a>),
     Set(Descent<'a, MapEntry<Presence>>),
 }
 
@@ -39,9 +41,14 @@ impl Value {
         }))
     }
 
-    /// Like `plan_access`, for a change to `member`.
+    /// Like `plan_access`, for a change to `member`, which also changes the standings of a map.
     #[inline]
     pub fn plan_member_update<'a>(&'a self, member: &'a [u8]) -> Option<AccessPlan<'a>> {
+        if let Value::Map(map) = self
+            && let Some(index) = map.get_score_index()
+        {
+            return Some(AccessPlan(Stage::IndexedMap(Some(map.begin_descent(member)), index.begin_descent(member))));
+        }
         self.plan_access(Some(member))
     }
 
@@ -77,6 +84,10 @@ impl AccessPlan<'_> {
             }
             Stage::Events(descent) => return descent.advance_level(visit_range),
             Stage::Map(descent) => return descent.advance_level(visit_range),
+            Stage::IndexedMap(descent, index_descent) => {
+                descent.take_if(|descent| !descent.advance_level(&mut visit_range));
+                return descent.is_some() | index_descent.advance_level(visit_range);
+            }
             Stage::Set(descent) => return descent.advance_level(visit_range),
         }
         false
