@@ -56,5 +56,6 @@ pub use snapshot::scan::{ScanId, SnapshotSection, SnapshotShard, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};
 use store::{GROUP_LENGTH, STEP_BUDGET};
 pub use validation::{
-    ConnectionSchema, MemoryPressure, OriginContext, PreparedUpdates, RaceContext, Ranking, ValidationOutcome,
+    ConnectionSchema, EventSample, MemoryPressure, OriginContext, PreparedUpdates, RaceContext, Ranking,
+    ValidationOutcome,
 };

@@ -27,31 +27,25 @@ pub(super) struct CopyCheck {
 }
 
 impl CopyCheck {
-    /// Whether a check can begin: the stream table describes the whole store, and every other region can be asked.
-    pub fn is_possible(state: &ReplicatedState) -> bool {
-        let mut other_regions = state.get_membership().list_regions().filter(|&region| region != state.get_region());
-        state.get_wire_version() >= COPY_CHECK_WIRE_VERSION
-            && !state.has_unapplied_keys()
-            && other_regions.all(|region| !state.list_reachable_members(region).is_empty())
-    }
-
-    /// Returns `None` unless a check `is_possible`. `id` must differ from that of every earlier check, of any process.
+    /// Returns `None` unless the stream table describes the whole store, and every other region is reachable.
+    /// `id` must differ from that of every earlier check, of any process.
     pub fn begin(
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
         id: u64,
         random: &mut ChaCha8Rng,
     ) -> Option<CopyCheck> {
-        if !CopyCheck::is_possible(state) {
+        if state.get_wire_version() < COPY_CHECK_WIRE_VERSION || state.has_unapplied_keys() {
             return None;
         }
-        let (membership, mut unconfirmed_peers) = (state.get_membership(), BTreeSet::new());
-        for region in membership.list_regions().filter(|&region| region != state.get_region()) {
-            let (peer, mut frontier) =
-                (select_receiver(state, region, random).ok()?, state.get_table().get_session_frontier());
-            frontier.retain(|stream, _| membership.get_stream_region(stream) == region);
+        let membership = state.get_membership();
+        let other_regions = membership.list_regions().filter(|&region| region != state.get_region());
+        let unconfirmed_peers: BTreeSet<_> =
+            other_regions.map(|region| select_receiver(state, region, random).ok()).collect::<Option<_>>()?;
+        for &peer in &unconfirmed_peers {
+            let mut frontier = state.get_table().get_session_frontier();
+            frontier.retain(|stream, _| membership.get_stream_region(stream) == membership.get_region(peer));
             outbox.send_message(state, peer, PeerMessage::RequestAudit { id, frontier });
-            unconfirmed_peers.insert(peer);
         }
         let deadline = state.get_time() + COPY_CHECK_TIMEOUT;
         Some(CopyCheck { id, audit_number: state.request_audit(), unconfirmed_peers, deadline })

@@ -31,6 +31,7 @@ use self::finisher_order::FinisherOrder;
 pub use self::finisher_order::{ConnectionSchema, RaceContext, Ranking};
 use self::key_reads::KeyLookup;
 pub use self::outcome::ValidationOutcome;
+pub use self::redeliveries::EventSample;
 use self::replayed_positions::ReplayOrder;
 use crate::codec::payload::PayloadBuilder;
 use crate::deduplication::writers::DotValidator;

@@ -1,15 +1,26 @@
-//! Finds the events of tallies that have counted already. Nothing here changes the store or loads a cold key.
+//! Finds the events of tallies that have counted already. Nothing here changes a value.
 
 use arrayvec::ArrayVec;
 use latchdb_command::{Operation, PackedUpdates, RegionId, Update};
 use latchdb_lattice as lattice;
 
-use crate::keyspace::{Access, Keyspace, Target};
+use crate::keyspace::{Access, Keyspace, Requirement, Target};
 use crate::{GROUP_LENGTH, Store};
 
 const SAMPLE_LENGTH: usize = 16;
 /// A full tally contains every event, so only this many stored ones tell a redelivery from the new wins of the best players.
 const MIN_STORED_SAMPLE_COUNT: usize = 2;
+/// This many suffice while other keys of the sample are cold. It is also the number of loads that one call requests.
+const MIN_PARTIAL_SAMPLE_COUNT: usize = 4;
+
+/// What the first updates of a request look like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventSample {
+    Ordinary,
+    Redelivered,
+    /// Only cold records can tell.
+    Cold,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Containment {
@@ -21,16 +32,32 @@ enum Containment {
 }
 
 impl Store {
-    /// Whether `updates` begin like a redelivery. Most other requests cost at most one lookup.
-    pub fn starts_with_redelivery(&self, updates: &PackedUpdates, region: RegionId) -> bool {
-        let mut stored_count = 0;
+    /// Most requests cost at most one lookup. With `may_load`, the result `Cold` requests the load of some keys.
+    pub fn sample_request(&self, updates: &PackedUpdates, region: RegionId, may_load: bool) -> EventSample {
+        let (mut stored_count, mut cold_targets) = (0, ArrayVec::<_, SAMPLE_LENGTH>::new());
+        let get_keyspace = |target: &Target<'_>| &self.keyspaces[target.keyspace_index as usize];
         for update in updates.iter().take(SAMPLE_LENGTH) {
-            match self.locate_event(&update, region).map(|(target, event)| self.find_event(&update, &target, &event)) {
-                None | Some(Containment::Absent) => return false,
-                Some(containment) => stored_count += usize::from(containment == Containment::Stored),
+            let Some((target, event)) = self.locate_event(&update, region) else { return EventSample::Ordinary };
+            let keyspace = get_keyspace(&target);
+            match self.find_event(&update, &target, &event) {
+                Containment::Stored => stored_count += 1,
+                Containment::Capped => {}
+                Containment::Absent
+                    if keyspace.cold.has_files() && !keyspace.meets_requirement(&target, Requirement::Value) =>
+                {
+                    cold_targets.push(target);
+                }
+                Containment::Absent => return EventSample::Ordinary,
             }
         }
-        stored_count >= MIN_STORED_SAMPLE_COUNT.min(updates.get_count().max(1) as usize)
+        if cold_targets.is_empty() || stored_count >= MIN_PARTIAL_SAMPLE_COUNT {
+            let is_redelivered = stored_count >= MIN_STORED_SAMPLE_COUNT.min(updates.get_count().max(1) as usize);
+            return if is_redelivered { EventSample::Redelivered } else { EventSample::Ordinary };
+        }
+        for target in cold_targets.iter().take(if may_load { MIN_PARTIAL_SAMPLE_COUNT } else { 0 }) {
+            get_keyspace(target).request_if_cold(target, Requirement::Value);
+        }
+        EventSample::Cold
     }
 
     /// Returns the offsets of the `updates` that the state is not known to contain. An origin of `region` would acknowledge

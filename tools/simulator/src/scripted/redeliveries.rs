@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_command::{
-    Answer, Condition, Operation, Path, Query, Request, ResponseBody, SessionToken, Threshold, Update, UpdatePacker,
+    Answer, Condition, ErrorCode, Operation, Path, Query, Request, ResponseBody, SessionToken, Threshold, Update,
+    UpdatePacker,
 };
 use latchdb_replica::{RequestId, Settings};
 
@@ -19,16 +20,22 @@ const SCHEMA: &str = "keyspaces.wins.type = 'tally'\nkeyspaces.capped.type = 'ta
 const WIN_COUNT: u32 = 2500;
 
 fn run_scripts(region_sizes: &[usize], test: impl Fn(&mut Script)) {
+    run_scripts_with_settings(region_sizes, &Settings::default(), test);
+}
+
+fn run_scripts_with_settings(region_sizes: &[usize], settings: &Settings, test: impl Fn(&mut Script)) {
     for seed in 0..2 {
-        let mut script = Script::new(seed, define_members(region_sizes), SCHEMA.to_owned(), &Settings::default());
+        let mut script = Script::new(seed, define_members(region_sizes), SCHEMA.to_owned(), settings);
         script.start_processes();
         test(&mut script);
     }
 }
 
+/// `{}` in `key` stands for the number of a player with ten wins.
 fn submit_wins(script: &mut Script, node: NodeIndex, key: &str, numbers: Range<u32>) -> RequestId {
     let mut packer = UpdatePacker::default();
     for number in numbers {
+        let key = key.replace("{}", &(number / 10).to_string());
         let operation = Operation::Tally { event_id: &number.to_le_bytes(), amount: 1 };
         packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
     }
@@ -102,6 +109,45 @@ fn retries_and_the_wins_of_a_full_tally_are_logged_at_once() {
         assert_eq!(commit_wins(script, 0, "wins:ada", 0..100).1, 100);
         commit_wins(script, 0, "capped:ada", 0..5);
         assert_eq!(commit_wins(script, 0, "capped:ada", 0..WIN_COUNT).1, u64::from(WIN_COUNT));
+    });
+}
+
+/// Redelivers `request_count` times the wins of `WIN_COUNT / 10` players, and then sends a new win. Returns how many requests
+/// were answered before that, and how many were refused.
+fn redeliver_before_new_win(script: &mut Script, request_count: usize) -> [usize; 2] {
+    let ids = Vec::from_iter((0..request_count).map(|_| submit_wins(script, 0, "wins:{}", 0..WIN_COUNT)));
+    let new_win = submit_wins(script, 0, "wins:0", WIN_COUNT..WIN_COUNT + 1);
+    script.wait_for_acknowledgement(new_win);
+    let earlier_count = ids.iter().filter(|&&id| script.has_reply(id)).count();
+    let is_refused = |&id: &RequestId| match script.wait_for_response(id).body {
+        ResponseBody::Updates { failures } if failures.is_empty() => false,
+        ResponseBody::Failed(error) if error.code == ErrorCode::Overloaded => true,
+        body => panic!("request {id} got {body:?}"),
+    };
+    [earlier_count, ids.into_iter().filter(is_refused).count()]
+}
+
+#[test]
+fn redelivery_of_cold_wins_does_not_delay_a_new_one() {
+    let settings = Settings { eviction_threshold_bytes: Some(0), checkpoint_interval_ms: 500, ..Settings::default() };
+    run_scripts_with_settings(&[3], &settings, |script| {
+        commit_wins(script, 0, "wins:{}", 0..WIN_COUNT);
+        script.wait_until(|script| script.get_status(0).counters.cold_flushed_bytes > u64::from(8 * WIN_COUNT));
+        script.run_for(2 * SECOND);
+        let [earlier_count, refused_count] = redeliver_before_new_win(script, 10);
+        assert!(earlier_count <= 2 && refused_count == 0, "{earlier_count} {refused_count}");
+        assert!(script.get_status(0).counters.cold_loads > 0);
+    });
+}
+
+#[test]
+fn redelivery_in_a_partition_is_logged_slowly_and_its_excess_is_refused() {
+    run_scripts(&[3, 3], |script| {
+        commit_wins(script, 0, "wins:{}", 0..WIN_COUNT);
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        script.run_for(5 * SECOND);
+        let [earlier_count, refused_count] = redeliver_before_new_win(script, 30);
+        assert!(earlier_count <= 2 && (1..10).contains(&refused_count), "{earlier_count} {refused_count}");
     });
 }
 
