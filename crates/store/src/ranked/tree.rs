@@ -1,7 +1,7 @@
 //! A sorted, counted set of the scores of a keyspace, with 12 bytes for each. `journal/ranked-keyspaces.md` has the alternatives.
 //!
-//! The root is a list of branches, and a branch is a list of leaves. Changes are applied in groups, so that their cache misses
-//! overlap. A leaf omits the highest bits of its items, which they all share with its lower bound.
+//! The root is a list of segments, each a sorted array in blocks. A segment buffers its changes until it has many or is read, so a change
+//! costs a few sequential cache lines instead of a descent. A segment omits the highest bits of its items, which are those of its bound.
 
 use std::ops::ControlFlow;
 
@@ -10,9 +10,15 @@ use latchdb_lattice::require_integrity;
 
 use crate::table::{EntryId, PrefetchQueue};
 
-const MAX_LEAF_LENGTH: usize = 64;
-const MAX_BRANCH_LENGTH: usize = 256;
+const MAX_SEGMENT_LENGTH: usize = 8192;
+const BLOCK_LENGTH: usize = 256;
+/// A segment buffers between one and two times this fraction of its length, and at least `MIN_BUFFER_LENGTH` changes.
+const BUFFER_DIVISOR: usize = 10;
+const MIN_BUFFER_LENGTH: usize = 16;
+/// The number of changes whose searches in the root overlap.
 const MAX_PENDING_COUNT: usize = 64;
+/// A merge skips this many suffixes with one comparison.
+const SKIP_LENGTH: usize = 8;
 const SUFFIX_BITS: u32 = 96;
 const SCORE_SHIFT: u32 = u16::BITS + EntryId::BITS;
 
@@ -73,117 +79,128 @@ impl Suffix {
     }
 }
 
-#[derive(Default)]
-struct Leaf {
-    suffixes: Vec<Suffix>,
-    /// The sum of the checksums of `suffixes`.
-    checksum: u64,
+/// Returns the number of `suffixes` below `bound`, in time proportional to that number.
+#[inline(always)]
+fn count_lower_suffixes(suffixes: &[Suffix], bound: u128) -> usize {
+    let skipped_count = suffixes
+        .as_chunks::<SKIP_LENGTH>()
+        .0
+        .iter()
+        .take_while(|chunk| chunk[SKIP_LENGTH - 1].get_bits() < bound)
+        .count()
+        * SKIP_LENGTH;
+    skipped_count
+        + suffixes[skipped_count..].iter().take(SKIP_LENGTH).filter(|suffix| suffix.get_bits() < bound).count()
 }
 
-/// Returns the capacity for `length` suffixes that fills a size class of the allocator, which has four in each doubling.
-fn round_capacity(length: usize) -> usize {
-    let byte_count = length * size_of::<Suffix>();
-    byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(16)) / size_of::<Suffix>()
+/// Adds the sorted `insertions` to the sorted `suffixes`, and moves each of those once.
+fn insert_suffixes(suffixes: &mut Vec<Suffix>, insertions: &[Suffix]) {
+    let mut index = 0;
+    let indexes = Vec::from_iter(insertions.iter().map(|suffix| {
+        index += count_lower_suffixes(&suffixes[index..], suffix.get_bits());
+        index
+    }));
+    let mut end = suffixes.len();
+    suffixes.extend_from_slice(insertions);
+    for (shift, (&suffix, index)) in insertions.iter().zip(indexes).enumerate().rev() {
+        suffixes.copy_within(index..end, index + shift + 1);
+        (suffixes[index + shift], end) = (suffix, index);
+    }
+}
+
+/// Removes one occurrence of each of the sorted `removals` from the sorted `suffixes`, which must have it.
+fn remove_suffixes(suffixes: &mut Vec<Suffix>, removals: &[Suffix]) {
+    let mut start = 0;
+    for (shift, suffix) in removals.iter().enumerate() {
+        let index = start + count_lower_suffixes(&suffixes[start..], suffix.get_bits());
+        require_integrity(suffixes.get(index).is_some_and(|found| found.get_bits() == suffix.get_bits()));
+        if shift > 0 {
+            suffixes.copy_within(start..index, start - shift);
+        }
+        start = index + 1;
+    }
+    suffixes.drain(start - removals.len()..start);
 }
 
 fn sum_checksums(suffixes: &[Suffix]) -> u64 {
     suffixes.iter().fold(0, |sum, suffix| sum.wrapping_add(suffix.compute_checksum()))
 }
 
-impl Leaf {
-    fn from_parts(parts: [&[Suffix]; 2]) -> Leaf {
-        let mut suffixes = Vec::with_capacity(round_capacity(parts[0].len() + parts[1].len()));
-        parts.into_iter().for_each(|part| suffixes.extend_from_slice(part));
-        Leaf { checksum: sum_checksums(&suffixes), suffixes }
-    }
-
-    fn get_verified_suffixes(&self) -> &[Suffix] {
-        require_integrity(sum_checksums(&self.suffixes) == self.checksum);
-        &self.suffixes
-    }
-
-    /// Unlike a reallocation, a copy always frees the memory that a smaller capacity saves.
-    fn set_capacity(&mut self, capacity: usize) {
-        let old_suffixes = std::mem::replace(&mut self.suffixes, Vec::with_capacity(capacity));
-        self.suffixes.extend_from_slice(&old_suffixes);
-    }
-
-    #[inline(always)]
-    fn count_lower_suffixes(&self, suffix: Suffix) -> usize {
-        self.suffixes.partition_point(|other| other.get_bits() < suffix.get_bits())
-    }
+#[derive(Default)]
+#[repr(align(64))]
+struct Segment {
+    insertions: Vec<Suffix>,
+    removals: Vec<Suffix>,
+    /// The sum of the checksums of the items.
+    checksum: u64,
+    item_count: u32,
+    /// The number of buffered changes that a merge follows. It varies, so that the segments do not all merge at one time.
+    buffer_limit: u32,
+    /// In ascending order. The items are these and `insertions`, without `removals`. All blocks but the last have `BLOCK_LENGTH`,
+    /// because arrays of many growing sizes fragment the heap.
+    blocks: Vec<Vec<Suffix>>,
 }
 
-/// Returns the index of the last of `bounds` that is at most `item`. The first one is.
-#[inline(always)]
-fn find_bound_index(bounds: &[Item], item: Item) -> usize {
-    bounds.partition_point(|&bound| bound <= item).saturating_sub(1)
-}
+impl Segment {
+    fn from_suffixes(suffixes: &[Suffix]) -> Segment {
+        let blocks = suffixes.chunks(BLOCK_LENGTH).map(<[Suffix]>::to_vec).collect();
+        Segment { checksum: sum_checksums(suffixes), item_count: suffixes.len() as u32, blocks, ..Segment::default() }
+    }
 
-struct Branch {
-    /// The lower bound of each leaf. Only the first leaf can be empty.
-    bounds: Vec<Item>,
-    leaves: Vec<Leaf>,
-    item_count: u64,
-}
+    /// Merges the buffered changes, and verifies the result.
+    fn read_verified_blocks(&mut self) -> &[Vec<Suffix>] {
+        self.merge_changes();
+        let checksum = self.blocks.iter().fold(0_u64, |sum, block| sum.wrapping_add(sum_checksums(block)));
+        require_integrity(checksum == self.checksum);
+        &self.blocks
+    }
 
-fn count_items(leaves: &[Leaf]) -> u64 {
-    leaves.iter().map(|leaf| leaf.suffixes.len() as u64).sum()
-}
+    /// Returns the number of items that precede the first one for which `is_earlier` fails. No change may be buffered.
+    fn count_earlier_items(&self, is_earlier: impl Fn(&Suffix) -> bool) -> usize {
+        let index = self.blocks.partition_point(|block| is_earlier(&block[0])).saturating_sub(1);
+        index * BLOCK_LENGTH + self.blocks.get(index).map_or(0, |block| block.partition_point(is_earlier))
+    }
 
-impl Branch {
-    fn insert_leaf(&mut self, index: usize, bound: Item, leaf: Leaf) {
-        if self.leaves.len() == self.leaves.capacity() {
-            self.bounds.reserve_exact(self.leaves.len() / 8 + 1);
-            self.leaves.reserve_exact(self.leaves.len() / 8 + 1);
+    fn merge_changes(&mut self) {
+        let Segment { blocks, insertions, removals, .. } = self;
+        insertions.sort_unstable_by_key(|suffix| suffix.get_bits());
+        removals.sort_unstable_by_key(|suffix| suffix.get_bits());
+        let Some(lowest) = [&insertions, &removals].iter().filter_map(|buffer| Some(buffer.first()?.get_bits())).min()
+        else {
+            return;
+        };
+        let first_index = blocks.partition_point(|block| block[0].get_bits() < lowest).saturating_sub(1);
+        let mut suffixes = Vec::with_capacity((blocks.len() - first_index) * BLOCK_LENGTH + insertions.len());
+        blocks[first_index..].iter().for_each(|block| suffixes.extend_from_slice(block));
+        // An item can be in both buffers, so the insertions come first.
+        insert_suffixes(&mut suffixes, &std::mem::take(insertions));
+        remove_suffixes(&mut suffixes, &std::mem::take(removals));
+        blocks.resize_with(first_index + suffixes.len().div_ceil(BLOCK_LENGTH), Vec::new);
+        for (block, chunk) in blocks[first_index..].iter_mut().zip(suffixes.chunks(BLOCK_LENGTH)) {
+            block.clear();
+            block.reserve_exact(chunk.len().next_power_of_two());
+            block.extend_from_slice(chunk);
         }
-        self.bounds.insert(index, bound);
-        self.leaves.insert(index, leaf);
-    }
-
-    /// Merges the leaf at `index` into its predecessor if it is empty, or if both are small.
-    fn merge_leaf(&mut self, index: usize) -> Option<()> {
-        let [previous, leaf] = self.leaves.get(index.checked_sub(1)?..=index)? else { return None };
-        if !leaf.suffixes.is_empty() {
-            if previous.suffixes.len() + leaf.suffixes.len() > MAX_LEAF_LENGTH * 3 / 4
-                || self.bounds[index - 1].get_prefix() != self.bounds[index].get_prefix()
-            {
-                return None;
-            }
-            self.leaves[index - 1] = Leaf::from_parts([previous, leaf].map(Leaf::get_verified_suffixes));
-        }
-        self.bounds.remove(index);
-        self.leaves.remove(index);
-        if self.leaves.len() < self.leaves.capacity() * 3 / 4 {
-            self.bounds.shrink_to_fit();
-            self.leaves.shrink_to_fit();
-        }
-        Some(())
-    }
-
-    /// Yields the items of the leaf at `index`.
-    fn iter_items(&self, index: usize) -> impl DoubleEndedIterator<Item = Item> {
-        let prefix = self.bounds[index].get_prefix();
-        self.leaves[index].get_verified_suffixes().iter().map(move |suffix| Item(prefix.0 | suffix.get_bits()))
     }
 }
-
-/// The index of a branch, and that of a leaf in it.
-type LeafPosition = (usize, usize);
 
 pub struct ScoreTree {
-    /// The first bound of each branch.
+    /// The lower bound of each segment. The first is `Item::MIN`.
     bounds: Vec<Item>,
-    branches: Vec<Branch>,
+    segments: Vec<Segment>,
     item_count: u64,
-    /// The changes that the leaves lack, each with whether it is an insertion.
+    /// The changes that the segments lack, each with whether it is an insertion.
     pending: ArrayVec<(Item, bool), MAX_PENDING_COUNT>,
 }
 
 impl Default for ScoreTree {
     fn default() -> ScoreTree {
-        let branch = Branch { bounds: vec![Item::MIN], leaves: vec![Leaf::default()], item_count: 0 };
-        ScoreTree { bounds: vec![Item::MIN], branches: vec![branch], item_count: 0, pending: ArrayVec::new() }
+        ScoreTree {
+            bounds: vec![Item::MIN],
+            segments: vec![Segment::default()],
+            item_count: 0,
+            pending: ArrayVec::new(),
+        }
     }
 }
 
@@ -198,157 +215,122 @@ impl ScoreTree {
         self.pending.extend(item.map(|item| (item, true)));
     }
 
-    fn find_leaf(&self, item: Item) -> LeafPosition {
-        let branch_index = find_bound_index(&self.bounds, item);
-        (branch_index, find_bound_index(&self.branches[branch_index].bounds, item))
+    fn find_segment(&self, item: Item) -> usize {
+        self.bounds.partition_point(|&bound| bound <= item) - 1
     }
 
-    /// Does what `find_leaf` does for each pending change, one step of all searches at a time, and prefetches the leaves.
-    fn locate_pending_changes(&self) -> ArrayVec<LeafPosition, MAX_PENDING_COUNT> {
-        let mut searches = ArrayVec::<_, MAX_PENDING_COUNT>::from_iter(self.pending.iter().map(|&(item, _)| {
-            let branch_index = find_bound_index(&self.bounds, item);
-            (item, self.branches[branch_index].bounds.as_slice(), (branch_index, 0))
-        }));
-        for step in (0..MAX_BRANCH_LENGTH.ilog2()).rev().map(|exponent| 1 << exponent) {
-            for (item, bounds, (_, index)) in &mut searches {
-                let probe = (*index + step).min(bounds.len() - 1);
-                *index = std::hint::select_unpredictable(bounds[probe] <= *item, probe, *index);
+    /// Does what `find_segment` does for each pending change, one step of all searches at a time, and prefetches the buffers.
+    fn locate_pending_changes(&self) -> [usize; MAX_PENDING_COUNT] {
+        let (mut indexes, mut length, mut queue) =
+            ([0; MAX_PENDING_COUNT], self.bounds.len(), PrefetchQueue::default());
+        while length > 1 {
+            let step = length / 2;
+            for (index, (item, _)) in indexes.iter_mut().zip(&self.pending) {
+                *index = std::hint::select_unpredictable(self.bounds[*index + step] <= *item, *index + step, *index);
             }
+            length -= step;
         }
-        let (positions, mut queue) =
-            (ArrayVec::from_iter(searches.iter().map(|search| search.2)), PrefetchQueue::default());
-        let iter_leaves = || positions.iter().map(|&(branch_index, index)| &self.branches[branch_index].leaves[index]);
-        iter_leaves().for_each(|leaf| queue.push_address(std::ptr::from_ref(leaf).cast()));
+        indexes[..self.pending.len()]
+            .iter()
+            .for_each(|&index| queue.push_address(std::ptr::from_ref(&self.segments[index]).cast()));
         queue.issue_prefetches();
-        for range in iter_leaves().map(|leaf| leaf.suffixes.as_ptr_range()) {
-            queue.push_range(range.start.cast()..range.end.cast());
+        for (&index, &(_, is_insertion)) in indexes.iter().zip(&self.pending) {
+            let Segment { insertions, removals, .. } = &self.segments[index];
+            queue.push_address(
+                std::hint::select_unpredictable(is_insertion, insertions, removals).as_ptr_range().end.cast(),
+            );
         }
         queue.issue_prefetches();
-        positions
+        indexes
     }
 
     #[inline(never)]
     fn apply_pending_changes(&mut self) {
-        let positions = self.locate_pending_changes();
-        for ((item, is_insertion), position) in self.pending.take().into_iter().zip(positions) {
-            // An earlier change may have split or merged a node.
-            let position = if self.has_range_of(position, item) { position } else { self.find_leaf(item) };
-            if is_insertion { self.insert_item(position, item) } else { self.remove_item(position, item) }
+        let (indexes, mut are_indexes_valid) = (self.locate_pending_changes(), true);
+        for ((item, is_insertion), index) in self.pending.take().into_iter().zip(indexes) {
+            let (mut index, suffix) =
+                (if are_indexes_valid { index } else { self.find_segment(item) }, item.get_suffix());
+            if self.bounds[index].get_prefix() != item.get_prefix() {
+                (index, are_indexes_valid) = (index + 1, false);
+                self.bounds.insert(index, item.get_prefix());
+                self.segments.insert(index, Segment::default());
+            }
+            let (segment, sign) = (&mut self.segments[index], if is_insertion { 1 } else { u64::MAX });
+            let buffer = std::hint::select_unpredictable(is_insertion, &mut segment.insertions, &mut segment.removals);
+            if buffer.len() == buffer.capacity() {
+                buffer.reserve_exact(segment.buffer_limit as usize / 4 + 1);
+            }
+            buffer.push(suffix);
+            segment.checksum = segment.checksum.wrapping_add(suffix.compute_checksum().wrapping_mul(sign));
+            (segment.item_count, self.item_count) =
+                (segment.item_count.wrapping_add(sign as u32), self.item_count.wrapping_add(sign));
+            if segment.insertions.len() + segment.removals.len() > segment.buffer_limit as usize {
+                are_indexes_valid &= !self.rebalance_segment(index);
+            }
         }
     }
 
-    #[inline(always)]
-    fn has_range_of(&self, (branch_index, index): LeafPosition, item: Item) -> bool {
-        self.branches.get(branch_index).is_some_and(|Branch { bounds, .. }| {
-            bounds.get(index).is_some_and(|&bound| bound <= item)
-                && bounds.get(index + 1).or(self.bounds.get(branch_index + 1)).is_none_or(|&bound| item < bound)
-        })
-    }
-
-    fn insert_item(&mut self, (branch_index, mut index): LeafPosition, item: Item) {
-        let branch = &mut self.branches[branch_index];
-        if branch.bounds[index].get_prefix() != item.get_prefix() {
-            index += 1;
-            branch.insert_leaf(index, item.get_prefix(), Leaf::default());
+    /// Merges the changes of the segment at `index`. Returns whether it has then split it, or joined it to its predecessor.
+    #[inline(never)]
+    fn rebalance_segment(&mut self, index: usize) -> bool {
+        let segment = &mut self.segments[index];
+        segment.merge_changes();
+        let length = segment.item_count as usize;
+        let buffer_length = (length / BUFFER_DIVISOR).max(MIN_BUFFER_LENGTH);
+        segment.buffer_limit = (buffer_length + segment.checksum as usize % buffer_length) as u32;
+        if length > MAX_SEGMENT_LENGTH {
+            let suffixes = segment.read_verified_blocks().concat();
+            let (lower, upper) = suffixes.split_at(length / 2);
+            self.bounds.insert(index + 1, Item(self.bounds[index].get_prefix().0 | upper[0].get_bits()));
+            self.segments.splice(index..=index, [lower, upper].map(Segment::from_suffixes));
+            return true;
         }
-        let (leaf, suffix) = (&mut branch.leaves[index], item.get_suffix());
-        if leaf.suffixes.len() == leaf.suffixes.capacity() {
-            leaf.set_capacity(round_capacity(leaf.suffixes.len() + 1));
+        let is_joined = index > 0
+            && (length == 0
+                || self.segments[index - 1].item_count as usize + length <= MAX_SEGMENT_LENGTH / 2
+                    && self.bounds[index - 1].get_prefix() == self.bounds[index].get_prefix());
+        if is_joined {
+            let (mut segment, previous) = (self.segments.remove(index), &mut self.segments[index - 1]);
+            *previous = Segment::from_suffixes(
+                &[previous.read_verified_blocks(), segment.read_verified_blocks()].concat().concat(),
+            );
+            self.bounds.remove(index);
         }
-        leaf.suffixes.insert(leaf.count_lower_suffixes(suffix), suffix);
-        leaf.checksum = leaf.checksum.wrapping_add(suffix.compute_checksum());
-        (branch.item_count, self.item_count) = (branch.item_count + 1, self.item_count + 1);
-        if leaf.suffixes.len() == MAX_LEAF_LENGTH {
-            let (lower, upper) = leaf.get_verified_suffixes().split_at(MAX_LEAF_LENGTH / 2);
-            let (bound, upper_leaf) = (Item(item.get_prefix().0 | upper[0].get_bits()), Leaf::from_parts([upper, &[]]));
-            *leaf = Leaf::from_parts([lower, &[]]);
-            branch.insert_leaf(index + 1, bound, upper_leaf);
-        }
-        if branch.leaves.len() >= MAX_BRANCH_LENGTH {
-            self.split_branch(branch_index);
-        }
-    }
-
-    fn split_branch(&mut self, branch_index: usize) {
-        let branch = &mut self.branches[branch_index];
-        let bounds = branch.bounds.split_off(MAX_BRANCH_LENGTH / 2);
-        let leaves = branch.leaves.split_off(MAX_BRANCH_LENGTH / 2);
-        branch.bounds.shrink_to_fit();
-        branch.leaves.shrink_to_fit();
-        let item_count = count_items(&leaves);
-        branch.item_count -= item_count;
-        self.bounds.insert(branch_index + 1, bounds[0]);
-        self.branches.insert(branch_index + 1, Branch { bounds, leaves, item_count });
-    }
-
-    fn remove_item(&mut self, (branch_index, index): LeafPosition, item: Item) {
-        let branch = &mut self.branches[branch_index];
-        let (leaf, suffix) = (&mut branch.leaves[index], item.get_suffix());
-        let suffix_index = leaf.count_lower_suffixes(suffix);
-        require_integrity(leaf.suffixes.get(suffix_index).is_some_and(|found| found.get_bits() == suffix.get_bits()));
-        leaf.suffixes.remove(suffix_index);
-        leaf.checksum = leaf.checksum.wrapping_sub(suffix.compute_checksum());
-        (branch.item_count, self.item_count) = (branch.item_count - 1, self.item_count - 1);
-        let length = leaf.suffixes.len();
-        if length < leaf.suffixes.capacity() * 3 / 4 {
-            leaf.set_capacity(round_capacity(length));
-        }
-        if length <= MAX_LEAF_LENGTH * 3 / 8
-            && branch.merge_leaf(index).or_else(|| branch.merge_leaf(index + 1)).is_some()
-        {
-            self.merge_branch(branch_index).or_else(|| self.merge_branch(branch_index + 1));
-        }
-    }
-
-    /// Merges the branch at `index` into its predecessor if both are small.
-    fn merge_branch(&mut self, index: usize) -> Option<()> {
-        let [previous, branch] = self.branches.get(index.checked_sub(1)?..=index)? else { return None };
-        if previous.leaves.len() + branch.leaves.len() > MAX_BRANCH_LENGTH / 2 {
-            return None;
-        }
-        self.bounds.remove(index);
-        let (branch, previous) = (self.branches.remove(index), &mut self.branches[index - 1]);
-        let first_index = previous.leaves.len();
-        previous.bounds.extend(branch.bounds);
-        previous.leaves.extend(branch.leaves);
-        previous.item_count += branch.item_count;
-        previous.merge_leaf(first_index);
-        Some(())
+        is_joined
     }
 
     pub fn count_scores_above(&mut self, score: i64) -> u64 {
         self.apply_pending_changes();
         let limit = Item::new(score, u16::MAX, EntryId::MAX);
-        let (branch_index, index) = self.find_leaf(limit);
-        let branch = &self.branches[branch_index];
-        let sum_counts = |branches: &[Branch]| branches.iter().map(|branch| branch.item_count).sum::<u64>();
-        require_integrity(
-            sum_counts(&self.branches) == self.item_count && count_items(&branch.leaves) == branch.item_count,
-        );
-        sum_counts(&self.branches[branch_index + 1..])
-            + count_items(&branch.leaves[index + 1..])
-            + branch.iter_items(index).filter(|&item| item > limit).count() as u64
+        let index = self.find_segment(limit);
+        let [earlier_count, later_count] = [&self.segments[..index], &self.segments[index..]]
+            .map(|segments| segments.iter().map(|segment| u64::from(segment.item_count)).sum::<u64>());
+        require_integrity(earlier_count + later_count == self.item_count);
+        let (prefix, segment) = (self.bounds[index].get_prefix(), &mut self.segments[index]);
+        segment.read_verified_blocks();
+        later_count - segment.count_earlier_items(|suffix| Item(prefix.0 | suffix.get_bits()) <= limit) as u64
     }
 
     /// Visits the items that are at least `start` in ascending order, or those that are at most `start` in descending order.
     pub fn visit_items(&mut self, start: Item, is_descending: bool, mut visit: impl FnMut(Item) -> ControlFlow<()>) {
         self.apply_pending_changes();
-        let (first_branch_index, first_index) = self.find_leaf(start);
-        let mut branches = self.branches.iter().enumerate();
-        let _ = if is_descending {
-            branches.take(first_branch_index + 1).rev().try_for_each(|(branch_index, branch)| {
-                let end = if branch_index == first_branch_index { first_index + 1 } else { branch.leaves.len() };
-                let items = (0..end).rev().flat_map(|index| branch.iter_items(index).rev());
-                items.filter(|&item| item <= start).try_for_each(&mut visit)
-            })
-        } else {
-            branches.by_ref().skip(first_branch_index).try_for_each(|(branch_index, branch)| {
-                let indexes = if branch_index == first_branch_index { first_index } else { 0 }..branch.leaves.len();
-                indexes
-                    .flat_map(|index| branch.iter_items(index))
-                    .filter(|&item| item >= start)
-                    .try_for_each(&mut visit)
-            })
+        let (first_index, segment_count) = (self.find_segment(start), self.segments.len());
+        let visit_segment = |index: usize| {
+            let (segment, prefix) = (&mut self.segments[index], self.bounds[index].get_prefix());
+            segment.merge_changes();
+            let build_item = |suffix: &Suffix| Item(prefix.0 | suffix.get_bits());
+            let get_item = |index: usize| build_item(&segment.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH]);
+            if is_descending {
+                let end = segment.count_earlier_items(|suffix| build_item(suffix) <= start);
+                (0..end).rev().map(get_item).try_for_each(&mut visit)
+            } else {
+                let skipped_count = segment.count_earlier_items(|suffix| build_item(suffix) < start);
+                (skipped_count..segment.item_count as usize).map(get_item).try_for_each(&mut visit)
+            }
+        };
+        let _ = match is_descending {
+            true => (0..=first_index).rev().try_for_each(visit_segment),
+            false => (first_index..segment_count).try_for_each(visit_segment),
         };
     }
 
@@ -365,19 +347,21 @@ impl ScoreTree {
         });
         if let Some((score, count)) = counts.last_mut() {
             let reached_count = score.checked_sub(1).map(|lower_score| self.count_scores_above(lower_score));
+            let first_index = self.find_segment(Item::new(*score, u16::MAX, EntryId::MAX));
+            self.segments[first_index..].iter_mut().for_each(|segment| _ = segment.read_verified_blocks());
             *count += reached_count.unwrap_or(self.item_count) - total_count;
         }
         counts
     }
 
-    /// Returns an estimate. The unused capacity and the headers of the leaves add about a quarter to the items.
+    /// Returns an estimate. The unused capacity and the buffers add about a sixth to the items.
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<ScoreTree>() + self.item_count as usize * (size_of::<Suffix>() * 5 / 4)
+        size_of::<ScoreTree>() + self.item_count as usize * (size_of::<Suffix>() * 7 / 6)
     }
 
-    /// Frees one branch, and returns whether there was one. The tree may only be dropped afterwards.
-    pub fn release_branch(&mut self) -> bool {
-        self.branches.pop().is_some()
+    /// Frees one segment, and returns whether there was one. The tree may only be dropped afterwards.
+    pub fn release_segment(&mut self) -> bool {
+        self.segments.pop().is_some()
     }
 }
 
@@ -400,11 +384,12 @@ mod tests {
     }
 
     fn measure_heap_bytes(tree: &ScoreTree) -> usize {
-        let measure_branch = |branch: &Branch| {
-            let suffix_count = branch.leaves.iter().map(|leaf| leaf.suffixes.capacity()).sum::<usize>();
-            suffix_count * size_of::<Suffix>() + branch.leaves.capacity() * size_of::<(Leaf, Item)>()
-        };
-        tree.branches.iter().map(measure_branch).sum()
+        let vectors = tree
+            .segments
+            .iter()
+            .flat_map(|segment| segment.blocks.iter().chain([&segment.insertions, &segment.removals]));
+        vectors.map(|suffixes| suffixes.capacity() * size_of::<Suffix>()).sum::<usize>()
+            + size_of_val(&tree.segments[..])
     }
 
     #[test]
@@ -437,12 +422,12 @@ mod tests {
 
     #[test]
     fn change_that_could_alter_a_count_is_detected() {
-        let corruptions: [fn(&mut Branch); 2] =
-            [|branch| branch.leaves[0].suffixes[3].high ^= 1 << 30, |branch| branch.item_count ^= 1];
-        for corrupt_branch in corruptions {
+        let corruptions: [fn(&mut Segment); 2] =
+            [|segment| segment.blocks[0][3].high ^= 1 << 30, |segment| segment.item_count ^= 1];
+        for corrupt_segment in corruptions {
             let mut tree = ScoreTree::default();
             (1..2000).for_each(|id| tree.replace_item(None, Some(Item::new(i64::MIN + i64::from(id), 0, id))));
-            corrupt_branch(&mut tree.branches[0]);
+            corrupt_segment(&mut tree.segments[0]);
             assert!(catch_unwind(AssertUnwindSafe(|| tree.count_scores_above(i64::MIN))).is_err());
         }
     }
