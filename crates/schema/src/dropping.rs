@@ -53,15 +53,18 @@ impl Schema {
         Err(SchemaError::InvalidTrigger { trigger: name.to_owned(), reason: reason + ": use `schema drop-trigger`" })
     }
 
+    pub(crate) fn drop_groups(&mut self, trigger_index: u32, group_indexes: &[u32]) {
+        self.retired_counts.group_count += group_indexes.len();
+        group_indexes.iter().for_each(|&index| self.groups[index as usize].is_dropped = true);
+        self.triggers[trigger_index as usize].group_indexes.retain(|index| !group_indexes.contains(index));
+    }
+
     pub(crate) fn drop_definition(&mut self, name: &str, group: Option<&str>) -> Result<(), SchemaError> {
         let (&Trigger { index, keyspace_index, .. }, group_indexes) = self.list_dropped_groups(name, group)?;
         self.dropped_names.insert(format_name(name, group));
-        self.retired_counts.group_count += group_indexes.len();
-        group_indexes.iter().for_each(|&index| self.groups[index as usize].is_dropped = true);
-        let trigger = &mut self.triggers[index as usize];
-        trigger.group_indexes.retain(|index| !group_indexes.contains(index));
+        self.drop_groups(index, &group_indexes);
         if group.is_none() {
-            let rule = trigger.rule.take();
+            let rule = self.triggers[index as usize].rule.take();
             self.retired_counts.trigger_count += 1;
             self.trigger_indexes.remove(name);
             self.keyspaces[keyspace_index as usize].trigger_indexes.retain(|&other| other != index);

@@ -188,6 +188,7 @@ impl Store {
             | SchemaChange::AddGroup { .. }
             | SchemaChange::AddGroupWithBackfill { .. } => self.add_definitions(trigger_count),
             SchemaChange::AddRule { .. } | SchemaChange::RerunRules { .. } => {
+                self.apply_drop();
                 self.add_definitions(trigger_count);
                 self.refresh_definitions();
             }
@@ -292,16 +293,19 @@ impl Store {
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         let keyspace = &mut self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
         keyspace.definition = self.schema.get_keyspaces()[trigger.keyspace_index as usize].clone();
-        match keyspace.triggers.binary_search_by_key(&trigger.index, |other| other.index) {
+        let position = keyspace.triggers.binary_search_by_key(&trigger.index, |other| other.index);
+        // The only group of a rule may have replaced another.
+        let is_first_group = trigger.group_indexes.len() == 1 && position.is_err();
+        match position {
             Ok(index) => keyspace.triggers[index].clone_from(trigger),
             Err(index) => keyspace.triggers.insert(index, trigger.clone()),
         }
         keyspace.dropped.triggers.retain(|other| other.index != trigger.index);
         self.observers.feeds.add_group(trigger.index);
-        if trigger.group_indexes.len() == 1 && trigger.winner_count.is_some() {
+        if is_first_group && trigger.winner_count.is_some() {
             self.observers.decisions.begin_race_backfill(trigger.index);
         }
-        if trigger.group_indexes.len() == 1 && keyspace.table.get_key_count() > 0 {
+        if is_first_group && keyspace.table.get_key_count() > 0 {
             self.maintenance.add_backfill(trigger.index);
         }
         if !group.is_active {

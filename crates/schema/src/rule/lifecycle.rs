@@ -54,7 +54,7 @@ impl Schema {
         Ok(())
     }
 
-    /// Gives each rule a new group, to which every event is pending. A target that is sealed here may be open in another shard.
+    /// Replaces the group of each rule by one to which every event is pending. A target that is sealed here may be open in another shard.
     pub(crate) fn rerun_rules(&mut self, loss_ids: &[u64]) -> Result<(), SchemaError> {
         let mut changed = self.clone();
         changed.rerun_loss_ids.extend(loss_ids);
@@ -63,6 +63,7 @@ impl Schema {
             if is_retired(&trigger.keyspace_index) || rule.target_indexes.iter().all(is_retired) {
                 continue;
             }
+            changed.drop_groups(trigger.index, self.find_rule_group(trigger).map(|group| group.index).as_slice());
             changed.add_built_in_group(trigger.index, &format!("{GROUP_PREFIX}-{}", changed.get_groups().len()))?;
             for &index in &rule.target_indexes {
                 changed.keyspaces[index as usize].rule_writes = RuleWrites::Possible;
