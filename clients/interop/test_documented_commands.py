@@ -290,6 +290,19 @@ def test_rule_example_counts_the_documented_result(tmp_path: Path) -> None:
         assert client.get_filled_slots("rounds:r3") == [5]
 
 
+def test_leaderboard_example_shares_the_documented_ranks(tmp_path: Path) -> None:
+    (tmp_path / "schema.toml").write_text(find_code_block("docs/leaderboards.md", "rank_at_most"))
+    with (
+        start_cluster(tmp_path / "schema.toml", ["eu"]) as cluster,
+        latchdb.Client(cluster.list_addresses("eu")) as client,
+    ):
+        scores = {"wins:ada": 9, "wins:bob": 7, "wins:cy": 7, "wins:dee": 3}
+        client.submit_updates(latchdb.Tally(key, "season", score) for key, score in scores.items())
+        cluster.run_command("schema", "seal", "wins", "--yes", f"--address={cluster.list_addresses('eu')[0]}")
+        ranks = [client.get_key_rank(key, wait_seconds=WAIT_SECONDS) for key in scores]
+        assert ranks == list(map(latchdb.Rank, [1, 2, 2, 4], scores.values()))
+
+
 def test_recipe_fires_once_for_two_conditions_that_are_met_across_a_partition(
     recipe_cluster: LocalCluster, regional_clients: list[latchdb.Client]
 ) -> None:

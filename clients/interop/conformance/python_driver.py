@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import inspect
-from typing import Any, ClassVar
+from typing import Any, cast, ClassVar
 
 import latchdb
 
@@ -26,6 +26,8 @@ _METHODS = {
     "top": "get_top_scores",
     "reached": "get_reached_members",
     "above": "count_members_above",
+    "standings_top": "get_keyspace_top_scores",
+    "standings_above": "count_keys_above",
     "filled": "get_filled_slots",
     "final": "get_final",
     "rank": "get_rank",
@@ -64,6 +66,7 @@ def _convert_value(value: latchdb.FinalValue) -> object:
 
 
 def _convert_answer(command: str, answer: object) -> object:
+    command = command.removeprefix("standings_")
     match answer:
         case latchdb.Writer():
             return {"writer_id": answer.writer_id}
@@ -136,6 +139,12 @@ class _PythonDriver(Driver):
             return self._call_method("submit_query", query=latchdb.Feed(**fields, cursor=cursor), **wait)
         if command in ("allof", "anyof"):
             return self._call_method("submit_query", query=_build_condition(command, fields), **wait)
+        if command == "standings_reached":
+            return cast("latchdb.ReachedPage", self._call_method("get_standings_page", **fields)).members
+        if command == "reached" and fields.pop("descending", False):
+            return self._call_method("get_leading_members", **fields)
+        if command == "rank" and "member" not in fields:
+            return self._call_method("get_key_rank", **fields, **wait)
         if command == "reached" and "cursor" in fields:
             fields["cursor"] = str(fields["cursor"])
         return self._call_method(f"get_{command}_page" if "cursor" in fields else _METHODS[command], **fields, **wait)

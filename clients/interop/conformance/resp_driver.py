@@ -24,11 +24,13 @@ class _ReplyError(Exception):
 
 
 def _list_arguments(step: Step) -> list[object]:
-    if step["command"] == "top":
-        return ["PROGRESS", step["key"], "TOP", step["count"]]
+    command = step["command"].removeprefix("standings_")
+    standings_prefix = ["STANDINGS", step["keyspace"]] if "keyspace" in step else ["PROGRESS", step.get("key")]
+    if command == "top":
+        return [*standings_prefix, "TOP", step["count"]]
     arguments = [step["command"].upper(), *(step[name] for name in _POSITIONAL_FIELDS if name in step)]
-    if step["command"] in ("reached", "above"):
-        arguments = ["PROGRESS", step["key"], step["command"].upper(), step["score"]]
+    if command in ("reached", "above"):
+        arguments = [*standings_prefix, command.upper(), step["score"]]
     arguments += [slot[name] for slot in step.get("slots", []) for name in ("index", "value")]
     if "conditions" in step:
         arguments.append(len(step["conditions"]))
@@ -36,12 +38,12 @@ def _list_arguments(step: Step) -> list[object]:
     arguments += [argument for segment in step.get("at", []) for argument in ("AT", segment)]
     for option, names in _OPTIONS.items():
         if names[0] in step:
-            arguments += [option, *(step[name] for name in names)]
-    return [*arguments, "UNRANKED"] if step.get("unranked") else arguments
+            arguments += [option, *(step[name] for name in names if name in step)]
+    return arguments + [name.upper() for name in ("unranked", "descending") if step.get(name)]
 
 
 def _convert_reply(step: Step, reply: Any) -> object:  # noqa: ANN401 (its shape depends on the command)
-    command = step["command"]
+    command = step["command"].removeprefix("standings_")
     if reply is None:
         return "not_yet_known"
     if command in UPDATE_COMMANDS:

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use latchdb_client::{
     AdminRequest, AdminResponse, Answer, Client, ClientOptions, CommandError, Condition, ConnectError, Dot, FinalValue,
-    Finality, Operation, Outcome, Progress, Query, RoundResult, Target, Threshold, Update, UpdateBatch, Verdict,
-    WriterId,
+    Finality, Operation, Outcome, Progress, Query, RoundResult, ScoreOrder, Target, Threshold, Update, UpdateBatch,
+    Verdict, WriterId,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -77,6 +77,8 @@ struct Step {
     cursor: Value,
     count: Option<u32>,
     unranked: bool,
+    keyspace: String,
+    descending: bool,
     wait_ms: u64,
 }
 
@@ -207,6 +209,19 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
         ("filled", _) => json!({"filled": client.get_filled_slots(key).await?}),
         ("top", _) => json!({"top": client.get_top_scores(key, step.count.expect("a count")).await?}),
         ("above", _) => json!({"progress": client.count_members_above(key, step.score).await?}),
+        ("standings_top", _) => {
+            json!({"top": client.get_keyspace_top_scores(&step.keyspace, step.count.expect("a count")).await?})
+        }
+        ("standings_above", _) => json!({"progress": client.count_keys_above(&step.keyspace, step.score).await?}),
+        ("standings_reached", _) => {
+            let order = if step.descending { ScoreOrder::Descending } else { ScoreOrder::Ascending };
+            let page =
+                client.get_standings_page(&step.keyspace, step.score, order, None, step.count.unwrap_or(1000)).await?;
+            json!({"reached": format_members(&page.members)})
+        }
+        ("reached", None) if step.descending => {
+            json!({"reached": format_members(&client.get_leading_members(key, step.score, step.count.expect("a count")).await?)})
+        }
         ("reached", None) => json!({"reached": format_members(&client.get_reached_members(key, step.score).await?)}),
         ("reached", Some(cursor)) => {
             let page =
@@ -236,9 +251,15 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
                 )
             })
         }
-        ("rank", _) => format_finality(client.get_rank(target, &step.member.0, wait).await?, |rank| {
-            rank.map_or(json!({"error": "NEVER"}), |rank| json!({"rank": [rank.rank, rank.score]}))
-        }),
+        ("rank", _) => {
+            let finality = match step.member.0.as_slice() {
+                [] => client.get_key_rank(key, wait).await?,
+                member => client.get_rank(target, member, wait).await?,
+            };
+            format_finality(finality, |rank| {
+                rank.map_or(json!({"error": "NEVER"}), |rank| json!({"rank": [rank.rank, rank.score]}))
+            })
+        }
         ("conflicts", _) => format_finality(client.get_conflicts(key, wait).await?, |slots| {
             let slots =
                 slots.into_iter().map(|slot| json!([slot.index, format_value(&FinalValue::List(slot.candidates))]));

@@ -20,7 +20,7 @@ struct Fields {
 
 prop_compose! {
     fn generate_fields()(
-        kind in 0..12u8,
+        kind in 0..18u8,
         key in vec(any::<u8>(), 0..200),
         segments in vec(vec(any::<u8>(), 0..40), 0..=MAX_PATH_DEPTH),
         member in vec(any::<u8>(), 1..200),
@@ -56,6 +56,7 @@ impl Fields {
         let (key, path, member) = (&self.key[..], self.path.as_path(), &self.member[..]);
         let build_leaf = |threshold| Condition::Threshold { key, path, threshold };
         let (at_least, at_most) = (Threshold::AtLeast(self.number), Threshold::AtMost(self.number));
+        let build_ranked = |query| Query::Ranked { keyspace: self.name.as_bytes(), shard_index: Some(u32::MAX), query };
         match self.kind {
             0 => Query::Condition(build_leaf(at_least)),
             1 => Query::Condition(build_leaf(at_most)),
@@ -71,6 +72,17 @@ impl Fields {
             8 => Query::Final { key, path, cursor: Some(0), count: Some(MAX_PAGE_COUNT) },
             9 => Query::Rank { key, path, member },
             10 => Query::Conflicts { key },
+            11 => Query::KeyRank { key, shard_index: self.number.try_into().ok() },
+            12 => Query::Standings { key, query: StandingsQuery::Leaders { score: self.number, count: 3 } },
+            13 => build_ranked(RankedQuery::Top { count: 3 }),
+            14 => build_ranked(RankedQuery::Above { score: self.number }),
+            15 => build_ranked(RankedQuery::FinalAbove { score: self.number }),
+            16 => build_ranked(RankedQuery::Reached {
+                score: self.number,
+                is_descending: self.number & 1 == 0,
+                cursor: (self.number & 2 == 0).then_some(&self.name),
+                count: (self.number & 4 == 0).then_some(9),
+            }),
             _ => Query::Feed {
                 trigger: &self.name,
                 group: "g",

@@ -74,6 +74,8 @@ fn parses_every_query() {
         cursor,
         count,
     };
+    let build_ranked = |shard_index, query| Query::Ranked { keyspace: b"k", shard_index, query };
+    let reached = RankedQuery::Reached { score: 5, is_descending: true, cursor: Some("0"), count: Some(2) };
     for (line, query, wait_ms) in [
         ("ATLEAST k:a 100 WAIT 50 AT x", Query::Condition(build_leaf(path, Threshold::AtLeast(100))), 50),
         ("atmost k:a -1", Query::Condition(build_leaf(Path::ROOT, Threshold::AtMost(-1))), 0),
@@ -88,6 +90,12 @@ fn parses_every_query() {
             1,
         ),
         ("RANK k:a m AT x WAIT 2", Query::Rank { key, path, member: b"m" }, 2),
+        ("RANK k:a WAIT", Query::Rank { key, path: Path::ROOT, member: b"WAIT" }, 0),
+        ("RANK k:a WAIT 2 SHARD 1", Query::KeyRank { key, shard_index: Some(1) }, 2),
+        ("STANDINGS k top 3", build_ranked(None, RankedQuery::Top { count: 3 }), 0),
+        ("STANDINGS k ABOVE -1 SHARD 2", build_ranked(Some(2), RankedQuery::Above { score: -1 }), 0),
+        ("STANDINGS k ABOVE 1 WAIT 4 FINAL", build_ranked(None, RankedQuery::FinalAbove { score: 1 }), 4),
+        ("STANDINGS k REACHED 5 COUNT 2 DESCENDING CURSOR 0", build_ranked(None, reached), 0),
         ("CONFLICTS k:a WAIT 3", Query::Conflicts { key }, 3),
         ("FEED t g CURSOR 0", build_feed(0, 1, b"", DEFAULT_FEED_COUNT), 0),
         ("FEED t g SHARD 1 4 CURSOR _w COUNT 7 WAIT 8", build_feed(1, 4, b"\xff", 7), 8),
@@ -132,6 +140,9 @@ fn errors_name_the_parameter_the_value_and_the_usage() {
     assert_rejects("INCRBY k:a 18446744073709551616 DOT 1 1", "invalid amount");
     assert_rejects("FILL k:a 4294967296 v", "invalid index");
     assert_rejects("SADD k:a first second", "unexpected or repeated argument \"second\"");
+    assert_rejects("STANDINGS k BELOW 3", "invalid query \"BELOW\": expected TOP, ABOVE or REACHED");
+    assert_rejects("STANDINGS k ABOVE 3 WAIT 5", "WAIT requires FINAL");
+    assert_rejects("PROGRESS k:a REACHED 3 DESCENDING", "DESCENDING requires COUNT");
     assert_rejects("SEAL k:a AT x", "argument \"AT\"");
     assert_rejects("ATLEAST k:a 1 WAIT 1 WAIT 2", "repeated argument \"WAIT\"");
     assert_rejects("ATLEAST k:a 1 WAIT 3600001", "wait_ms 3600001 is out of range");

@@ -13,7 +13,9 @@ use crate::scenario::define_member;
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, ensure};
 use crate::workload::Clients;
-use crate::workload::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, KEYSPACES, Keyspace, RIVAL_KEYSPACES};
+use crate::workload::keyspaces::{
+    ADDED_FEED_GROUP, FEED_GROUP, KEYSPACES, Keyspace, RANKED_KEYSPACES, RIVAL_KEYSPACES,
+};
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
 /// Several clocks can be wrong in a schedule, and this time has passed on all of them.
@@ -105,8 +107,12 @@ impl Task {
                 let group =
                     if let AdminRequest::DropGroup { group, .. } = &self.request { Some(group.clone()) } else { None };
                 let has_trigger = |keyspace: &&Keyspace| keyspace.triggers.iter().any(|(name, _)| name == trigger);
-                let keyspace =
-                    KEYSPACES.iter().map(|entry| entry.0).find(has_trigger).expect("a keyspace has the trigger");
+                let keyspace = KEYSPACES
+                    .iter()
+                    .chain(RANKED_KEYSPACES)
+                    .map(|entry| entry.0)
+                    .find(has_trigger)
+                    .expect("a keyspace has the trigger");
                 vec![Event::Retirement(Retirement {
                     keyspace: keyspace.name.to_owned(),
                     dropped_feed: Some(DroppedFeed { trigger: trigger.clone(), group }),

@@ -11,6 +11,7 @@ use crate::scenario::{Round, Scenario};
 use crate::simulation::Simulation;
 use crate::time::Micros;
 use crate::violation::{Violation, violation};
+use crate::workload::rule::add_ranked_keyspaces;
 
 /// The result of one schedule. Equal seeds give equal outcomes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,7 +28,7 @@ pub struct Outcome {
 
 /// Runs the schedule `seed`. With `is_tracing`, prints every event to standard output.
 pub fn run_schedule(seed: u64, is_tracing: bool) -> Outcome {
-    let scenario = Scenario::generate(seed);
+    let scenario = add_ranked_keyspaces(Scenario::generate(seed), seed);
     if is_tracing {
         println!("{scenario:#?}");
     }
@@ -77,7 +78,7 @@ pub fn run_campaign(options: &CampaignOptions, report_outcome: impl Fn(u64, &Out
             if !options.seeds.contains(&seed) {
                 return;
             }
-            let scenario = Scenario::generate(seed);
+            let scenario = add_ranked_keyspaces(Scenario::generate(seed), seed);
             if (options.is_timed_only && !scenario.rounds.iter().any(Round::is_timed))
                 || (options.is_double_loss_only && !scenario.rounds.iter().any(Round::is_double_loss))
                 || (options.round_name.as_ref())

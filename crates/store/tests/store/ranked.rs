@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use latchdb_command::{Answer, ErrorCode, Operation, Query, RankedQuery, RegionSet, StandingsQuery};
+use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RankedQuery, RegionSet, StandingsQuery};
 use latchdb_disk::MemoryFileSystem;
 use latchdb_schema::{SchemaChange, merge_top_scores};
 use proptest::prelude::*;
@@ -199,6 +199,21 @@ fn pages_of_equal_scores_have_each_key_once_although_entries_differ_between_repl
         let rows = read_rows(&mut [&mut first, &mut second], "maxima", 7, is_descending);
         assert_eq!((rows.len(), BTreeSet::from_iter(&rows).len()), (2000, 2000));
     }
+}
+
+#[test]
+fn standings_wait_for_the_load_of_a_tally_whose_new_event_may_repeat_a_cold_one() {
+    let (mut origin, mut reader) = (create_replica(0, true), create_replica(1, true));
+    reader.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+    let events = (0..30).map(|index| create_update("tallies:ada", create_tally(index.to_string().leak())));
+    reader.apply_batches([&origin.commit_updates(&Vec::from_iter(events), 10)]);
+    reader.finish_eviction();
+    reader.apply_batches([&origin.commit_update("tallies:ada", create_tally("new"), 11)]);
+    let (query, mut packer, mut results) = (RankedQuery::Top { count: 1 }, QueryPacker::default(), Vec::new());
+    packer.push(&Query::Ranked { keyspace: b"tallies", shard_index: None, query }).unwrap();
+    reader.evaluate_queries(&packer.finish(), false, &mut results, None);
+    assert_eq!(results[0].as_ref().map_err(|error| error.code), Err(ErrorCode::Lagging));
+    assert_eq!(query_standings(&mut reader, "tallies", query), Ok(Answer::Scores(vec![31])));
 }
 
 const PODIUM_SCHEMA: &str = "[keyspaces.season]

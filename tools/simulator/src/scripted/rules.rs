@@ -1,5 +1,7 @@
 //! Rules and derived keyspaces, through restarts, partitions, losses and restores.
 
+mod ranks;
+
 use std::ops::Range;
 
 use latchdb_command::admin::AdminRequest;
@@ -173,6 +175,10 @@ fn rules_of_another_shard_run_again_before_a_shard_with_a_loss_seals() {
     check_nothing_final(script);
     script.cut_links.clear();
     check_final_totals(script, 48);
+    for shard in &script.shards {
+        let groups = Vec::from_iter(shard.get_status(0).feed_backlogs.into_iter().map(|backlog| backlog.group));
+        assert!(groups.len() == 1 && groups[0] != "$rule", "the rerun has left the groups {groups:?}");
+    }
 }
 
 #[test]

@@ -156,6 +156,15 @@ impl Generator {
             (1, Operation::Fill { .. }) => Request::Outcome { key },
             (6, Operation::Fill { .. }) => Request::Disputed { key },
             (0..=1, Operation::Score { member, .. }) => Request::Rank { key, path: Vec::new(), member: member.clone() },
+            (0, _) if item.keyspace.is_ranked => Request::KeyRank { key },
+            (choice @ 6..=8, _) if item.keyspace.is_ranked => {
+                let score = random.draw_logarithmic(1..=STANDINGS_CAP as u64) as i64;
+                let queries = [StandingsQuery::Top(3), StandingsQuery::Reached(score), StandingsQuery::Above(score)];
+                Request::Ranked {
+                    keyspace: item.keyspace.name.to_owned(),
+                    query: queries[choice as usize % queries.len()],
+                }
+            }
             (0..=3, _) if item.keyspace.is_closable() => item.derive_final_query(),
             (4..=5, _) => match generate_condition(random, recent_items, 2) {
                 Some(condition) => Request::Condition(condition),

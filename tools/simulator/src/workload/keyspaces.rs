@@ -40,6 +40,8 @@ pub struct Keyspace {
     pub has_progress_cap: bool,
     /// Whether the definition has `STANDINGS_CAP` and `STANDINGS_TOP`.
     pub has_standings: bool,
+    /// Whether the definition has `ranked` and `STANDINGS_CAP`.
+    pub is_ranked: bool,
     /// Names and conditions.
     pub triggers: &'static [(&'static str, &'static str)],
 }
@@ -58,6 +60,7 @@ const fn define_keyspace(
         has_home_region: false,
         has_progress_cap: false,
         has_standings: false,
+        is_ranked: false,
         triggers: &[],
     }
 }
@@ -181,6 +184,28 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
     ),
 ];
 
+/// See `FIRST_RANKED_SEED`.
+pub const RANKED_KEYSPACES: &[(&Keyspace, u32)] = &[
+    (
+        &Keyspace {
+            is_sealable: true,
+            is_ranked: true,
+            triggers: &[("season_podium", "rank_at_most = 2")],
+            ..define_keyspace("season", "tally", &[(&[], Leaf::Tally { cap: None })])
+        },
+        3,
+    ),
+    (
+        &Keyspace {
+            is_ranked: true,
+            triggers: &[("damage_podium", "rank_at_most = 2")],
+            ..define_keyspace("damage", "counter", COUNTER)
+        },
+        2,
+    ),
+    (&Keyspace { is_sealable: true, is_ranked: true, ..define_keyspace("records", "max", &[(&[], Leaf::Max)]) }, 2),
+];
+
 /// Every schema has this keyspace. The liveness checks use it to time seals.
 pub const PROBE_KEYSPACE: &Keyspace = &define_keyspace("probes", "slots(1)", &[(&[], Leaf::Slots { slot_count: 1 })]);
 
@@ -231,6 +256,9 @@ impl Keyspace {
         }
         if self.has_standings {
             text += &format!("progress_cap = {STANDINGS_CAP}\nprogress_top = {STANDINGS_TOP}\n");
+        }
+        if self.is_ranked {
+            text += &format!("progress_cap = {STANDINGS_CAP}\nranked = true\n");
         }
         for (name, condition) in self.triggers {
             text += &format!("triggers.{name} = {{ {condition}, groups = [\"{FEED_GROUP}\"] }}\n");

@@ -1,17 +1,30 @@
 //! The rule that some schedules add to the rounds. The checker predicts its updates from the history.
 
-use latchdb_checker::history::Request;
+use latchdb_checker::history::{Request, StandingsQuery};
 use latchdb_command::admin::Status;
 use latchdb_command::rule_status::RuleState;
 use latchdb_replica::Replica;
 use latchdb_schema::SealState;
 
 use super::generator::UpdateItem;
-use super::keyspaces::ROUNDS_KEYSPACE;
+use super::keyspaces::{RANKED_KEYSPACES, ROUNDS_KEYSPACE};
+use crate::scenario::Scenario;
 use crate::spanning_scenario::FIRST_SPANNING_SEED;
 
 /// The schedules from this seed on have the rule, and so do those from this many after `FIRST_SPANNING_SEED`.
 pub const FIRST_RULE_SEED: u64 = 500_000_000;
+
+/// Likewise, the schedules from this seed on also have ranked keyspaces.
+pub const FIRST_RANKED_SEED: u64 = 700_000_000;
+
+pub fn add_ranked_keyspaces(mut scenario: Scenario, seed: u64) -> Scenario {
+    if seed % FIRST_SPANNING_SEED >= FIRST_RANKED_SEED {
+        scenario.keyspaces.extend(RANKED_KEYSPACES);
+        // None has a home region.
+        scenario.genesis.schema.extend(RANKED_KEYSPACES.iter().map(|(keyspace, _)| keyspace.format_toml("")));
+    }
+    scenario
+}
 
 pub fn has_rule(seed: u64) -> bool {
     seed % FIRST_SPANNING_SEED >= FIRST_RULE_SEED
@@ -42,8 +55,12 @@ survives = "{survives}"
     )
 }
 
-/// Returns the queries that read what the rule derives from the key of `item`.
+/// Returns the queries that read what the rule derives from the key of `item`, or its rank.
 pub fn list_derived_queries(item: &UpdateItem) -> Vec<Request> {
+    if item.keyspace.is_ranked {
+        let standings = Request::Ranked { keyspace: item.keyspace.name.to_owned(), query: StandingsQuery::Reached(0) };
+        return vec![standings, Request::KeyRank { key: item.key.clone() }];
+    }
     let Some(name) = item.key.strip_prefix(ROUNDS_KEYSPACE.name).and_then(|rest| rest.strip_prefix(':')) else {
         return Vec::new();
     };
