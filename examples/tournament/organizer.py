@@ -11,7 +11,6 @@ import latchdb
 
 _Answer = TypeVar("_Answer")
 
-LEADERBOARD_KEY = "leaderboard:season-1"
 SLOT_COUNT = 64
 WAIT_SECONDS = 120
 

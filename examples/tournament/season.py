@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ledger import open_ledger
 from matches import draw_first_round
-from organizer import LEADERBOARD_KEY, WAIT_SECONDS, Organizer, require_type
+from organizer import WAIT_SECONDS, Organizer, require_type
 from supervisor import PayerSupervisor
 
 import latchdb
@@ -33,9 +33,14 @@ def wait_until_paid(client: latchdb.Client, supervisors: list[PayerSupervisor]) 
         time.sleep(0.05)
 
 
-def play_season(
-    cluster: LocalCluster, seed: int, players: list[str], ledger_path: Path
-) -> dict[bytes, latchdb.FinalValue]:
+def read_final_ranks(client: latchdb.Client, player_count: int) -> dict[str, latchdb.Rank]:
+    """Returns the rank of each player with a win, from the best."""
+    names = client.get_standings_page("wins", 1, descending=True, count=player_count).members
+    keys = {name.decode(): f"wins:{name.decode()}" for name in names}
+    return {name: require_type(client.get_key_rank(key), latchdb.Rank, key) for name, key in keys.items()}
+
+
+def play_season(cluster: LocalCluster, seed: int, players: list[str], ledger_path: Path) -> dict[str, latchdb.Rank]:
     """Returns the final leaderboard, once every prize is paid."""
     options = latchdb.ClientOptions(request_timeout_seconds=WAIT_SECONDS, max_retry_count=1000)
     with contextlib.ExitStack() as stack:
@@ -53,22 +58,20 @@ def play_season(
         organizer = Organizer(client, game_servers)
         for tournament_number in range(1, TOURNAMENT_COUNT + 1):
             champion = organizer.run_tournament(draw_first_round(seed, tournament_number, players))
-            print(
-                f"{champion} wins cup-{tournament_number}; top scores so far: {client.get_top_scores(LEADERBOARD_KEY, 3)}"
-            )
+            leaders = client.get_standings_page("wins", 1, descending=True, count=3).members
+            print(f"{champion} wins cup-{tournament_number}; the leaders so far: {leaders}")
             if tournament_number == 1:
                 cluster.run_action("kill", "eu-1")
                 print("replica eu-1 is killed, and its clients fail over")
         cluster.run_action("restart", "eu-1")  # The seal of a keyspace needs every replica.
         address = cluster.list_addresses("eu-2")[0]
         cluster.run_command("schema", "seal", "rounds", "--yes", f"--address={address}", "--timeout-seconds=120")
-        # The derived keyspaces follow by themselves. Once any key of `wins` is final, the session includes every win.
+        # The derived wins follow by themselves. Once any of their keys is final, the session includes every win.
         require_type(client.get_final("wins:anyone", wait_seconds=WAIT_SECONDS), latchdb.Sealed, "wins:anyone")
         for event in client.create_feed_consumer("race", "announcer").receive_events(wait_seconds=5):
             print(f"{event.key.decode()} was the first to earn the prize")
         wait_until_paid(client, supervisors)
-        answer = client.get_final(LEADERBOARD_KEY, wait_seconds=WAIT_SECONDS)
-        return require_type(answer, latchdb.Sealed, LEADERBOARD_KEY).get_entries()
+        return read_final_ranks(client, len(players))
 
 
 def run_example() -> None:
@@ -91,8 +94,8 @@ def run_example() -> None:
             leaderboard = play_season(cluster, arguments.seed, PLAYERS, ledger_path)
             player_count, cents = ledger.execute("SELECT count(*), sum(cents) FROM balances").fetchone()
     print(f"the sealed leaderboard has {len(leaderboard)} players")
-    for rank, (player, win_count) in enumerate(list(leaderboard.items())[:5], start=1):
-        print(f"  {rank}. {player.decode(errors='backslashreplace')}: {win_count} wins")
+    for player, rank in list(leaderboard.items())[:5]:
+        print(f"  {rank.rank}. {player}: {rank.score} wins")
     print(f"the ledger has paid {cents} cents to {player_count} players")
 
 

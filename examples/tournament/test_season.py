@@ -35,6 +35,12 @@ def compute_wins(seed: int, players: list[str]) -> Counter[str]:
     return wins
 
 
+def assert_ranks_match(leaderboard: dict[str, latchdb.Rank], wins: Counter[str]) -> None:
+    scores = sorted(wins.values(), reverse=True)
+    assert leaderboard == {player: latchdb.Rank(scores.index(score) + 1, score) for player, score in wins.items()}
+    assert [rank.score for rank in leaderboard.values()] == scores
+
+
 def assert_each_prize_is_paid_once(ledger_path: Path, wins: Counter[str]) -> None:
     expected_players = sorted(player for player, win_count in wins.items() if win_count >= PRIZE_WIN_COUNT)
     with contextlib.closing(open_ledger(ledger_path)) as ledger:
@@ -58,8 +64,7 @@ def test_season_pays_each_prize_once_through_crashes(tmp_path: Path, capfd: pyte
     wins = compute_wins(seed, players)
     assert race_event.position == 1
     assert wins[race_event.key.decode().removeprefix("wins:")] >= PRIZE_WIN_COUNT
-    expected_ranking = sorted(wins.items(), key=lambda entry: (-entry[1], entry[0]))
-    assert [(player.decode(), win_count) for player, win_count in leaderboard.items()] == expected_ranking
+    assert_ranks_match(leaderboard, wins)
     assert_each_prize_is_paid_once(ledger_path, wins)
 
     output = capfd.readouterr().out
@@ -72,7 +77,7 @@ def test_small_season_counts_every_match(tmp_path: Path, player_count: int) -> N
     wins = compute_wins(1, PLAYERS[:player_count])
     with start_cluster(DIRECTORY / "schema.toml", REGIONS) as cluster:
         leaderboard = play_season(cluster, 1, PLAYERS[:player_count], tmp_path / "ledger.sqlite")
-    assert leaderboard == {player.encode(): win_count for player, win_count in wins.items()}
+    assert_ranks_match(leaderboard, wins)
     assert_each_prize_is_paid_once(tmp_path / "ledger.sqlite", wins)
 
 

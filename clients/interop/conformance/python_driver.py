@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import inspect
-from typing import Any, cast, ClassVar
+from typing import Any, ClassVar, cast
 
 import latchdb
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::try_join_all;
 use latchdb_client::{
-    Client, CommandError, DisputedSlot, FeedOptions, FinalValue, Finality, Outcome, Progress, Verdict,
+    Client, CommandError, DisputedSlot, FeedOptions, FinalValue, Finality, Outcome, Progress, ScoreOrder, Verdict,
 };
 use latchdb_cluster::{Cluster, ClusterOptions, WAIT_TIMEOUT};
 
@@ -98,6 +98,11 @@ impl Tournament {
         self.check_replicas("ATLEAST wins:ada 99", check_wins, Verdict::Yes, "yes").await?;
         let get_progress = async |client: &Client| client.get_progress(PLAYER_KEY).await;
         self.check_replicas("PROGRESS wins:ada", get_progress, Progress::AtLeast(99), "99 wins from 198 deliveries")
+            .await?;
+        let get_leaders = async |client: &Client| {
+            Ok(client.get_standings_page("wins", 1, ScoreOrder::Descending, None, 10).await?.members)
+        };
+        self.check_replicas("STANDINGS wins REACHED 1", get_leaders, vec![(b"ada".into(), 99)], "Ada leads with 99")
             .await?;
         let check_prize = async |client: &Client| client.check_at_least(PLAYER_KEY, 100, PENDING_WAIT).await;
         self.check_replicas("ATLEAST wins:ada 100", check_prize, Verdict::NotYetKnown, "not yet known").await?;
