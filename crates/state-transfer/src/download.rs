@@ -146,6 +146,8 @@ impl SnapshotShardProgress {
 
 pub(crate) struct Download {
     pub offer: DeltaOffer,
+    /// Covers the base of every snapshot shard that has arrived.
+    pub base: Frontier,
     /// The size of the chunks that have arrived.
     pub byte_count: u64,
     pub install_queue: InstallQueue,
@@ -190,6 +192,7 @@ impl Download {
             (id, SnapshotShardProgress { shard_index, progressed_at, ..Default::default() })
         });
         Download {
+            base: offer.base.clone(),
             byte_count: 0,
             install_queue: InstallQueue::default(),
             saver,
@@ -524,6 +527,7 @@ impl Download {
         if !snapshot_shard.accept_group(index, &group) {
             return 0;
         }
+        self.base.join(&group.bounds.base);
         let byte_count = group.get_size() as u64;
         (self.byte_count, snapshot_shard.progressed_at, snapshot_shard.stall_count) =
             (self.byte_count + byte_count, host.get_time(), 0);

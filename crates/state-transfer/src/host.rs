@@ -25,8 +25,11 @@ pub trait Host {
     /// Starts an epoch, and returns it with a frontier that covers the whole store at its start.
     fn advance_epoch(&mut self) -> (Epoch, Frontier);
     fn can_take_snapshot(&self) -> bool;
-    /// Joins some queued bulk sections. Returns `false` instead if `regions` have none, which their adoption requires.
-    fn join_queued_bulk(&mut self, regions: RegionSet) -> bool;
+    /// If a state delta should replace the queued bulk sections, returns the frontier before them.
+    fn find_replacement_base(&self) -> Option<Frontier>;
+    /// Joins some queued bulk sections. Returns `false` instead once `regions` have none that a complete delta from `base` to
+    /// `position` may omit, which their adoption requires. `finish_install` must follow, and discards their other sections.
+    fn join_omitted_bulk(&mut self, regions: RegionSet, position: &SnapshotPosition, base: &Frontier) -> bool;
     fn get_snapshot_position(&self) -> SnapshotPosition;
     /// See `Store::begin_snapshot_sections`. Panics unless `can_take_snapshot`.
     fn begin_snapshot(&mut self, since: Epoch, snapshot_shard: SnapshotShard) -> Vec<(SnapshotSection, ScanId)>;

@@ -220,7 +220,11 @@ impl DeltaReceiver {
             let regions = RegionSet::from_iter([request.region]);
             return self.send_request(host, (request.source, Vec::new()), regions, request.region, request.frontier);
         }
-        let lagging = host.get_replicator().find_lagging_regions(self.estimate_cost(host), excluded);
+        let replacement_base = host.find_replacement_base();
+        let lagging = match replacement_base {
+            Some(_) => host.get_replicator().find_replaceable_regions(excluded),
+            None => host.get_replicator().find_lagging_regions(self.estimate_cost(host), excluded),
+        };
         let Some(failure_count) = lagging.iter().map(|region| self.attempts[usize::from(region.0)].failure_count).max()
         else {
             if excluded.is_empty() {
@@ -231,8 +235,12 @@ impl DeltaReceiver {
         // Every replica of a region picks the same region first, and another one if that keeps failing.
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
-        match select_source(host, &mut self.random, region, failure_count, &self.failed_sources) {
-            Some(sources) if !must_save_delta(host, sources.0) || host.can_save_delta(lagging) => {
+        let sources = select_source(host, &mut self.random, region, failure_count, &self.failed_sources);
+        match (sources, replacement_base) {
+            (Some(sources), Some(base)) if host.is_local(sources.0) => {
+                self.send_request(host, sources, lagging, region, base)
+            }
+            (Some(sources), None) if !must_save_delta(host, sources.0) || host.can_save_delta(lagging) => {
                 self.send_request(host, sources, lagging, region, host.get_table().get_full_frontier())
             }
             _ => self.update_attempts(lagging, now, |_| failure_count + 1),
@@ -470,7 +478,7 @@ impl DeltaReceiver {
             }
             Phase::Downloaded(download) => download,
         };
-        if host.join_queued_bulk(transfer.regions) {
+        if host.join_omitted_bulk(transfer.regions, &download.offer.position, &download.base) {
             return false;
         }
         if !host.is_installing() && !host.try_begin_install(&download.offer.position) {

@@ -19,6 +19,7 @@ enum Variant {
     DeltaWithoutClaim,
     SnapshotWithQueue,
     AdoptWithQueue,
+    ReplaceWithinBase,
     OwnWithQueue,
 }
 
@@ -37,6 +38,11 @@ fn join_positions(left: Positions, right: Positions) -> Positions {
 
 fn dominates(left: Positions, right: Positions) -> bool {
     join_positions(left, right) == left
+}
+
+/// Returns the members of the batches within `positions`.
+fn build_member_mask(positions: Positions) -> u8 {
+    ((1 << positions[0]) - 1) | ((1 << positions[1]) - 1) << 4
 }
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -99,6 +105,10 @@ pub enum Action {
     },
     InstallDelta {
         is_adopted: bool,
+    },
+    /// A delta replaces the queued sections. It omits the bulk members of the first `base` batches of each stream.
+    ReplaceBacklog {
+        base: Positions,
     },
     OwnWriter,
 }
@@ -213,6 +223,16 @@ impl BatchSections {
                 replica.bulk_members |= other.bulk_members;
                 replica.unapplied = join_positions(replica.unapplied, self.build_token(&other, 1 - index).positions);
             }
+            Action::ReplaceBacklog { base } => {
+                (!self.has_queue(&other) && dominates(other.applied, replica.applied)).then_some(())?;
+                let required = if self.variant == ReplaceWithinBase { replica.applied } else { replica.joined };
+                (dominates(other.joined, base) && dominates(required, base)).then_some(())?;
+                replica.urgent_members |= other.urgent_members;
+                replica.bulk_members |= other.bulk_members & !build_member_mask(base);
+                (replica.applied, replica.joined, replica.claimed) = (other.applied, other.joined, other.joined);
+                replica.counter = replica.counter.max(other.counter);
+                replica.unapplied = join_positions(replica.unapplied, self.build_token(&other, 1 - index).positions);
+            }
             Action::OwnWriter => {
                 (is_closed && (!self.is_queued(&replica, 0) || self.variant == OwnWithQueue)).then_some(())?;
                 state.violation = (replica.counter < self.batch_count).then_some("an owner lacks a dot");
@@ -240,6 +260,7 @@ impl Model for BatchSections {
 
     fn list_transitions(&self, state: &State) -> Vec<((usize, Action), State)> {
         let mut actions = vec![Action::OwnWriter];
+        actions.extend([[0, 0], [1, 0], [0, 1], [self.batch_count, 1]].map(|base| Action::ReplaceBacklog { base }));
         for flag in [false, true] {
             actions.extend([0, 1].map(|stream| Action::Apply { stream, is_claimed: flag }));
             actions.extend([Action::JoinBulk { stream: flag.into() }, Action::Query { needs_bulk: flag }]);
@@ -259,6 +280,9 @@ impl Model for BatchSections {
         if state.replicas.iter().any(exceeds_token) {
             return Some("a token does not cover its store");
         }
+        if state.replicas.iter().any(|replica| build_member_mask(replica.joined) & !replica.bulk_members != 0) {
+            return Some("a joined section is missing");
+        }
         let is_miscounted = |replica: &Replica| replica.counter != replica.joined[0] + replica.joined[1];
         state.violation.or(state.replicas.iter().any(is_miscounted).then_some("an increment does not count once"))
     }
@@ -273,7 +297,7 @@ impl Model for BatchSections {
 pub fn list_scenarios() -> Vec<Scenario> {
     let mutants = [IgnoreSessionToken, IgnoreOwnToken, ReplyOmitsSessionToken, JoinedTokenKeepsIssuer].into_iter();
     let mutants = mutants.chain([NoUrgentAlias, RetirementImpliesOnlyUrgent, ForwardWithoutClaim, DeltaWithoutClaim]);
-    let mutants = mutants.chain([SnapshotWithQueue, AdoptWithQueue, OwnWithQueue]);
+    let mutants = mutants.chain([SnapshotWithQueue, AdoptWithQueue, ReplaceWithinBase, OwnWithQueue]);
     let sound = BatchSections { variant: Sound, batch_count: 2 };
     let random_search = Search::Random { execution_count: 300_000, step_count: 60 };
     let mut scenarios = vec![

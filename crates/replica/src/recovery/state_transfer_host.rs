@@ -60,8 +60,12 @@ impl Host for RepairHost<'_> {
         self.state.can_take_snapshot() && !self.state.get_replicator().is_suspended()
     }
 
-    fn join_queued_bulk(&mut self, regions: RegionSet) -> bool {
-        self.state.join_queued_bulk(regions)
+    fn find_replacement_base(&self) -> Option<Frontier> {
+        self.state.find_replacement_base()
+    }
+
+    fn join_omitted_bulk(&mut self, regions: RegionSet, position: &SnapshotPosition, base: &Frontier) -> bool {
+        self.state.join_omitted_bulk(regions, position, base)
     }
 
     fn get_snapshot_position(&self) -> SnapshotPosition {

@@ -71,6 +71,7 @@ impl ReplicatedState {
     /// Adopts the positions of a snapshot whose last chunk is installed.
     pub fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
         assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");
+        self.bulk.discard_replaced_sections();
         assert!(!self.bulk.has_any_region(adopted), "an adopted region has queued increments, which would count twice");
         self.finish_merge(adopted);
         self.store.finish_install(adopted);

@@ -30,6 +30,8 @@ struct StreamQueue {
     /// Tokens imply a retired stream without naming it, so every frontier counts as covering a closed one. The same
     /// holds for a stale one, which they name under an alias.
     is_closed: bool,
+    /// The state delta that is being installed has all of `batches`, so none may be joined.
+    is_replaced: bool,
 }
 
 impl StreamQueue {
@@ -85,6 +87,32 @@ impl BulkQueue {
         self.queues.values().any(|queue| regions.contains(queue.region))
     }
 
+    /// Whether `regions` have a section that is not replaced.
+    pub fn has_joinable_region(&self, regions: RegionSet) -> bool {
+        self.queues.values().any(|queue| regions.contains(queue.region) && !queue.is_replaced)
+    }
+
+    /// Stops joining each stream of `regions` that has no section left within `base`.
+    pub fn replace_sections(&mut self, regions: RegionSet, base: &Frontier) {
+        for (&stream, queue) in self.queues.iter_mut().filter(|(_, queue)| regions.contains(queue.region)) {
+            queue.is_replaced |= queue.batches[0].sequence > base.get_sequence(stream);
+        }
+    }
+
+    pub fn discard_replaced_sections(&mut self) {
+        while let Some((&stream, queue)) = self.queues.iter().find(|(_, queue)| queue.is_replaced) {
+            (0..queue.batches.len()).for_each(|_| _ = self.pop_stream_batch(stream));
+        }
+    }
+
+    /// Lowers each stream of `frontier` to before its first section.
+    pub fn exclude_queued_sections(&self, frontier: &Frontier) -> Frontier {
+        let lower_position = |&(stream, sequence): &(StreamId, u64)| {
+            (stream, self.queues.get(&stream).map_or(sequence, |queue| queue.batches[0].sequence - 1))
+        };
+        frontier.get_positions().iter().map(lower_position).collect()
+    }
+
     /// Whether a section of `stream` up to `sequence` is queued.
     pub fn has_section_through(&self, stream: StreamId, sequence: u64) -> bool {
         self.queues.get(&stream).is_some_and(|queue| queue.batches[0].sequence <= sequence)
@@ -133,6 +161,7 @@ impl BulkQueue {
             appended_offsets: VecDeque::new(),
             claimed_count: 0,
             is_closed: false,
+            is_replaced: false,
         });
         queue.batches.push_back(batch);
         queue.appended_offsets.push_back(self.appended_bytes);
@@ -151,7 +180,8 @@ impl BulkQueue {
         let rank_queue = |(&stream, queue): (&StreamId, &StreamQueue)| {
             (queue.region != own_region, queue.claimed_count == 0, queue.batches[0].timestamp, stream)
         };
-        let (is_remote, is_unclaimed, _, stream) = self.queues.iter().map(rank_queue).min()?;
+        let joinable = self.queues.iter().filter(|(_, queue)| !queue.is_replaced);
+        let (is_remote, is_unclaimed, _, stream) = joinable.map(rank_queue).min()?;
         match selection {
             Selection::All => Some(stream),
             Selection::LocalOrClaimed => (!is_remote || !is_unclaimed).then_some(stream),
@@ -161,7 +191,10 @@ impl BulkQueue {
 
     /// The caller joins the bulk section of the returned batch.
     pub fn pop_batch(&mut self, selection: Selection, own_region: RegionId) -> Option<(RegionId, Batch)> {
-        let stream = self.find_next_stream(selection, own_region)?;
+        self.pop_stream_batch(self.find_next_stream(selection, own_region)?)
+    }
+
+    fn pop_stream_batch(&mut self, stream: StreamId) -> Option<(RegionId, Batch)> {
         let queue = self.queues.get_mut(&stream)?;
         let (region, batch) = (queue.region, queue.batches.pop_front().expect("a queue is never empty"));
         queue.appended_offsets.pop_front();

@@ -22,6 +22,7 @@
 
 mod advance;
 mod append;
+mod backlog_replacement;
 mod bulk_queue;
 mod catalog_decisions;
 mod checkpoint_requests;

@@ -98,6 +98,17 @@ impl<'a> LagRule<'a> {
         regions.collect::<RegionSet>().difference(self.replayed_regions)
     }
 
+    /// Returns the largest set of regions outside `excluded` in which one of `peers` is ahead at all.
+    pub fn find_replaceable_regions<'b>(
+        &self,
+        peers: impl Iterator<Item = &'b [u64]>,
+        excluded: RegionSet,
+    ) -> RegionSet {
+        let excluded = excluded.union(self.replayed_regions);
+        let sets = peers.map(|peer_bytes| self.find_regions_behind(peer_bytes, 0).difference(excluded));
+        sets.max_by_key(|regions| regions.iter().count()).unwrap_or(RegionSet::EMPTY)
+    }
+
     /// Returns the largest set of regions outside `excluded` that needs a state delta and that one of `peers` could
     /// supply. `evicted` regions need one whatever their backlog.
     pub fn find_lagging_regions<'b>(

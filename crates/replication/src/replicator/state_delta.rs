@@ -29,6 +29,18 @@ impl Replicator {
         self.build_lag_rule(cost).find_lagging_regions(peers, self.find_evicted_regions(), excluded)
     }
 
+    /// Returns the regions outside `excluded` in which a member of this region could replace the queued bulk sections.
+    pub fn find_replaceable_regions(&self, excluded: RegionSet) -> RegionSet {
+        let local = self.list_peer_progress().filter(|progress| self.view.is_local(progress.peer));
+        let peers = local.map(|progress| &progress.region_bytes[..]);
+        self.build_lag_rule(StateDeltaCost::default()).find_replaceable_regions(peers, excluded)
+    }
+
+    /// See `ReplicationSettings::state_delta_threshold_bytes`.
+    pub fn get_state_delta_threshold(&self) -> Option<u64> {
+        self.view.settings.state_delta_threshold_bytes
+    }
+
     /// Whether the peers have reported that their caches lack the next missing entry of `stream`.
     pub fn is_gap_evicted(&self, stream: StreamId) -> bool {
         self.repairer.is_gap_evicted(&self.view, stream)

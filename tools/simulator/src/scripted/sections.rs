@@ -1,5 +1,7 @@
 //! A replica whose bulk sections stay queued.
 
+mod slow_learners;
+
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
