@@ -119,6 +119,8 @@ impl Store {
             return;
         }
         (cache.next_check_at, cache.added_bytes) = (self.wall_clock.saturating_add(CHECK_INTERVAL), 0);
+        let now = self.wall_clock;
+        self.keyspaces.modify_resident(|keyspace| keyspace.cold.absent_names.expire_names(now));
         let mut files = self.trim_filter_cache();
         files.retain(|file| !self.cold.jobs.is_file_damaged(file));
         if !files.is_empty() && self.cold.filter_cache.load_task.is_none() {

@@ -59,7 +59,9 @@ impl Store {
 
     /// Returns the part of `measure_memory` that must cause no refusal.
     pub fn get_read_cache_bytes(&self) -> u64 {
-        self.sum_cached_bytes().min(self.cold.pacing.get_max_install_bytes() / CACHE_DIVISOR)
+        let keyspaces = self.keyspaces.iter_with_cold_files();
+        let absent_bytes: usize = keyspaces.map(|keyspace| keyspace.cold.absent_names.get_memory_bytes()).sum();
+        (self.sum_cached_bytes() + absent_bytes as u64).min(self.cold.pacing.get_max_install_bytes() / CACHE_DIVISOR)
     }
 
     fn is_read_cache_full(&self) -> bool {

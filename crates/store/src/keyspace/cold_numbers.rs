@@ -107,7 +107,7 @@ impl Keyspace {
         match record {
             _ if !is_partial && self.table.find_entry(key).is_some() => return,
             None if is_partial => self.cold.overlap_count -= 1,
-            None => self.remember_absent_name(key.name),
+            None => self.cold.absent_names.insert_name(key.name),
             Some((cell, group_indexes)) => {
                 self.restore_acknowledgements(key, group_indexes, observers);
                 if is_partial {

@@ -1,5 +1,6 @@
 //! The keys of one keyspace, and how their values are stored.
 
+mod absent_names;
 pub(crate) mod cell;
 mod checksums;
 mod cold_numbers;

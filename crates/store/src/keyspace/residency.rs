@@ -10,6 +10,7 @@ use latchdb_disk::ColdFile;
 use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
 
+use super::absent_names::AbsentNames;
 use super::split_maps::SplitMaps;
 use super::{Keyspace, Layout, Observers, Target, get_cell_index};
 use crate::cold::{CachedKeys, DeferredIncrements, LoadPriority, LoadRequests, RecentEvents, SeriesTotals};
@@ -92,8 +93,8 @@ pub struct ColdKeys {
     pub(super) cell_indexes: IndexAllocator,
     /// The names of the inline numbers that are `Unknown`.
     pub(super) partial_numbers: BTreeSet<Vec<u8>>,
-    /// Names that match a filter and have no record, and their size.
-    pub(super) absent_names: (BTreeSet<Vec<u8>>, usize),
+    /// Names that match a filter and have no record.
+    pub absent_names: AbsentNames,
 }
 
 impl ColdKeys {
@@ -106,7 +107,7 @@ impl ColdKeys {
     /// record, and after a restart the filters may no longer match it.
     #[inline(always)]
     pub fn may_contain(&self, key: HashedName<'_>) -> bool {
-        self.files.iter().any(|file| file.may_contain(key.hash)) && !self.absent_names.0.contains(key.name)
+        self.files.iter().any(|file| file.may_contain(key.hash)) && !self.absent_names.contains_name(key.name)
             || !self.deferred_increments.is_empty() && self.deferred_increments.find_increments(key.name).is_some()
     }
 
@@ -127,7 +128,7 @@ impl ColdKeys {
         self.get_index_bytes()
             + self.residencies.get_memory_bytes()
             + self.requests.borrow().get_memory_bytes()
-            + self.absent_names.1
+            + self.absent_names.get_memory_bytes()
             + self.split_maps.get_memory_bytes()
             + self.recent_events.get_memory_bytes()
             + self.deferred_increments.get_memory_bytes() as usize

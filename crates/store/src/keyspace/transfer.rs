@@ -12,9 +12,6 @@ use crate::ranked::ScoreChange;
 use crate::snapshot::scan::FIRST_EPOCH;
 use crate::table::{EntryId, HashedName, NameHasher};
 
-/// The cache of absent names is emptied at this size. It must hold those of one request.
-const MAX_ABSENT_NAME_BYTES: usize = 1 << 20;
-
 impl Keyspace {
     #[inline(always)]
     pub(super) fn allocate_cell(&mut self) -> u32 {
@@ -153,7 +150,7 @@ impl Keyspace {
                 self.table.stamp_entry(id, observers.epoch);
                 id
             }
-            None if record.is_none() => return self.remember_absent_name(key.name),
+            None if record.is_none() => return self.cold.absent_names.insert_name(key.name),
             None => self.insert_overlapping_entry(key, observers).0,
         };
         let residency = if record.is_some() { Residency::Stored } else { Residency::Unstored };
@@ -162,7 +159,7 @@ impl Keyspace {
         cell.join_stamped_cell(self.replace_cell(id, Cell::default(), residency), observers.epoch, self.get_type());
         if cell.is_bottom() {
             self.remove_entry(key, id);
-            return self.remember_absent_name(key.name);
+            return self.cold.absent_names.insert_name(key.name);
         }
         self.replace_cell(id, cell, residency);
         self.report_closed_keys(observers);
@@ -229,14 +226,6 @@ impl Keyspace {
         }
     }
 
-    pub(super) fn remember_absent_name(&mut self, name: &[u8]) {
-        if self.cold.absent_names.1 >= MAX_ABSENT_NAME_BYTES {
-            self.cold.absent_names = Default::default();
-        }
-        self.cold.absent_names.0.insert(name.to_vec());
-        self.cold.absent_names.1 += size_of::<Vec<u8>>() + name.len();
-    }
-
     fn remove_entry(&mut self, key: HashedName<'_>, id: EntryId) -> Value {
         if self.layout != Layout::Cell {
             self.table.remove_entry(key, id);
@@ -260,7 +249,7 @@ impl Keyspace {
         self.preserve_evicted_entry(id, observers);
         observers.scans.preserve_acknowledgements(self, key, &observers.feeds);
         self.iter_stored_triggers().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
-        self.cold.absent_names.0.remove(key.name);
+        self.cold.absent_names.remove_name(key.name);
         self.cold.overlap_count -= 1;
         if let Some(close_timestamp) = self.read_entry(self.table.get_entry(id)).get_close_timestamp() {
             self.cold.totals.add_evicted_key(close_timestamp, self.watermark);

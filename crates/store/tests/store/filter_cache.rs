@@ -57,6 +57,23 @@ fn index_memory_stays_within_the_cache_while_rounds_accumulate_and_after_a_resta
     check_rounds(&mut restarted, 30_000);
 }
 
+/// A request is evaluated again after its loads, and is answered only if that needs no further one.
+#[test]
+fn absent_names_of_the_largest_request_are_remembered_together_and_then_freed() {
+    let (mut replica, _) = create_replica(0);
+    replica.limit_filter_cache(0);
+    replica.enable_paged_files();
+    add_rounds(&mut replica, 0..500);
+    let (memory_bytes, load_count) = (replica.measure_memory(), replica.get_load_count());
+    let keys = Vec::from_iter((0..4_000).map(|index| format!("rounds:{index:x<1000}")));
+    for _ in 0..2 {
+        keys.iter().for_each(|key| assert!(replica.run_query(&create_final_query(key)).unwrap().is_undecided()));
+        assert_eq!(replica.get_load_count() - load_count, keys.len() as u64);
+    }
+    (0..4).for_each(|_| replica.advance_cold_clock());
+    assert!(replica.measure_memory() <= memory_bytes);
+}
+
 #[test]
 fn large_keyspace_causes_no_reads_for_new_keys_of_a_small_one() {
     let (mut replica, _) = create_replica(0);
