@@ -75,5 +75,19 @@ By its fields, a batch's header has about 35 bytes, or 0.25 an update. Neither i
 - **Standings.** The B-tree is 35% of a score, because it is searched twice by name: once to prefetch, and once to raise. The map is 30%. A path hint in each map entry would save
   an estimated quarter, and go stale with every split. The upkeep is therefore still part of the join.
 - **The peak.** Validation is about 5% of the samples of a replica. The lookups are at their [limit](cheaper-joins.md#roofline), and the rest is protocol, wake-ups and queries.
-- **A redelivered win is still logged again.** An audit confirms two copies only for the batches of its own region, and a tally does not record the region of an event.
-  Checkpoints cover only old events, and consumers redeliver recent ones. It needs an audit across regions, and validation would have to read tallies again.
+
+## One replica among many
+
+A replica that received 99% of its updates from another region took 280 ns for each, at 1.5 million a second, 12 million keys and with a checkpoint. One of 200 takes 220 ns outside the kernel. Their profiles agree, and are flat.
+
+| Share of the engine's samples | On one machine | One of 200 |
+|---|---|---|
+| Prefetches and probes of the key tables | 17% | 22% |
+| The loops that decode and join numbers | 11% | 18% |
+| The loop that joins cells | 4% | 7% |
+| The kernel | 13% | 14% |
+| The three largest functions of the checkpoint's scan | 7% | Not running |
+| The checksums of cells; those of batches | 1.4%; 0.9% | 1.2%; 1.1% |
+
+Nothing was changed for it. Incremental checksums could save about 1%, and the largest stalls that nothing prefetches are the allocator's free lists (2%) and, during a partition, the marks of recent events (2.5%).
+The protocol is spread over hundreds of functions, none with 1%. **The target of 180 ns needs fewer joins on each machine,** not cheaper ones.

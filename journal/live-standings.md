@@ -57,3 +57,19 @@ The sorted array moves up to `k` scores for each update, which is 8 MB at a mill
 | **Sorted chunks of up to 512 scores, with arrays of their last scores and lengths** | Chosen. An update moves at most 4 KiB twice, and a query adds at most 8,000 lengths for a million members. |
 
 Adding the setting to a map that has an index builds the whole index again. That reuses the existing backfill, but `TOP` waits too, and the old index is freed in one turn.
+
+## Cheaper upkeep
+
+A program raised random scores of a million members in groups of 256, with the store's prefetches, small pages and thin LTO. Old and new ran at the same time on a busy machine, so only figures of one row compare.
+
+| ns for a score | Old | New | Verdict |
+|---|---|---|---|
+| Only the map | 333 | 300 | The same code |
+| The map, and a tree that takes 64 changes at once: existing members; new ones | 1,217; 1,405 | 1,722; 2,470 | **Reverted** |
+| What `progress_above` adds to that | 1,764 | 501 | Kept |
+| Everything, with the old tree and the new counts, in the one undisturbed pair of three | 2,643 | 2,635 | See below |
+
+The counts now have chunks of up to 1,024 distinct scores. A change is appended to its chunk, which merges 64 at once, and a query scans both. `ABOVE` takes about 3.4 to 4 µs instead of 3, and the memory is the same.
+
+The batched tree searched once instead of twice, but had to load its nodes where the store prefetches them, since the crate has no unsafe code. Two other patterns of loads were no reliable gain either.
+Deferring the upkeep saves nothing while the board has readers, and another thread would copy a leaf of 1 KB for each change.

@@ -59,3 +59,15 @@ it alone had link-time optimization. The last row has the longest tail: an urgen
 - A replica whose urgent sections are 200 ms behind refuses results as `not_admitted`. That is a part of the refusals in the last row.
 - The libraries retry a batch as a whole, and queue wins behind statistics once they are short of CPU themselves.
 - In a region of three, a replica that [stays slow](bugs/slowest_replica_backlog_grows.md) still limits statistics, which a dead one does not. Without that, it would soon be late with prizes too.
+
+## A burst of statistics on idle cores
+
+Three replicas had one idle core each, and a build of 0.6.0 without link-time optimization. One generator sent the peak's mix at 600,000 updates a second. A second one added 6 million statistics a second for 8 s, which is twice what was accepted. This is one run.
+
+| | Before and after | During the burst |
+|---|---|---|
+| Wins and results refused, of either generator | 0 | **0** |
+| The first generator's seal p99 of each second, ms | 14 to 25 | 295 in the first, and then 139 to 180 |
+| Its wins' acknowledgement p99 of each second, ms | 8 to 9 | 188 to 410 |
+
+Its prize p99 over the whole run was 133 ms, and all was as before 1 s after the burst. The shedding was therefore left unchanged. The few wins of the second generator, which was late itself, took up to 7.6 s behind its own statistics.
