@@ -66,8 +66,11 @@ A program raised random scores of a million members in groups of 256, with the s
 |---|---|---|---|
 | Only the map | 333 | 300 | The same code |
 | The map, and a tree that takes 64 changes at once: existing members; new ones | 1,217; 1,405 | 1,722; 2,470 | **Reverted** |
-| What `progress_above` adds to that | 1,764 | 501 | Kept |
-| Everything, with the old tree and the new counts, in the one undisturbed pair of three | 2,643 | 2,635 | See below |
+| The old tree with the new counts: two pairs | 2,643; 2,278 | 2,635; 1,309 | Kept |
+| The same on idle cores of that machine, one after the other | 1,492; 1,722; 1,904 | 1,814; 1,130; 1,841 | |
+
+Unchanged code varied by 1.7 times between those runs, so they resolve no gain. The counts' share of the samples fell from 26% to 16%, and that is the only evidence.
+Three replicas took about 200,000 scores a second on one core each, before and with both changes. **The target of 500,000 is missed.**
 
 The counts now have chunks of up to 1,024 distinct scores. A change is appended to its chunk, which merges 64 at once, and a query scans both. `ABOVE` takes about 3.4 to 4 µs instead of 3, and the memory is the same.
 
