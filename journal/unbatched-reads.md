@@ -45,8 +45,30 @@ Prizes come first, so the default stays at one thread. C is `experiments/query-t
 The four threads of a cold lane shared a receiver behind a mutex, so each job woke two of them, and every write of the remote log is such a job. A queue that wakes the last sleeper
 cut their context switches from 3.6 to 2.1 for a job, and their CPU time from 73 (84) to 48 (65) µs. Those are three alternating runs of six replicas on a busy machine, and include the sleep of a simulated sync.
 
+## Without a request
+
+A query that is the only pending command of its connection is now answered in place, under the engine's lock: no group, route, channel or turn. `queries/immediate.rs` calls the pipeline's own checks,
+and leaves every error and wait to it. A socket thread spins for up to 40 µs, because one request that goes to the engine thread makes the next ones find the lock taken.
+
+One replica had two idle cores of a machine that was otherwise overloaded, and the driver had five. Builds had no link-time optimization. Cells are thousands of reads a second, in alternating runs of 1.5 s.
+
+| Variant | 100 connections | 2,000 | Their p99, ms | Batched wins |
+|---|---|---|---|---|
+| B | 57; 53; 42 | 52; 33; 33 | 53 to 70 | 679; 689; 595 |
+| In place | 51; 57; 53 | 51; 37; 35 | **129 to 182** | 723; 607; 710 |
+| In place, `network_threads = 2` | 137; 101; 141 | 84; 77; 85 | 70 to 77 | 870; 746; 668 |
+| Valkey with two shards | 174; 171; 165 | 104; 116; 99 | 22 to 33 | 213; 251; 152 |
+| Another series, both with two threads: B; in place | 84; 93 and 121; 98 | | | |
+
+**That is 0.3 times Valkey by default, and 0.6 to 0.85 times with two threads, so the target is still missed.** With one thread, the gain is within the noise, and the tail of 2,000 connections is longer.
+That tail was 327 ms until the runtime polled its global queue at every other task, which supports the guess about its overflow.
+
+Beside reads from a driver of two cores, which did not saturate the replicas, a prize had a p99 of 5.5, 6.8 and 5.1 ms with one thread, and 8.4, 3.4 and 3.9 with two.
+The default stays at one, because the second thread's cost to prizes is not measured under saturation or at the peak.
+
+Beside 50,000 scores a second and with two threads, 48 readers got 6,600 to 9,300 boards of 100 and 21,000 to 27,000 ranks a second. Valkey got 37,000 and 55,000, but took only 13,000 scores a second meanwhile.
+Each of those needs two round trips here, and one there.
+
 ## What stands in the way
 
-A read costs about 26 µs of CPU time, and Valkey's 16. Under C, 47 to 60% of the samples are in the kernel, so the two system calls alone cost nearly what Valkey's whole read does.
-The rest is flat: no function has over 2%, and evaluation has about 5%. It is spread over the task, the pipeline's groups, the reply channel, the routes and their allocations, all on cold caches.
-Valkey also uses both cores for sockets. Its rate needs both, and under 3 µs outside the kernel: a loop for each core that reads all ready sockets, evaluates their queries under one lock, and then writes all replies.
+Before this change, 70% of the socket thread's samples were in the kernel, so no loop can gain more than a third on one thread. Valkey's rate needs both cores, and fewer system calls than two for each read.
