@@ -1,6 +1,7 @@
 //! Fetches later parts of a large backlog, from further suppliers if there are any, while the first part is in flight.
 //!
 //! One fetch at a time would leave the link idle for a round trip after each, and use the window of only one connection.
+//! Frames that were queued during a cut also divide its backlog into several runs.
 
 use latchdb_command::ReplicaId;
 
@@ -56,15 +57,15 @@ impl Lookahead {
     }
 
     /// Returns one more fetch for the entries after `current`, if there is room for it. `suppliers` take turns, and
-    /// `find_last` returns the last missing entry of the run that starts at its argument.
+    /// `find_run` returns the first and the last entry of the first missing run from its argument on.
     pub fn add_fetch(
         &mut self,
         current: FetchRange,
         suppliers: &[ReplicaId],
-        find_last: impl Fn(u64) -> u64,
+        find_run: impl Fn(u64) -> (u64, u64),
     ) -> Option<(ReplicaId, FetchRange)> {
-        let first = self.requested_sequence.max(current.last) + 1;
-        let last = find_last(first).min(self.find_part_end(first));
+        let (first, last) = find_run(self.requested_sequence.max(current.last) + 1);
+        let last = last.min(self.find_part_end(first));
         if self.byte_count == 0 || self.fetches.len() >= MAX_LOOKAHEAD_COUNT || first > last {
             return None;
         }

@@ -122,6 +122,8 @@ struct Gap {
     has_full_chunk: bool,
     /// The addressee of the last fetch.
     last_supplier: ReplicaId,
+    /// The last peer of another site that has supplied entries. Its connection has left its slow start.
+    warm_supplier: Option<ReplicaId>,
     /// The time and the sequence of the last entry that a frame carried, even if it was known.
     last_broadcast: Option<(Micros, u64)>,
     /// When a frame last carried the first missing entry.
@@ -322,6 +324,9 @@ impl Repairer {
         gap.descriptor = gap.descriptor.or(reply.descriptor);
         gap.has_full_chunk |= reply.byte_count >= CHUNK_BYTES;
         gap.lookahead.handle_reply(&reply);
+        if !view.is_same_site(reply.source) && reply.entry_count > 0 {
+            gap.warm_supplier = Some(reply.source);
+        }
         gap.committed = gap.committed.max(reply.applied);
         gap.target = gap.target.max(reply.applied);
         held.raise_committed(reply.stream, gap.committed);
@@ -569,10 +574,15 @@ impl Gap {
             let others = others.map(|known| known.0).filter(|&peer| !view.is_local(peer) && may_answer(view, peer));
             let mut suppliers = Vec::from_iter(others.chain([supplier]));
             suppliers.sort_unstable();
-            let find_last = |first| {
-                inbox.find_next_sequence(range.stream, first - 1).map_or(u64::MAX, |next| next - 1).min(self.target)
+            let find_run = |start| {
+                let is_missing = |&sequence: &u64| inbox.get_entry(range.stream, sequence).is_none();
+                let first = (start..=self.target).find(is_missing).unwrap_or(self.target + 1);
+                (
+                    first,
+                    inbox.find_next_sequence(range.stream, first).map_or(self.target, |next| self.target.min(next - 1)),
+                )
             };
-            while let Some((supplier, later_range)) = self.lookahead.add_fetch(range, &suppliers, find_last) {
+            while let Some((supplier, later_range)) = self.lookahead.add_fetch(range, &suppliers, find_run) {
                 outbox.send_message(supplier, later_range.build_message());
             }
         }
@@ -633,7 +643,7 @@ impl Gap {
             candidates.retain(|peer| !self.evictions.peers.contains(peer));
         }
         if self.route == Route::Import {
-            candidates.sort_by_key(|&peer| is_near(peer));
+            candidates.sort_by_key(|&peer| (is_near(peer), Some(peer) != self.warm_supplier));
         }
         candidates.get(self.attempt_count % candidates.len().max(1)).copied()
     }

@@ -88,12 +88,16 @@ fn take_fetches(outbox: &mut Outbox, length: u64) -> Vec<(ReplicaId, FetchRange)
     fetches.collect()
 }
 
-#[test]
-fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
+/// Replays `length` entries of `CHUNK_BYTES`, of which frames have brought those that `is_received` selects. Checks that each
+/// other one is fetched once, and returns the number of round trips.
+fn count_replay_round_trips(length: u64, is_received: impl Fn(&u64) -> bool) -> usize {
     let Replicator { view, outbox, inbox, held, repairer, .. } = &mut build_replicator(&[3, 3]);
     let sources = view.membership.get_region_members(RegionId(1)).to_vec();
-    let (stream, length) = (StreamId::new(sources[0], 1), 300);
+    let stream = StreamId::new(sources[0], 1);
     let descriptor = Descriptor { stream, ..view.membership.get_genesis_descriptor(RegionId(1)) };
+    for sequence in (1..=length).filter(&is_received) {
+        inbox.insert_entry(view, Entry::Batch(build_batch(descriptor, sequence)));
+    }
     let (mut fetched, mut round_trip_count) = (Vec::new(), 0);
     for _ in 0..300 {
         view.now += 10 * MILLISECOND;
@@ -116,8 +120,20 @@ fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
             }
         }
     }
-    assert_eq!(fetched, Vec::from_iter(1..=length));
+    assert_eq!(fetched, Vec::from_iter((1..=length).filter(|sequence| !is_received(sequence))));
+    round_trip_count
+}
+
+#[test]
+fn large_backlog_is_fetched_once_with_several_fetches_in_flight() {
+    let round_trip_count = count_replay_round_trips(300, |_| false);
     assert!(round_trip_count <= 7, "75 MiB took {round_trip_count} round trips, and take 10 at one fetch each");
+}
+
+#[test]
+fn runs_between_received_entries_are_fetched_together() {
+    let round_trip_count = count_replay_round_trips(200, |&sequence| sequence > 80 && sequence % 10 != 0);
+    assert!(round_trip_count <= 6, "a backlog and 12 further runs took {round_trip_count} round trips");
 }
 
 #[test]
