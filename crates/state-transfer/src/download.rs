@@ -379,6 +379,11 @@ impl Download {
         self.snapshot_shards.values().all(SnapshotShardProgress::is_complete)
     }
 
+    /// Whether a group of each snapshot shard has arrived, so that `get_visible_frontier` covers the rest too.
+    pub fn has_all_bounds(&self) -> bool {
+        self.snapshot_shards.values().all(|snapshot_shard| snapshot_shard.scan_id.is_some())
+    }
+
     /// Whether every missing chunk is at its owner, so that the download would survive another partition.
     pub fn is_stored_in_region(&self) -> bool {
         self.snapshot_shards.values().all(|snapshot_shard| {

@@ -3,7 +3,7 @@
 //! The receiver pauses the regions in which it is far behind and asks a source for a snapshot of the keys that changed
 //! since its frontier. It adopts counter columns, dots and stream positions for the regions in which the snapshot
 //! dominates, once it has every chunk. Keys without counters can be joined at any time, so it installs those meanwhile,
-//! unless the source is in another region: such a delta is written to disk first.
+//! if a second member of its region could replace the source. A delta from another region is written to disk first.
 //!
 //! For the same reason, the source scans only the counters. Each of its secondary sources scans a shard of the other
 //! keys, from a state that dominates the source's. What one replica scans is its snapshot shard.

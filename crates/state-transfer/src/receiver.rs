@@ -15,7 +15,7 @@ use crate::download::{ChunkRequests, Download};
 use crate::gate::{GateState, InstallGate, find_missing_entries};
 use crate::host::Host;
 use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
-use crate::saving::must_save_delta;
+use crate::saving::{list_local_sources, must_save_delta};
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
 use crate::timing::{EVENT_SPREAD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -83,6 +83,14 @@ impl Transfer {
             Phase::Downloading(download) => download.is_complete() || download.is_stored_in_region(),
             Phase::Downloaded(_) => true,
         }
+    }
+
+    /// Whether the delta comes from this region, and a second member could replace its source. It may then be installed during
+    /// its download.
+    fn has_substitute_source(&self, host: &impl Host) -> bool {
+        matches!(&self.phase, Phase::Downloading(download) if download.saver.is_none()
+            && download.has_all_bounds()
+            && list_local_sources(host, &download.offer.position, self.regions).any(|peer| peer != download.offer.id.source))
     }
 
     fn is_downloaded(&self) -> bool {
@@ -429,13 +437,14 @@ impl DeltaReceiver {
         let is_starting = !host.get_replicator().is_serving() && (host.is_local(source) || transfer.is_in_region());
         // The rest of a delta from this region needs no other one, so a part of it may be installed to make room.
         let is_due = download.saver.as_ref().map_or(download.is_out_of_space(host), |saver| saver.is_commit_requested);
+        let can_finish = |transfer: &Transfer| transfer.is_in_region() || transfer.has_substitute_source(host);
         if transfer.may_install || is_starting || is_due {
             return GateState::Open;
-        } else if !transfer.is_in_region() {
+        } else if !can_finish(transfer) {
             return GateState::Waiting;
         }
         let missing = find_missing_entries(host, &download.get_visible_frontier(), |region| {
-            let adopting = self.transfers.iter().find(|other| other.regions.contains(region) && other.is_in_region());
+            let adopting = self.transfers.iter().find(|other| other.regions.contains(region) && can_finish(other));
             Some(&adopting?.get_offer()?.position)
         });
         let has_open_request = self.transfers.iter().any(|other| other.get_offer().is_none());

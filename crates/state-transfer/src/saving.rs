@@ -65,18 +65,24 @@ impl DeltaSaver {
         }
         let is_blocked = state != SaveState::Durable && (self.is_commit_requested || self.is_queue_full(host));
         let elapsed = now - std::mem::replace(&mut self.checked_at, now);
-        if is_blocked && has_local_source(host, position, regions) {
+        if is_blocked && list_local_sources(host, position, regions).next().is_some() {
             self.avoidable_delay += elapsed;
         }
         (self.avoidable_delay >= RESPONSE_TIMEOUT).then_some("the disk is slower than that of a peer")
     }
 }
 
-/// Whether a member of this region has reached `position` in `regions`, and its delta would need no disk.
-fn has_local_source(host: &impl Host, position: &SnapshotPosition, regions: RegionSet) -> bool {
-    let count_bytes = |region: RegionId| -> u64 {
+/// Yields the members of this region that have reached `position` in `regions`, and whose delta would need no disk.
+pub(crate) fn list_local_sources(
+    host: &impl Host,
+    position: &SnapshotPosition,
+    regions: RegionSet,
+) -> impl Iterator<Item = ReplicaId> {
+    let count_bytes = move |region: RegionId| -> u64 {
         position.streams.iter().filter(|state| state.region == region).map(|state| state.get_byte_count()).sum()
     };
-    let mut peers = host.get_replicator().list_peer_progress().filter(|progress| !must_save_delta(host, progress.peer));
-    peers.any(|progress| regions.iter().all(|region| progress.get_bytes(region) >= count_bytes(region)))
+    let peers = host.get_replicator().list_peer_progress().filter(|progress| !must_save_delta(host, progress.peer));
+    let current =
+        peers.filter(move |progress| regions.iter().all(|region| progress.get_bytes(region) >= count_bytes(region)));
+    current.map(|progress| progress.peer)
 }

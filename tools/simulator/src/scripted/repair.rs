@@ -287,3 +287,39 @@ fn replica_stops_waiting_for_batches_that_their_last_supplier_has_lost() {
         assert_eq!(script.get_status(2).key_count, 0, "the batch was not lost");
     });
 }
+
+/// Makes node 5 miss a backlog that only `holders` have in its region, and then connects it to them alone. Returns whether it
+/// had keys of the delta before half of it had arrived.
+fn is_installed_early(script: &mut Script, holders: &[usize]) -> bool {
+    const WRITERS: [usize; 3] = [0, 1, 2];
+    const RECEIVER: usize = 5;
+    let others = Vec::from_iter((3..=RECEIVER).filter(|node| !holders.contains(node)));
+    script.cut(&others, &[&WRITERS, holders].concat());
+    write_backlog(script, &[0, 0, 0, 1, 1, 1, 2, 2]);
+    script.cluster.network.repair_bytes_per_second = Some(512 << 10);
+    script.heal(&[RECEIVER], holders);
+    script.wait_until(|script| script.get_status(RECEIVER).counters.state_delta_bytes > 0);
+    let mut first_install_bytes = None;
+    script.wait_until(|script| {
+        if !script.cluster.get_replica(RECEIVER).unwrap().is_at_frontier() {
+            first_install_bytes.get_or_insert(script.get_status(RECEIVER).counters.state_delta_bytes);
+        }
+        script.get_status(RECEIVER).counters.state_deltas > 0
+    });
+    let total_bytes = script.get_status(RECEIVER).counters.state_delta_bytes;
+    script.heal(&others, &WRITERS);
+    script.heal(&others[..others.len() - 1], holders);
+    script.wait_for_keys();
+    first_install_bytes.is_some_and(|byte_count| byte_count < total_bytes / 2)
+}
+
+#[test]
+fn local_delta_is_installed_during_its_download_if_a_second_member_has_its_entries() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| assert!(is_installed_early(script, &[3, 4])));
+}
+
+/// The crash of that member would leave the receiver's tokens uncovered for as long as the other region is cut off.
+#[test]
+fn local_delta_of_the_only_member_with_its_entries_is_downloaded_first() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| assert!(!is_installed_early(script, &[3])));
+}
