@@ -113,14 +113,16 @@ impl RateLimiter {
         if state.throttled_events.len() >= MAX_THROTTLED_EVENT_COUNT {
             state.throttled_events.clear();
         }
+        // A server that rounds down replies 0, which would repeat the call without any pause.
+        let retry_after = retry_after.map(|pause| pause.clamp(MIN_PAUSE, MAX_PAUSE));
         let earlier_count = state.throttled_events.get(event_id).copied();
         if earlier_count.is_some_and(|count| count < state.success_count) {
             state.throttled_events.insert(event_id.to_owned(), state.success_count);
-            return ThrottleScope::Event(retry_after.unwrap_or(MIN_PAUSE).min(MAX_PAUSE));
+            return ThrottleScope::Event(retry_after.unwrap_or(MIN_PAUSE));
         }
         state.throttled_events.insert(event_id.to_owned(), state.success_count);
         let default_pause = (now - *state.blocked_time.get_or_insert(now)).clamp(MIN_PAUSE, MAX_DEFAULT_PAUSE);
-        let resume_time = now + retry_after.unwrap_or(default_pause).min(MAX_PAUSE);
+        let resume_time = now + retry_after.unwrap_or(default_pause);
         state.forget_old_successes(now);
         let confirmed_rate = state.success_times.len() as f64 / RATE_WINDOW.as_secs_f64();
         let (initial_rate, doubling_time, resume_time) = match &state.pacing {
@@ -182,6 +184,16 @@ mod tests {
             call_bucket(&limiter, 1e9, 1e9, 90).await;
             assert!(limiter.lock_state().pacing.is_none());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retry_after_of_zero_still_pauses() {
+        let (limiter, start_time) = (RateLimiter::default(), Instant::now());
+        for _ in 0..3 {
+            limiter.record_throttling("a", Some(Duration::ZERO));
+            limiter.acquire_slot().await;
+        }
+        assert_eq!(start_time.elapsed(), 3 * MIN_PAUSE);
     }
 
     #[tokio::test(start_paused = true)]
