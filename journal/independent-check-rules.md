@@ -1,11 +1,11 @@
 # An independent check of rules, deadlines, drops, ranks and connectors
 
 The tester wrote none of this code. The method was to list the promises, read the code behind each, and script the likeliest break.
-Reading found all 15 bugs below. The random faults found none.
+Reading found nearly all of the 17 bugs below. The random faults found none.
 
 ## What broke
 
-Each test fails without its fix. The scripts are in `tests/faults/rules` unless they name another subject.
+Each was reproduced on a running cluster before its fix. The scripts are in `tests/faults/rules` unless they name another subject.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -20,6 +20,8 @@ Each test fails without its fix. The scripts are in `tests/faults/rules` unless 
 | A round with 120 MB of updates stayed pending forever. | All were sent at once, and exceeded the other shard's queue on each attempt. | Full requests are sent one at a time. | `large_round_exceeds_update_queue` |
 | With shards, `schema show` failed for good after a finished target got `closes_at`. | The schema text was then no valid file. | That setting is refused until the source is retired. | Rust: `target_of_a_finished_rule_gets_closes_at_only_after_the_retirement_of_its_source` |
 | `schema rotate` failed once for a shard that had missed a period. | It added `results_*` before `wins_*`, in the order of their names. | Targets come first. | `rotation_adds_source_before_target` |
+| After a restore, `LatchdbRuleUpdatesRejected` fired although nothing was lost. | The rerun sent its updates to a retired target. | Those do not count. | `rerun_alerts_on_retired_target` |
+| A webhook that always replied 429 with `Retry-After: 0` got 30,002 calls in 5 s, for one prize. | Each reply reset the next call to the present. | A pause lasts at least 1 s. | Rust: `retry_after_of_zero_still_pauses` |
 | Imported results in an appeal window still count as new after `--no-backfill`. | They cannot be told from live ones, and a window can last for days. | None. Seal them first. | None |
 | An appeal window never ends if every replica restarts more often than it lasts. The manual said "up to twice as long". | Its start is only in memory. | **Open.** Replicas would have to store or exchange the ages of rounds. | `restarts_extend_appeal_window_without_limit` |
 | A target whose home region is destroyed gets no more wins, and never seals. | The runbook's remedy is a move, which a rule forbids. | **Open.** A move would have to redirect the rule. | `target_without_home_cannot_be_moved` |
@@ -32,20 +34,21 @@ every cold key each time. A sealed keyspace needs one search, which `remove-regi
 
 - **Random faults.** Three writers reported results for 50 s, 5% of them twice with another winner, to a schema with `seal_after`, `closes_at` and two levels of rules. Replicas were killed,
   wiped and cut off, also a whole shard or region at once, and most keys were cold. Each result's outcome was checked against its replies, and each final total against a calculation from
-  those outcomes. Six runs, two each with learners, two shards in two regions, and spanning members, had 82,000 results, 3,900 disputes and no difference.
+  those outcomes. Nine runs, three each with learners, two shards in two regions, and spanning members, had 124,000 results, 6,000 disputes and no difference.
 - **Values.** Amounts and scores at both ends of their range, keys at and beyond 1,024 bytes, NUL, line ends, lone surrogates, and JSON nested 20,000 deep. Each got `ERR` or counted. 23 doubtful schemas got a clear error, or were valid.
-- **Derived keyspaces** rejected each kind of update through RESP, `MULTI` and the Python library, and cannot be the destination of a move.
+- **Derived keyspaces** rejected each kind of update through RESP and the Python library, and cannot be the destination of a move.
 - **Deadlines.** A `closes_at` of 1970, one on the destination of a move, and one added to a keyspace that is not sealable. Windows across a move. Two clocks that jumped two hours ahead, one after
   the other. The loss of two disks across `closes_at`, with a replay.
 - **The upgrade** from 0.5.0 with cold keys, a ruling and a sealed source. The new settings were refused until the activation, and the backfill was exact.
-- **Drops** and a retirement under load on two shards, followed by a restart and a restore.
+- **Drops** and a retirement under load on two shards, followed by a restart and a restore. The drop of an inactive group releases a `closes_at` that waited for it.
 - **Targets in other home regions,** a race that feeds a rule, and two shards that were both full of each other's pending events.
-- **Ranks** that were added to existing keys, across a wiped disk, a division into three shards and a restart, against a calculation.
+- **Ranks** that were added to existing keys, across a wiped disk, a division into three shards and a restart, against a calculation. So did those of cold and individually sealed keys of all three types, with later groups.
 - **NATS retention** by subject, by age, by a purge and by a single deletion.
+- **PostgreSQL** had exactly one row for each of 32,006 events, after two crashes of the server and two of a sink. The keys had quotes, backslashes and NUL, and only a row that broke a constraint stayed pending.
 - **Kafka.** Neither Debian nor conda-forge has Apache Kafka or Redpanda, so this ran against Tansu 0.6.0, another broker of that protocol. The source created its retry topic with the four
   partitions of its topic, deferred ten messages, and applied them after a restart. Apache Kafka remains untested, and so do replicated topics.
 
-The Rust library and PostgreSQL were only read, and run in their existing scripts.
+The Rust library ran only as part of the connector and the command line.
 
 ## Flagged runs that were no bugs
 

@@ -225,10 +225,13 @@ impl Deliveries {
         let failures =
             result.unwrap_or_else(|error| (0..update_count as u32).map(|index| (index, error.clone())).collect());
         let (mut rejection, mut transient_error) = (None, None);
-        for (index, error) in &failures {
+        // A target is retired only after its rules, so such an update repeats an earlier one.
+        for (index, error) in
+            failures.iter().filter(|(_, error)| error.code != ErrorCode::Retired || page.is_acknowledging)
+        {
             // No retry can change a final key. A derived keyspace becomes final only after its rules, so this is a slot of a
             // full round, or follows a restore.
-            if matches!(error.code, ErrorCode::Sealed | ErrorCode::Retired) && !page.is_acknowledging {
+            if error.code == ErrorCode::Sealed && !page.is_acknowledging {
                 self.rejected_count += 1;
                 rejection = Some((*index, error));
             } else if let Some(&event_index) = event_indexes.get(*index as usize) {
