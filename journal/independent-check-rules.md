@@ -29,6 +29,8 @@ Each was reproduced on a running cluster before its fix. The scripts are in `tes
 
 For the retirement, a search for undecided rounds would have avoided the seal. It would have to run twice, before and after updates stop, and to read
 every cold key each time. A sealed keyspace needs one search, which `remove-region` already had.
+The cost is that a retirement that fails on a dispute leaves the source sealed. The simulator reported that as `pending_until_closed` in ranked schedules, until its
+operator recorded the possible seal. A source with pending events is not sealed, because it may still be in use.
 
 ## What held
 

@@ -14,7 +14,7 @@ use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, ensure};
 use crate::workload::Clients;
 use crate::workload::keyspaces::{
-    ADDED_FEED_GROUP, FEED_GROUP, KEYSPACES, Keyspace, RANKED_KEYSPACES, RIVAL_KEYSPACES,
+    ADDED_FEED_GROUP, FEED_GROUP, KEYSPACES, Keyspace, RANKED_KEYSPACES, RIVAL_KEYSPACES, ROUNDS_KEYSPACE,
 };
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
@@ -337,6 +337,15 @@ impl Operator {
             Some(ErrorCode::Unknown) => Outcome::Unknown("UNKNOWN".to_owned()),
             Some(code) => Outcome::Refused(code.as_str().to_owned()),
         };
+        // The retirement of a rule's source first seals it, and can fail afterwards.
+        if let AdminRequest::RetireKeyspace { keyspace, discard_events: false } = &task.request
+            && clients.options.has_rule
+            && keyspace == ROUNDS_KEYSPACE.name
+        {
+            let (keyspace, outcome) = (keyspace.clone(), Outcome::Unknown("retirement".to_owned()));
+            let seal = KeyspaceSeal { keyspace, invoke_us, complete_us: cluster.get_time(), outcome };
+            clients.history.push(Event::KeyspaceSeal(seal));
+        }
         clients.history.extend(task.list_events(invoke_us, cluster.get_time(), outcome));
         match error_code {
             None => self.handle_success(cluster, clients, &task)?,

@@ -91,7 +91,7 @@ struct Attempt {
 
 pub struct Clients {
     random: Random,
-    options: ClientOptions,
+    pub options: ClientOptions,
     generator: Generator,
     clients: Vec<Client>,
     attempts: BTreeMap<RequestId, Attempt>,

@@ -110,7 +110,7 @@ impl RuleBacklogWait {
 
 impl CatalogOperation {
     /// Before the retirement of `source`, makes its rules count each full round. Their targets would otherwise become final without
-    /// those in an appeal window or in dispute. Returns `None` once they have, or if another group's events prevent the retirement.
+    /// those in an appeal window or in dispute. Returns `None` once they have, or if pending events prevent the retirement.
     pub(super) fn plan_source_completion(
         &mut self,
         state: &ReplicatedState,
@@ -133,6 +133,10 @@ impl CatalogOperation {
             return Ok(None);
         }
         if source.seal_state != SealState::Sealed {
+            // A keyspace with pending events may be in use, so the request fails before its irreversible seal.
+            if has_backlog(true) && !matches!(self.awaited_changes[..], [SchemaChange::FinishSeal { .. }]) {
+                return Ok(None);
+            }
             return Ok(Some(match self.task.poll_barrier(state, outbox, None) {
                 None => self.plan_seal(state, outbox, name.clone())?,
                 Some(names) => build_wait(format!(
