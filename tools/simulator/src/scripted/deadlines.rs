@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, ClusterId, ErrorCode, FinalValue, Operation, Path, Query};
 use latchdb_replica::Settings;
+use latchdb_schema::SealState;
 
 use super::backups::{apply_schema, download_backup, list_event_keys, restore_backup};
 use super::loss_recovery::{accept_loss, declare_destroyed, destroy_second_region};
@@ -86,6 +87,23 @@ fn seal_needs_no_dead_member_and_is_visible_at_every_other() {
         script.cluster.start_process(0, 0).unwrap();
         script.wait_until(|script| script.get_status(0).is_ready);
         assert_final_score(script, 0, 7);
+    });
+}
+
+#[test]
+fn seal_needs_no_dead_member_but_waits_for_a_live_one_behind_a_slow_link() {
+    run_scripts(&[3, 3, 3], &Settings::default(), |script| {
+        apply_schema(script, SEASON);
+        for (source, delays) in script.cluster.network.region_delays.iter_mut().enumerate().take(3) {
+            for (destination, delay) in delays.iter_mut().enumerate().filter(|&(destination, _)| destination != source)
+            {
+                *delay = if source == 0 || destination == 0 { 5 * MILLISECOND } else { 200 * MILLISECOND };
+            }
+        }
+        script.run_for(10 * SECOND);
+        assert_eq!(seal_season(script, 0), Ok(()));
+        let get_seal_state = |node| script.cluster.get_replica(node).unwrap().get_schema().find_seal_state("season");
+        assert_eq!([0, 3, 6].map(get_seal_state), [0, 3, 6].map(|_| Ok(SealState::Sealed)));
     });
 }
 

@@ -20,11 +20,11 @@ progress_cap = 2
 triggers.podium = { rank_at_most = 3, groups = ["payer"] }
 "#;
 
-/// Each score belongs to two players.
+/// Each score belongs to two players. Of two shards, the second has rank 1, and the first has rank 3.
 fn start_season(shard_count: usize, region_sizes: &[usize]) -> ShardedScript {
     let mut script = ShardedScript::start(0, shard_count, region_sizes, SCHEMA);
     (0..PLAYER_COUNT)
-        .for_each(|index| write_update(&mut script, &format!("scores:p{index}"), Operation::Max(index / 2)));
+        .for_each(|index| write_update(&mut script, &format!("scores:p{index}"), Operation::Max(9 - index / 2)));
     script
 }
 
@@ -44,7 +44,7 @@ fn list_positions(script: &mut ShardedScript, node: usize, group: &str) -> BTree
 
 #[track_caller]
 fn check_podium(script: &mut ShardedScript, node: usize, group: &str) {
-    let expected = [(11, 1), (10, 1), (9, 3), (8, 3)].map(|(index, rank)| (format!("scores:p{index}"), rank));
+    let expected = [(0, 1), (1, 1), (2, 3), (3, 3)].map(|(index, rank)| (format!("scores:p{index}"), rank));
     script.wait_until(|script| list_positions(script, node, group).len() >= expected.len());
     assert_eq!(list_positions(script, node, group), BTreeMap::from(expected));
 }
@@ -76,6 +76,7 @@ fn restored_cluster_keeps_the_decided_ranks() {
 #[test]
 fn group_that_is_being_activated_gets_the_podium_that_is_decided_afterwards() {
     let script = &mut start_season(2, &[3]);
+    assert_eq!(script.find_shard("scores:p2"), 0);
     seal_scores(script, 0);
     // The activation needs every member.
     script.shards[0].cut(&[2], &[0, 1]);
