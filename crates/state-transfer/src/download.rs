@@ -379,6 +379,11 @@ impl Download {
         self.snapshot_shards.values().all(SnapshotShardProgress::is_complete)
     }
 
+    /// Yields the replica that scans each snapshot shard.
+    pub fn list_sources(&self) -> impl Iterator<Item = ReplicaId> {
+        self.snapshot_shards.keys().map(|id| id.source)
+    }
+
     /// Whether a group of each snapshot shard has arrived, so that `get_visible_frontier` covers the rest too.
     pub fn has_all_bounds(&self) -> bool {
         self.snapshot_shards.values().all(|snapshot_shard| snapshot_shard.scan_id.is_some())

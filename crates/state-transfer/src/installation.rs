@@ -36,6 +36,8 @@ pub(crate) struct InstallQueue {
     section_bytes: [usize; Counters as usize + 1],
     /// Exists once the queue has been full.
     overflow: Option<Overflow>,
+    /// Whether no bulk chunk is left for the worker thread. The scan for a serving replica is paced, so its engine has time.
+    pub is_eager: bool,
 }
 
 impl InstallQueue {
@@ -127,7 +129,9 @@ impl InstallQueue {
         let spooled = self.find_spooled_section();
         match self.queues.keys().next().map(|key| key.0).into_iter().chain(spooled).min() {
             None | Some(Counters) => false,
-            Some(BulkLattices) => spooled.is_some() || self.count_chunks(BulkLattices) > self.count_chunks(Counters),
+            Some(BulkLattices) if !self.is_eager => {
+                spooled.is_some() || self.count_chunks(BulkLattices) > self.count_chunks(Counters)
+            }
             Some(_) => true,
         }
     }

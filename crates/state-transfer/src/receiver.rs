@@ -88,9 +88,11 @@ impl Transfer {
     /// Whether the delta comes from this region, and a second member could replace its source. It may then be installed during
     /// its download.
     fn has_substitute_source(&self, host: &impl Host) -> bool {
-        matches!(&self.phase, Phase::Downloading(download) if download.saver.is_none()
-            && download.has_all_bounds()
-            && list_local_sources(host, &download.offer.position, self.regions).any(|peer| peer != download.offer.id.source))
+        let Phase::Downloading(download) = &self.phase else { return false };
+        // A secondary source has reached the position before its first group, and gossip can take longer.
+        let mut members =
+            download.list_sources().chain(list_local_sources(host, &download.offer.position, self.regions));
+        download.saver.is_none() && download.has_all_bounds() && members.any(|peer| peer != download.offer.id.source)
     }
 
     fn is_downloaded(&self) -> bool {
@@ -463,6 +465,7 @@ impl DeltaReceiver {
             GateState::Expired => return download.set_failure_reason("it has keys of entries that cannot be fetched"),
         }
         let is_complete = download.is_complete();
+        download.install_queue.is_eager = host.get_replicator().is_serving();
         if !std::mem::replace(&mut transfer.may_install, true) {
             transfer.log_phase(host, "a state delta is in this region");
         }
