@@ -330,7 +330,12 @@ impl FailureDetector {
     }
 
     pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus, now: Micros) {
-        if let Some(peer) = self.get_peer_mut(source).filter(|peer| sent_at >= peer.confirmed_at) {
+        // The transport repeats a reply whose acknowledgement was lost. It would count as a long round trip, and hide a cut.
+        let is_new = |peer: &&mut Peer| {
+            let is_repeated = sent_at == peer.confirmed_at && status == peer.status && peer.unanswered_since.is_some();
+            sent_at >= peer.confirmed_at && !is_repeated
+        };
+        if let Some(peer) = self.get_peer_mut(source).filter(is_new) {
             peer.status = status;
             peer.confirmed_at = sent_at;
             peer.record_round_trip(now.saturating_sub(sent_at));
@@ -403,6 +408,18 @@ mod tests {
 
     use super::*;
     use crate::view::Random;
+
+    #[test]
+    fn repeated_reply_does_not_end_a_silence() {
+        let (mut detector, mut random) = (FailureDetector::default(), Random::seed_from_u64(0));
+        let target = ProbeTarget { replica: ReplicaId(1), interval: 200 * MILLISECOND, lease: 2000 * MILLISECOND };
+        let (status, now) = (PeerStatus { incarnation: 1, ..PeerStatus::default() }, 900 * MILLISECOND);
+        assert!(detector.poll_probe(&target, 1, &mut random));
+        detector.handle_reply(target.replica, 1, status, 100 * MILLISECOND);
+        assert!(detector.poll_probe(&target, 300 * MILLISECOND, &mut random));
+        detector.handle_reply(target.replica, 1, status, now);
+        assert!(detector.is_silent(target.replica, now));
+    }
 
     #[test]
     fn probe_that_is_due_soon_is_sent_with_a_reply_and_not_again() {
