@@ -1,6 +1,7 @@
 """Runs the main job on an `EmulatedCluster`, injects faults into it, and prints its figures."""
 
 import json
+import math
 import shutil
 import subprocess
 import sys
@@ -65,12 +66,23 @@ def print_report(label: str, report: Report) -> None:
         print(f"    {title:<5}", *(f"{cell:>5}" for cell in cells))
 
 
-def print_comparison(label: str, result: RunResult, baseline: RunResult) -> None:
+def format_worst_second(report: Report, name: str, first_second: int) -> str:
+    """Returns the highest p99 of one second of `name`, from `first_second` after the warm-up."""
+    summaries = [row["latencies"].get(name) for row in report["timeline"][WARMUP_S + first_second :]]
+    worst = max(filter(None, summaries), key=lambda summary: summary.get("p99_ms") or math.inf, default=None)
+    return format_quantile(worst, "p99_ms")
+
+
+def print_comparison(label: str, result: RunResult, baseline: RunResult, settled_second: int | None = None) -> None:
+    """With `settled_second`, it compares the worst seconds from that one on, and otherwise the whole runs."""
     columns = []
     for title, name in TIMELINE_ROWS.items():
         cells = [format_quantile(run.report["latencies"].get(name), "p99_ms") for run in (result, baseline)]
+        if settled_second is not None:
+            cells = [format_worst_second(run.report, name, settled_second) for run in (result, baseline)]
         columns.append(f"{title} {cells[0]} against {cells[1]}")
-    print(f"RESULT {label}, p99 ms: {'; '.join(columns)}", flush=True)
+    period = "" if settled_second is None else f" of the worst second from second {settled_second}"
+    print(f"RESULT {label}, p99 ms{period}: {'; '.join(columns)}", flush=True)
 
 
 class LoadRunner:

@@ -97,20 +97,26 @@ def measure_loss(arguments: argparse.Namespace) -> None:
 
 
 def measure_narrow_link(arguments: argparse.Namespace) -> None:
-    """Limits the links to each of --link-percents of their traffic, from second 1. --cut-s adds a cut at second 8."""
+    """Limits the links to the last region to each of --link-percents of their traffic, from second 1, and compares from 3 s
+    later. With --only-first-link, other regions offer a detour. --cut-s adds a cut at second 8."""
     rate, base = arguments.rate or 200_000, get_base_conditions(arguments)
     with start_runner(arguments, "eu,us") as runner:
         network = runner.cluster.network
 
+        def set_last_links(conditions: LinkConditions) -> None:
+            for region in network.regions[: 1 if arguments.only_first_link else -1]:
+                network.set_link(region, network.regions[-1], conditions)
+                network.set_link(network.regions[-1], region, conditions)
+
         def limit_links(mbit_per_s: float, end_time: float) -> None:
             narrow = dataclasses.replace(base, mbit_per_s=mbit_per_s)
             time.sleep(1)
-            network.set_links(narrow)
+            set_last_links(narrow)
             if arguments.cut_s:
                 time.sleep(7)
-                network.set_links(CUT_LINK)
+                set_last_links(CUT_LINK)
                 time.sleep(arguments.cut_s)
-                network.set_links(narrow)
+                set_last_links(narrow)
             sleep_until(end_time)
             network.set_links(base)
 
@@ -119,11 +125,13 @@ def measure_narrow_link(arguments: argparse.Namespace) -> None:
         for percent in arguments.link_percents:
             label = f"link with {percent}%"
             inject_fault = functools.partial(limit_links, baseline.link_mbit_per_s * percent / 100)
-            print_comparison(label, runner.run_load(label, rate, arguments.duration_s, inject_fault), baseline)
+            print_comparison(label, runner.run_load(label, rate, arguments.duration_s, inject_fault), baseline, 4)
+            # The windows of the second hub and of repair grow slowly after congestion.
+            print_comparison("widened link", runner.run_load("widened link", rate, arguments.recovery_s), baseline)
 
 
 def measure_cut_link(arguments: argparse.Namespace) -> None:
-    """Cuts only the link between eu and ap, from second 1. The detour through us is 20 ms longer each way."""
+    """Cuts only the link between eu and ap, from second 1, and compares from 2 s later. The detour is 20 ms longer."""
     rate = arguments.rate or 150_000
     with start_runner(arguments, "eu,us,ap") as runner:
         network = runner.cluster.network
@@ -139,7 +147,7 @@ def measure_cut_link(arguments: argparse.Namespace) -> None:
         baseline = runner.run_load("all links", rate, arguments.duration_s)
         for label, links in [("one direction cut", [("eu", "ap")]), ("link cut", [("eu", "ap"), ("ap", "eu")])]:
             result = runner.run_load(label, rate, arguments.duration_s, functools.partial(cut_links, links))
-            print_comparison(label, result, baseline)
+            print_comparison(label, result, baseline, 3)
 
 
 def measure_heal(arguments: argparse.Namespace) -> None:
@@ -256,6 +264,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--loss-percents", type=float, nargs="*", default=[0.1, 1], help="for loss and heal")
     parser.add_argument("--burst-ms", type=float, default=0, help="for loss: the length of each lost period")
     parser.add_argument("--link-percents", type=float, nargs="+", default=[94, 60], help="for narrow-link")
+    parser.add_argument("--only-first-link", action="store_true", help="for narrow-link")
+    parser.add_argument("--recovery-s", type=int, default=8, help="for narrow-link: the run after each limit")
     parser.add_argument("--cut-s", type=float, default=0, help="for narrow-link and heal")
     arguments = parser.parse_args()
     if arguments.tls and arguments.scenario in ("redelivery", "standings"):
