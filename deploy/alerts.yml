@@ -61,7 +61,7 @@ groups:
         expr: >
           sum by (shard, region, reason)
           (rate(latchdb_refusals_total{
-            reason=~"update_queue|backlogged|log_full|minority_backlog|memory_limit|waiting_limit"
+            reason=~"update_queue|backlogged|log_full|narrow_link|minority_backlog|memory_limit|waiting_limit"
           }[2m])) > 0
           and on (shard, region) latchdb_alarms > 0
         for: 1m

@@ -52,8 +52,4 @@ The last three runs had socket buffers of 212,992 bytes, which is Linux's defaul
 
 ## What remains
 
-- No statistics are refused for a link that cannot carry one copy. Without a detour, its backlog grows, and repair takes over beyond 8 MiB.
-- The first second of a cut is lost, and comes by fetches with their timeouts. A hub could repeat its recent frames on the detour.
-- Behind a deep queue that never overflows, repair under BBR does not yield.
-- A link with 60% is met in only two runs of four. One copy with its parity and the control traffic leaves about a tenth of that link, so a backlog from the first second drains slowly. The bad runs are not traced.
-- The rows that are not marked as final precede the last two entries under "What failed". No run is alternated three times, and none has used many machines.
+[Narrow and cut links](narrow-links.md) continues this entry. The rows that are not marked as final precede the last two entries under "What failed".

@@ -18,7 +18,8 @@ uncommitted byte, up to 1 s. The same load then had 67,000 `OK`, 312 `UNKNOWN` a
 **Cost.** After a pause, a burst starts with about 200 KB, and doubles with each commit. Large batches that a broken connection has lost are sent again up to 1 s later,
 unless the other mirror has them. The peak throughput was not measured.
 
-**Open.** Six later runs acknowledged 65,000 to 79,000 updates, but two of them sealed only 3 and 5 rounds, so the script still fails sometimes. The cause was not traced.
+**Open.** The script still fails in 4 of 15 runs on a busy machine. Those acknowledge over 70,000 updates, and seal only 1 to 3 rounds. The cause was not traced.
+All its replicas are in one region and use TCP, so the backpressure between regions does not apply.
 The window does not limit the backlog of the broadcast lane, for which seals may wait.
 
 **Limit.** A batch still takes a whole request, so one `BATCH` or HTTP request of megabytes occupies a slow link for its duration.

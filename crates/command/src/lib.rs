@@ -35,7 +35,7 @@ pub use ids::{
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
 pub use ranked::{FIRST_PAGE_CURSOR, RankedQuery, format_standings_cursor, parse_standings_cursor};
-pub use refusal::{BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL, QUEUE_FULL, QUEUE_TIMED_OUT, ReasonCode};
+pub use refusal::{BACKLOGGED, LINK_FULL, LOG_NEARLY_FULL, MEMORY_FULL, QUEUE_FULL, QUEUE_TIMED_OUT, ReasonCode};
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use ruling::Ruling;
 pub use sharded_token::ShardedToken;

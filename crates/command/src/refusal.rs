@@ -13,8 +13,10 @@ pub const LOG_NEARLY_FULL: CommandError =
     CommandError::new_overloaded(ReasonCode::LogFull, "the log is near log_limit_bytes");
 pub const MEMORY_FULL: CommandError =
     CommandError::new_overloaded(ReasonCode::MemoryLimit, "key cannot grow: the memory limit is reached");
-pub(crate) static SHEDDING_ERRORS: [CommandError; 5] =
-    [QUEUE_FULL, QUEUE_TIMED_OUT, BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL];
+pub const LINK_FULL: CommandError =
+    CommandError::new_overloaded(ReasonCode::NarrowLink, "a link between regions is full");
+pub(crate) static SHEDDING_ERRORS: [CommandError; 6] =
+    [QUEUE_FULL, QUEUE_TIMED_OUT, BACKLOGGED, LOG_NEARLY_FULL, MEMORY_FULL, LINK_FULL];
 
 /// The cause of a transient error, and the label `reason` of the metric `latchdb_refusals_total`. `docs/monitoring.md`
 /// describes each. A name never changes, and a later release may add others.
@@ -48,6 +50,7 @@ pub enum ReasonCode {
     ShardUnavailable,
     /// Only for `ErrorCode::Expired`: no attempt with this dot has counted, and none can.
     NotCounted,
+    NarrowLink,
 }
 
 impl ReasonCode {

@@ -9,6 +9,7 @@
 mod congestion;
 mod parity;
 mod receiver;
+mod return_delay;
 mod sender;
 mod wire;
 

@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::congestion::PathStatistics;
 use crate::wire::MAX_HEADER_BYTES;
 use crate::{MAX_BLOCK_BYTES, MIN_DATAGRAM_BYTES};
 
 /// Parity beyond what this loss needs would add to the congestion that has probably caused it.
 const MAX_COMPENSATED_LOSS: f64 = 0.1;
+/// One lost packet exceeds this share for about 5 MB.
+const MAX_NEGLIGIBLE_LOSS: f64 = 5e-5;
 /// The shards of a block are equal, so each of several is at least half as large as the limit.
 const MIN_SHARD_BYTES: usize = (MIN_DATAGRAM_BYTES - MAX_HEADER_BYTES) / 2;
 
@@ -39,13 +42,20 @@ impl Layout {
         Layout { block_bytes: block_bytes as u32, shard_bytes: shard_bytes as u16, parity_count: parity_count as u16 }
     }
 
+    /// On a narrow path, parity against a loss that does not occur would take up to half of the capacity.
+    pub fn choose_for_path(block_bytes: usize, max_datagram_bytes: usize, path: &PathStatistics) -> Layout {
+        let layout = Layout::new(block_bytes, max_datagram_bytes, path.random_loss_fraction);
+        let omits_parity = path.is_narrow && path.random_loss_fraction <= MAX_NEGLIGIBLE_LOSS;
+        if omits_parity { Layout { parity_count: 0, ..layout } } else { layout }
+    }
+
     /// Whether a sender can have chosen the layout. The other methods need that.
     pub fn is_valid(self) -> bool {
         let (block_bytes, shard_bytes) = (self.block_bytes as usize, usize::from(self.shard_bytes));
         (1..=MAX_BLOCK_BYTES).contains(&block_bytes)
             && shard_bytes >= block_bytes.min(MIN_SHARD_BYTES)
             && shard_bytes.is_multiple_of(2)
-            && (1..=choose_parity_count(self.count_data_shards(), 1.0)).contains(&self.parity_count.into())
+            && usize::from(self.parity_count) <= choose_parity_count(self.count_data_shards(), 1.0)
     }
 
     pub fn count_data_shards(self) -> usize {
@@ -64,8 +74,11 @@ impl Layout {
         if data_count == 1 {
             return vec![block; self.count_shards().into()];
         }
-        let parity = reed_solomon_simd::encode(data_count, self.parity_count.into(), block.chunks(shard_bytes));
         let data = block.chunks(shard_bytes).map(|shard| block.slice_ref(shard));
+        if self.parity_count == 0 {
+            return data.collect();
+        }
+        let parity = reed_solomon_simd::encode(data_count, self.parity_count.into(), block.chunks(shard_bytes));
         data.chain(parity.expect("the layout is valid").into_iter().map(Bytes::from)).collect()
     }
 
@@ -121,6 +134,18 @@ mod tests {
     #[test]
     fn adds_one_parity_shard_for_ten_and_more_under_loss() {
         assert_eq!([0.0, 0.01, 0.05, 0.9].map(|loss_fraction| choose_parity_count(40, loss_fraction)), [4, 4, 7, 12]);
+    }
+
+    #[test]
+    fn narrow_path_has_parity_only_against_measured_loss() {
+        let choose_layout = |(is_narrow, random_loss_fraction)| {
+            let path = PathStatistics { is_narrow, random_loss_fraction, ..PathStatistics::default() };
+            Layout::choose_for_path(3000, MIN_DATAGRAM_BYTES, &path)
+        };
+        let layouts = [(true, 0.0), (true, 0.001), (false, 0.0)].map(choose_layout);
+        assert_eq!(layouts.map(|layout| (layout.is_valid(), layout.parity_count)), [(true, 0), (true, 1), (true, 1)]);
+        let shards = (0..).zip(layouts[0].encode_block(vec![7; 3000])).collect();
+        assert_eq!(layouts[0].decode_block(shards), vec![7; 3000]);
     }
 
     #[test]

@@ -14,12 +14,14 @@ use crate::{MAX_BLOCK_BYTES, MIN_DATAGRAM_BYTES, WINDOW_BLOCK_COUNT, WINDOW_BYTE
 pub(crate) const FEEDBACK_DELAY: Duration = Duration::from_millis(80);
 /// A datagram counts as lost this long after a later one has arrived.
 const REORDER_DELAY: Duration = Duration::from_millis(10);
+/// Feedback is not congestion controlled, and takes at most this of a link that may be narrow in both directions.
+const MAX_FEEDBACK_BYTES_PER_SECOND: f64 = 20e3;
 /// A sender that respects its window stays below this, padding included.
 const MAX_BUFFERED_BYTES: usize = WINDOW_BYTES + 2 * MAX_BLOCK_BYTES;
 /// Lets any one gap fit a datagram.
 const MAX_SHARD_RANGE_COUNT: usize = 128;
 /// The encoded size of `Feedback` without its gaps.
-const MAX_FEEDBACK_HEADER_BYTES: usize = 24;
+const MAX_FEEDBACK_HEADER_BYTES: usize = 34;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeliveryOrder {
@@ -50,6 +52,8 @@ pub struct Receiver {
     highest_sequence: u64,
     /// When the next feedback is due, and its `settled_sequence`.
     next_feedback: Option<(Instant, u64)>,
+    first_feedback_at: Option<Instant>,
+    earliest_feedback_at: Option<Instant>,
 }
 
 impl Receiver {
@@ -64,6 +68,8 @@ impl Receiver {
             restored_block_count: 0,
             highest_sequence: 0,
             next_feedback: None,
+            first_feedback_at: None,
+            earliest_feedback_at: None,
         }
     }
 
@@ -82,6 +88,7 @@ impl Receiver {
     }
 
     fn schedule_feedback(&mut self, time: Instant) {
+        let time = self.earliest_feedback_at.map_or(time, |earliest| earliest.max(time));
         if self.next_feedback.is_none_or(|(due_at, _)| time < due_at) {
             self.next_feedback = Some((time, self.highest_sequence));
         }
@@ -146,6 +153,7 @@ impl Receiver {
     /// Returns a datagram for the sender, if one is due.
     pub fn take_feedback(&mut self, now: Instant) -> Option<Bytes> {
         let (_, settled_sequence) = self.next_feedback.take_if(|(due_at, _)| *due_at <= now)?;
+        let sent_at_us = (now - *self.first_feedback_at.get_or_insert(now)).as_micros() as u64;
         let (mut missing_indexes, mut gaps) = (self.missing_indexes.iter().copied().peekable(), Vec::new());
         let get_block = |index: u64| &self.blocks[(index - self.first_block_index) as usize];
         let all_gaps = std::iter::from_fn(|| {
@@ -168,8 +176,11 @@ impl Receiver {
             }
             gaps.push(gap);
         }
-        let feedback = Feedback { settled_sequence, next_block_index: self.first_block_index, gaps };
-        Some(postcard::to_stdvec(&feedback).expect("feedback is serializable").into())
+        let feedback = Feedback { settled_sequence, next_block_index: self.first_block_index, sent_at_us, gaps };
+        let datagram = postcard::to_stdvec(&feedback).expect("feedback is serializable");
+        self.earliest_feedback_at =
+            Some(now + Duration::from_secs_f64(datagram.len() as f64 / MAX_FEEDBACK_BYTES_PER_SECOND));
+        Some(datagram.into())
     }
 
     /// Returns the size of the shards and blocks that are kept.

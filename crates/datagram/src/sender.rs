@@ -17,6 +17,9 @@ const COPY_INTERVAL: Duration = Duration::from_millis(2);
 const PROBE_MARGIN: Duration = Duration::from_millis(40);
 /// The interval at which an unanswered probe is repeated.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The bytes that this crate and QUIC add to a shard.
+const DATAGRAM_OVERHEAD_BYTES: usize = 40;
+const FRACTION_BLOCK_COUNT: usize = 16;
 
 struct SentBlock {
     layout: Layout,
@@ -29,7 +32,7 @@ struct SentBlock {
 
 impl SentBlock {
     fn new(block: Vec<u8>, max_datagram_bytes: usize, path: &PathStatistics) -> SentBlock {
-        let layout = Layout::new(block.len(), max_datagram_bytes, path.random_loss_fraction);
+        let layout = Layout::choose_for_path(block.len(), max_datagram_bytes, path);
         let unsent_indexes = (0..layout.count_shards()).collect();
         SentBlock { layout, shards: layout.encode_block(block), unsent_indexes, last_sequence: 0 }
     }
@@ -54,6 +57,7 @@ pub struct Sender {
     probe_at: Option<Instant>,
     waiting_since: Option<Instant>,
     retransmitted_block_count: u64,
+    receiver_time: Duration,
 }
 
 impl Sender {
@@ -108,6 +112,7 @@ impl Sender {
             feedback.settled_sequence <= self.last_sequence && feedback.next_block_index <= end_index
         };
         let Some(feedback) = postcard::from_bytes(datagram).ok().filter(is_possible) else { return false };
+        self.receiver_time = Duration::from_micros(feedback.sent_at_us);
         while self.first_block_index < feedback.next_block_index {
             self.window_bytes -= self.blocks.pop_front().map_or(0, |block| block.layout.block_bytes as usize);
             self.first_block_index += 1;
@@ -157,6 +162,27 @@ impl Sender {
     /// Returns when `take_datagram`, which has returned `None`, has the next datagram.
     pub fn get_deadline(&self) -> Option<Instant> {
         self.delayed_indexes.front().map(|&(due_at, _)| due_at).into_iter().chain(self.probe_at).min()
+    }
+
+    /// Returns the size of the shards that are due, retransmissions included.
+    pub fn count_due_bytes(&self) -> usize {
+        let blocks = self.due_indexes.iter().map(|index| &self.blocks[(index - self.first_block_index) as usize]);
+        blocks.map(|block| block.unsent_indexes.len() * usize::from(block.layout.shard_bytes)).sum()
+    }
+
+    /// Returns the share of the packets' bytes that the last blocks themselves have, without parity and headers.
+    pub fn get_payload_fraction(&self) -> f64 {
+        let layouts = self.blocks.iter().rev().take(FRACTION_BLOCK_COUNT).map(|block| block.layout);
+        let (payload_bytes, packet_bytes) = layouts.fold((1, 1), |(payload_bytes, packet_bytes), layout| {
+            let datagram_bytes = usize::from(layout.shard_bytes) + DATAGRAM_OVERHEAD_BYTES;
+            (payload_bytes + layout.block_bytes, packet_bytes + usize::from(layout.count_shards()) * datagram_bytes)
+        });
+        f64::from(payload_bytes) / packet_bytes as f64
+    }
+
+    /// Returns the receiver's clock reading in the last feedback, for `CongestionControl::record_feedback`.
+    pub fn get_receiver_time(&self) -> Duration {
+        self.receiver_time
     }
 
     /// Returns since when undelivered blocks have had no feedback.

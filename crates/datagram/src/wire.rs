@@ -33,6 +33,8 @@ pub(crate) struct Feedback {
     pub settled_sequence: u64,
     /// The index of the first undelivered block.
     pub next_block_index: u64,
+    /// A reading of the receiver's clock, in microseconds since any time.
+    pub sent_at_us: u64,
     /// As many as fit, from the first one on.
     pub gaps: Vec<Gap>,
 }

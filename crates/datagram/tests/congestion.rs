@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 const PACKET_BYTES: u64 = 1000;
 const DURATION_MS: u64 = 30_000;
+const FEEDBACK_INTERVAL_MS: u64 = 80;
 const MEASURED_MS: u64 = 20_000;
 
 #[derive(Clone, Copy)]
@@ -15,10 +16,21 @@ struct Path {
     round_trip_ms: u64,
     packets_per_ms: u64,
     max_queue_ms: u64,
+    /// The part of `round_trip_ms` that is a queue on the way back.
+    return_queue_ms: u64,
+    /// Whether the receiver is paused. It then loses what exceeds its socket buffer, and acknowledges the rest later.
+    is_paused: bool,
     loss_fraction: f64,
 }
 
-const WIDE: Path = Path { round_trip_ms: 160, packets_per_ms: 100, max_queue_ms: 200, loss_fraction: 0.0 };
+const WIDE: Path = Path {
+    round_trip_ms: 160,
+    packets_per_ms: 100,
+    max_queue_ms: 200,
+    return_queue_ms: 0,
+    is_paused: false,
+    loss_fraction: 0.0,
+};
 /// A priority, and the packets that the source produces in a millisecond.
 const LIVE: (Priority, u64) = (Priority::Live, 10);
 
@@ -31,6 +43,8 @@ struct Outcome {
     mean_capacity_bytes_per_second: f64,
     max_backlog_count: u64,
     has_reported_congestion: bool,
+    has_reported_queue: bool,
+    first_second_count: u64,
     statistics: PathStatistics,
 }
 
@@ -59,7 +73,15 @@ fn run_sources<const N: usize>(sources: [(Priority, u64); N], get_path: impl Fn(
         for index in 0..N {
             let Source { control, packets_per_ms, backlog_count, credit, in_flight, outcome } =
                 &mut sources[(index + time_ms as usize) % N];
-            while let Some((_, sent_ms, is_lost)) = in_flight.pop_front_if(|packet| packet.0 <= time_ms) {
+            if time_ms.is_multiple_of(FEEDBACK_INTERVAL_MS) {
+                control.record_feedback(
+                    convert_time(time_ms),
+                    Duration::from_millis(time_ms + 1000 - path.return_queue_ms),
+                );
+            }
+            while let Some((_, sent_ms, is_lost)) =
+                in_flight.pop_front_if(|packet| packet.0 <= time_ms && !path.is_paused)
+            {
                 match is_lost {
                     true => control.record_loss(PACKET_BYTES),
                     false => control.record_acknowledgement(convert_time(time_ms), convert_time(sent_ms), PACKET_BYTES),
@@ -71,17 +93,20 @@ fn run_sources<const N: usize>(sources: [(Priority, u64); N], get_path: impl Fn(
             while *backlog_count > 0 && *credit >= 1.0 && (in_flight.len() as u64) < window_count {
                 let queue_ms = queued_count / path.packets_per_ms;
                 let is_dropped = queue_ms >= path.max_queue_ms;
-                let is_lost = is_dropped || random.random_bool(path.loss_fraction);
+                let is_lost =
+                    is_dropped || (path.is_paused && time_ms % 2 == 0) || random.random_bool(path.loss_fraction);
                 in_flight.push_back((time_ms + queue_ms + path.round_trip_ms, time_ms, is_lost));
                 (*backlog_count, *credit, queued_count) =
                     (*backlog_count - 1, *credit - 1.0, queued_count + u64::from(!is_dropped));
                 outcome.delivered_per_ms += weight * f64::from(!is_lost);
+                outcome.first_second_count += u64::from(time_ms < 1000);
                 outcome.dropped_per_ms += weight * f64::from(is_dropped);
             }
             outcome.mean_queue_ms += weight * (queued_count / path.packets_per_ms) as f64;
             outcome.mean_capacity_bytes_per_second +=
                 weight * control.get_statistics().capacity_bytes_per_second.unwrap_or(0.0);
             outcome.has_reported_congestion |= control.get_statistics().is_congested;
+            outcome.has_reported_queue |= control.get_statistics().has_standing_queue;
             outcome.max_backlog_count = outcome.max_backlog_count.max(*backlog_count * u64::from(is_measured));
         }
         queued_count = queued_count.saturating_sub(path.packets_per_ms);
@@ -153,4 +178,37 @@ fn recurring_delay_without_loss_is_no_congestion_and_does_not_starve_repair() {
     assert!(!live.has_reported_congestion && repair.delivered_per_ms > 1.2, "{live:?}, {repair:?}");
     let [live] = run_sources([LIVE], |_| Path { packets_per_ms: 5, ..WIDE });
     assert!(live.has_reported_congestion);
+}
+
+#[test]
+fn queue_on_the_way_back_does_not_narrow_the_window() {
+    let get_path = |time_ms| match time_ms % 4000 {
+        ..1000 => WIDE,
+        _ => Path { round_trip_ms: 240, return_queue_ms: 80, ..WIDE },
+    };
+    let [outcome] = run_sources([LIVE], get_path);
+    assert_eq!((outcome.max_backlog_count, outcome.mean_capacity_bytes_per_second), (0, 0.0), "{outcome:?}");
+}
+
+#[test]
+fn pauses_of_the_receiver_are_no_narrow_link() {
+    let [outcome] =
+        run_sources([LIVE], |time_ms| Path { is_paused: time_ms % 2000 > 1100 && time_ms % 300 > 50, ..WIDE });
+    assert!(!outcome.statistics.is_narrow && outcome.mean_capacity_bytes_per_second == 0.0, "{outcome:?}");
+}
+
+#[test]
+fn queue_that_never_overflows_is_reported() {
+    let get_outcome = |queue_ms: u64| {
+        let get_path = |time_ms| Path { round_trip_ms: if time_ms < 2000 { 160 } else { 160 + queue_ms }, ..WIDE };
+        let [outcome] = run_sources([(Priority::Live, 1)], get_path);
+        [outcome.has_reported_queue, outcome.has_reported_congestion]
+    };
+    assert_eq!([40, 100, 200].map(get_outcome), [[false, false], [true, false], [true, true]]);
+}
+
+#[test]
+fn repair_sends_over_ten_megabytes_in_its_first_second() {
+    let [outcome] = run_sources([(Priority::Repair, 100)], |_| WIDE);
+    assert!(outcome.first_second_count * PACKET_BYTES > 10_000_000, "{outcome:?}");
 }

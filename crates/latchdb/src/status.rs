@@ -178,10 +178,17 @@ fn format_links(links: &[LinkStatus]) -> String {
             format_maximum(|link| link.round_trip_ms, " ms"),
             format_maximum(|link| link.queue_delay_ms, " ms"),
             format_maximum(|link| link.loss_percent, "%"),
+            format_maximum(
+                |link| Some(link.capacity_bytes_per_s.filter(|_| link.lane == "broadcast")? as f64 * 8e-6),
+                " Mbit/s",
+            ),
         ]
     };
     let regions = BTreeSet::from_iter(links.iter().map(|link| link.peer_region.as_str()));
-    format_table(["LINKS TO", "ON QUIC", "ROUND TRIP", "QUEUE", "LOSS"], regions.into_iter().map(format_row))
+    format_table(
+        ["LINKS TO", "ON QUIC", "ROUND TRIP", "QUEUE", "LOSS", "FRAMES LIMITED TO"],
+        regions.into_iter().map(format_row),
+    )
 }
 
 fn format_status(status: &Status) -> String {

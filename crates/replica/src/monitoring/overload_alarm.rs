@@ -6,13 +6,14 @@ use latchdb_replication::{Micros, SECOND};
 use crate::monitoring::alarms::Alarms;
 
 const ALARM_KIND: &str = "overloaded";
-const REASONS: [ReasonCode; 6] = [
+const REASONS: [ReasonCode; 7] = [
     ReasonCode::MinorityBacklog,
     ReasonCode::UpdateQueue,
     ReasonCode::Backlogged,
     ReasonCode::LogFull,
     ReasonCode::MemoryLimit,
     ReasonCode::WaitingLimit,
+    ReasonCode::NarrowLink,
 ];
 /// The alarm starts once this many seconds of the window had a refusal, and ends once none had.
 const MIN_REFUSING_SECONDS: u32 = 5;

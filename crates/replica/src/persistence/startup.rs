@@ -92,6 +92,8 @@ impl Loader<'_> {
         let (genesis, wire_versions) = (options.genesis.clone(), options.settings.wire_versions);
         let mut state =
             ReplicatedState::new(replicator_options, catalog, store, genesis, wire_versions, issuer, self.now);
+        let count_urgent_bytes = |payload: &[u8]| latchdb_store::Sections::split_payload(payload).urgent.len();
+        state.get_replicator().get_router().set_urgent_bytes_counter(count_urgent_bytes);
         self.directory.iter().for_each(|directory| state.enable_eviction(directory.clone(), &options.settings));
         Ok(state)
     }

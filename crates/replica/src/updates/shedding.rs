@@ -10,9 +10,10 @@
 //! | Joins | By their time in the queue, or while the backlog grows | While that of urgent sections grows |
 //! | Log | Gradually, as `Replicator::get_bulk_log_percent` falls | At its limit, by `Refusal::LogFull` |
 //! | A minority's backlog | From 80% of its limit | At its limit, by `Refusal::MinorityBacklog` |
+//! | A link between regions | While its backlog waits at the hub | Never: a narrower link is a partition |
 //! | Memory | By validation, with `MemoryPressure::High` | With `MemoryPressure::Exhausted` |
 
-use latchdb_command::{BACKLOGGED, CommandError, LOG_NEARLY_FULL, QUEUE_FULL};
+use latchdb_command::{BACKLOGGED, CommandError, LINK_FULL, LOG_NEARLY_FULL, QUEUE_FULL};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 
 use crate::settings::Settings;
@@ -108,7 +109,9 @@ impl LoadShedder {
         }
         let is_in_reserve =
             queue_bytes > 0 && queue_bytes + request_bytes > self.max_queue_bytes / 100 * BULK_QUEUE_PERCENT;
-        check_joins(state).or(is_in_reserve.then_some(Shedding::Bulk(QUEUE_FULL))).or_else(|| self.check_log(state))
+        (check_joins(state).or(is_in_reserve.then_some(Shedding::Bulk(QUEUE_FULL))))
+            .or_else(|| self.check_log(state))
+            .or_else(|| state.get_replicator().is_bulk_paused().then_some(Shedding::Bulk(LINK_FULL)))
     }
 
     fn check_log(&mut self, state: &ReplicatedState) -> Option<Shedding> {

@@ -8,13 +8,17 @@
 //! entries that it publishes, and is a leaf of the trees in its site.
 
 pub(crate) mod applied_frontier;
+mod backpressure;
 mod detour;
 mod frame_queue;
 pub(crate) mod grid;
 mod held_frames;
 mod hub;
+mod recent_frames;
 pub(crate) mod router;
 mod send_window;
+mod sequence_window;
+mod wide_area;
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
@@ -23,11 +27,12 @@ use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Holder};
 
 use crate::broadcast::applied_frontier::FRAME_FRONTIER_WIRE_VERSION;
-use crate::broadcast::detour::{DETOUR_WIRE_VERSION, list_remote_regions};
+use crate::broadcast::detour::list_remote_regions;
 use crate::broadcast::frame_queue::FrameQueue;
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::router::{Routes, SharedRouter};
 use crate::broadcast::send_window::SendWindow;
+use crate::broadcast::wide_area::WideAreaRoutes;
 use crate::clock::{Micros, SECOND};
 use crate::failure_detection::health::{Health, RESPONSE_TIMEOUT};
 use crate::message::{Hop, Message};
@@ -59,6 +64,8 @@ pub(crate) struct Broadcaster {
     is_probing_relays: bool,
     /// The peers that have been sent a frame to pass on since their last probe.
     neighbors: BTreeSet<ReplicaId>,
+    /// A copy of the router's, which each request can read without a lock.
+    pub bulk_paused_until: Micros,
 }
 
 impl Broadcaster {
@@ -85,7 +92,8 @@ impl Broadcaster {
             }
         }
         let (routes, router) = (self.select_routes(view), &mut *self.router.lock_router());
-        (router.replica, router.membership, router.routes) = (view.replica, view.membership.clone(), routes);
+        (router.replica, router.membership) = (view.replica, view.membership.clone());
+        (router.routes, router.wide_area.routes) = routes;
     }
 
     pub fn get_router(&self) -> &SharedRouter {
@@ -97,7 +105,8 @@ impl Broadcaster {
         self.window.expire_entries(view.now.saturating_sub(view.get_failure_timeout()));
         self.window.adjust_limit(view.now, view.get_wide_area_tick() + RESPONSE_TIMEOUT, view.local_stream_count);
         let (routes, mut router) = (self.select_routes(view), self.router.lock_router());
-        router.routes = routes;
+        (router.routes, router.wide_area.routes) = routes;
+        router.wide_area.expire_frames(view.now);
         self.is_probing_relays |= router.neighbors.iter().any(|&neighbor| !view.is_local(neighbor));
         self.neighbors.append(&mut router.neighbors);
     }
@@ -115,12 +124,19 @@ impl Broadcaster {
         view.get_grid().has_forwarders() && self.wire_version >= FRAME_FRONTIER_WIRE_VERSION
     }
 
-    fn select_routes(&self, view: &ClusterView) -> Routes {
+    fn select_routes(&self, view: &ClusterView) -> (Routes, WideAreaRoutes) {
         let (grid, hubs, hub_tick) = (view.get_grid(), self.select_hubs(view), view.get_wide_area_tick());
         let rate_carrier = |peer| view.rate_carrier(peer);
+        let congested_relays = self.router.lock_router().wide_area.list_congested_relays(view.now);
+        let rate_congested = |peer| {
+            let status =
+                view.get_live_status(peer).filter(|status| !status.is_leaving && congested_relays.contains(&peer));
+            status.map(|status| status.health)
+        };
+        let rate_relay = |peer| rate_congested(peer).unwrap_or_else(|| rate_carrier(peer));
         let select_relays = |candidates: &Vec<ReplicaId>| {
             let substitutes = list_live_substitutes(view, candidates);
-            select_roots(view, if substitutes.is_empty() { candidates } else { &substitutes }, rate_carrier)
+            select_roots(view, if substitutes.is_empty() { candidates } else { &substitutes }, rate_relay)
         };
         let relay_pairs = Vec::from_iter(self.relay_candidates.iter().map(select_relays));
         let is_origin = |peer| view.get_live_status(peer).is_some_and(|status| status.role.is_origin);
@@ -135,14 +151,13 @@ impl Broadcaster {
         let round_trip = hubs.first().and_then(|&hub| view.detector.get_last_round_trip(hub));
         let direct_receivers = list_direct_receivers(view, &relay_pairs);
         let list_relays = |hub_index: usize| relay_pairs.iter().map(move |pair| &pair[hub_index]);
-        Routes {
+        let remote_regions = list_remote_regions(view, &relay_pairs, rate_relay);
+        let wide_area_routes = WideAreaRoutes::new(view, self.wire_version, &hubs, remote_regions);
+        let routes = Routes {
             relays: [0, 1].map(|hub_index| direct_receivers.iter().chain(list_relays(hub_index)).copied().collect()),
             forwarders: view.membership.list_regions().filter(|_| grid.has_forwarders()).map(select_trees).collect(),
             column_peers: view.membership.list_regions().map(|source| list_leaves(view, source)).collect(),
-            remote_regions: match self.wire_version >= DETOUR_WIRE_VERSION {
-                true => list_remote_regions(view, &relay_pairs),
-                false => Vec::new(),
-            },
+            is_plain_learner: !self.is_probing_relays && !view.status.role.is_origin,
             holds_frames: self.do_relays_hold_frames(view),
             second_hub: hubs.get(1).copied(),
             is_second_hub: hubs.iter().position(|&hub| hub == view.replica) == Some(1),
@@ -150,7 +165,8 @@ impl Broadcaster {
             first_hub_delay: (round_trip.unwrap_or(0) / 2).min(hub_tick / 8),
             hub_tick,
             accepts_other_regions: self.accepts_other_regions,
-        }
+        };
+        (routes, wide_area_routes)
     }
 
     /// Returns the replicas of other regions that this one probes, ordered by region.
@@ -271,6 +287,7 @@ impl Broadcaster {
         for (destinations, frame) in router.take_due_frames(view.now) {
             outbox.multicast_message(destinations, frame);
         }
+        self.bulk_paused_until = router.wide_area.bulk_paused_until;
         self.window.confirm_entries(view.now, |(stream, sequence)| {
             sequence <= router.get_fanned_out_sequence(stream) || view.table.is_closed(stream)
         });

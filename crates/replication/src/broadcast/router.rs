@@ -3,18 +3,20 @@
 //! The router reads nothing of the replica but its `Routes`, so the thread that receives a frame can run it while the
 //! engine joins. Nothing depends on agreement about the roles: a replica acts on whatever it receives.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{Entry, Membership, StreamMap};
 
 use crate::broadcast::applied_frontier::{AppliedFrontier, list_last_positions};
-use crate::broadcast::detour::{Detours, RemoteRegion};
+use crate::broadcast::backpressure::{LinkBacklog, UrgentBytesCounter};
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::held_frames::{HeldFrames, TreeFrame};
 use crate::broadcast::hub::HubQueues;
+use crate::broadcast::sequence_window::SequenceWindow;
+use crate::broadcast::wide_area::WideAreaLinks;
 use crate::clock::Micros;
 use crate::message::{Hop, Message};
 
@@ -30,8 +32,8 @@ pub(crate) struct Routes {
     pub forwarders: Vec<[Vec<ReplicaId>; HUB_COUNT]>,
     /// By source region.
     pub column_peers: Vec<Vec<ReplicaId>>,
-    /// Nearest first. It is empty while the wire version has no detours.
-    pub remote_regions: Vec<RemoteRegion>,
+    /// Whether this replica is a learner that sends no frames to other sites, and is not among the next hubs.
+    pub is_plain_learner: bool,
     /// Whether a relay applies a frame before it passes it on.
     pub holds_frames: bool,
     pub second_hub: Option<ReplicaId>,
@@ -41,31 +43,6 @@ pub(crate) struct Routes {
     pub first_hub_delay: Micros,
     pub hub_tick: Micros,
     pub accepts_other_regions: bool,
-}
-
-/// The recent sequences of one stream that have been fanned out.
-#[derive(Clone, Default)]
-struct SequenceWindow {
-    highest: u64,
-    /// Bit `n` stands for `highest - n`.
-    bits: u128,
-}
-
-impl SequenceWindow {
-    /// Returns whether `sequence` is new. One that is older than the window is left to repair.
-    fn insert_sequence(&mut self, sequence: u64) -> bool {
-        let to_shift = |distance: u64| u32::try_from(distance).unwrap_or(u32::MAX);
-        self.bits = self.bits.unbounded_shl(to_shift(sequence.saturating_sub(self.highest)));
-        self.highest = self.highest.max(sequence);
-        let new_bit = 1u128.unbounded_shl(to_shift(self.highest - sequence)) & !self.bits;
-        self.bits |= new_bit;
-        new_bit != 0
-    }
-
-    /// Whether `sequence` is not new, and a later one has followed it.
-    fn is_overtaken(&self, sequence: u64) -> bool {
-        sequence < self.highest && !self.clone().insert_sequence(sequence)
-    }
 }
 
 #[derive(Default)]
@@ -78,8 +55,7 @@ pub(crate) struct Router {
     pub applied: AppliedFrontier,
     hub: HubQueues,
     held: HeldFrames,
-    /// When the link to each relay has last dropped a frame.
-    drop_times: BTreeMap<ReplicaId, Micros>,
+    pub wide_area: WideAreaLinks,
     /// Entries that this replica has received as a forwarder since the last `take_due_frames`, by frame and source,
     /// with `TreeFrame::is_applied`.
     unforwarded: Vec<(RegionId, Vec<Entry>, bool)>,
@@ -109,15 +85,8 @@ impl Router {
         match hop {
             Hop::Hub(hub_index) => self.hub.push_entries(hub_index.into(), entries),
             Hop::HubTick => self.hub.align_phase(now.saturating_sub(self.routes.first_hub_delay), self.routes.hub_tick),
-            Hop::Relay(hub_index) => {
-                self.relay_remote_entries(now, self.membership.get_region(source), hub_index, entries);
-            }
-            Hop::Transit { hub_index, targets } => {
-                let region = self.membership.get_region(source);
-                let relays = self.get_detours().list_target_relays(targets, hub_index.into());
-                self.send_to_neighbors(relays, Hop::Detour { hub_index, region }, entries.to_vec());
-                self.relay_remote_entries(now, region, hub_index, entries);
-            }
+            Hop::Relay(hub_index) => self.relay_hub_frame(now, source, hub_index, entries, RegionSet(0)),
+            Hop::Transit { hub_index, targets } => self.relay_hub_frame(now, source, hub_index, entries, targets),
             Hop::Detour { hub_index, region } => self.relay_remote_entries(now, region, hub_index, entries),
             Hop::Forwarder(region) => {
                 let is_applied = self.membership.get_region(source) == self.membership.get_region(self.replica)
@@ -129,8 +98,13 @@ impl Router {
         }
     }
 
-    fn get_detours(&self) -> Detours<'_> {
-        Detours { regions: &self.routes.remote_regions, drop_times: &self.drop_times }
+    /// Passes a frame of `hub` on within this region, and to the regions `targets`.
+    fn relay_hub_frame(&mut self, now: Micros, hub: ReplicaId, hub_index: u8, entries: &[Entry], targets: RegionSet) {
+        let region = self.membership.get_region(hub);
+        for (peers, message) in self.wide_area.route_relay_frame(now, (hub, region, hub_index), entries, targets) {
+            self.multicast_frame(peers, message);
+        }
+        self.relay_remote_entries(now, region, hub_index, entries);
     }
 
     /// The entries of the spanning region need no sync in this one.
@@ -167,7 +141,7 @@ impl Router {
 
     /// Returns the highest sequence of `stream` that this replica's column has been sent.
     pub fn get_fanned_out_sequence(&self, stream: StreamId) -> u64 {
-        self.fanned_out.get(&stream).map_or(0, |window| window.highest)
+        self.fanned_out.get(&stream).map_or(0, SequenceWindow::get_highest)
     }
 
     pub fn retain_streams(&mut self, is_open: impl Fn(StreamId) -> bool) {
@@ -198,12 +172,14 @@ impl Router {
                 Some(hub) if hub == self.replica => self.hub.align_phase(now, self.routes.hub_tick),
                 hub => self.send_to_neighbors(Vec::from_iter(hub), Hop::HubTick, Vec::new()),
             }
-            let mut relays = self.routes.relays[index].clone();
-            if let Some((transit, targets)) = self.get_detours().find_transit(now, index) {
-                relays.retain(|&relay| relay != transit);
-                self.send_to_neighbors(vec![transit], Hop::Transit { hub_index, targets }, entries.clone());
+            if index == 0 {
+                self.outgoing.extend(self.wide_area.record_hub_frame(now, self.routes.hub_tick, &entries));
             }
-            self.send_to_neighbors(relays, Hop::Relay(hub_index), entries.clone());
+            let hops =
+                self.wide_area.route_hub_frame(now, &self.membership, hub_index, self.routes.relays[index].clone());
+            for (relays, hop) in hops.into_iter().filter(|(relays, _)| !relays.is_empty()) {
+                self.send_to_neighbors(relays, hop, entries.clone());
+            }
             if !self.routes.forwarders.is_empty() {
                 let source = self.membership.get_region(self.replica);
                 self.relay_frame(TreeFrame { source, hub_index: index, entries, is_applied: false });
@@ -264,15 +240,45 @@ impl SharedRouter {
         self.lock_router().routes.is_second_hub
     }
 
-    /// Notes that the link to `relay` had no room for a frame. The next ones also take a detour, if there is one.
+    /// Whether this replica's control messages to other sites need the protection against loss that datagrams have.
+    pub fn needs_datagrams(&self) -> bool {
+        !self.lock_router().routes.is_plain_learner
+    }
+
+    /// Tells this crate, to which payloads are opaque, which of their bytes no origin refuses for a narrow link.
+    pub fn set_urgent_bytes_counter(&self, count_urgent_bytes: UrgentBytesCounter) {
+        self.lock_router().wide_area.backpressure.count_urgent_bytes = Some(count_urgent_bytes);
+    }
+
+    /// Notes that a new frame to `relay` waits `delay` for a congestion window. The capacity excludes parity and packet
+    /// headers. Returns whether those frames also take a detour.
+    pub fn record_backlog(&self, now: Micros, relay: ReplicaId, delay: Micros, capacity_bytes_per_second: u64) -> bool {
+        let Router { membership, wide_area, .. } = &mut *self.lock_router();
+        let backlog = LinkBacklog { delay, capacity_bytes_per_second };
+        membership.is_known(relay) && wide_area.record_backlog(now, membership.get_region(relay), backlog)
+    }
+
+    /// Notes that the link to `relay` had no room for a second copy.
     pub fn record_dropped_frame(&self, now: Micros, relay: ReplicaId) {
-        self.lock_router().drop_times.insert(relay, now);
+        let Router { membership, wide_area, .. } = &mut *self.lock_router();
+        wide_area.drop_times.extend(membership.is_known(relay).then(|| (membership.get_region(relay), now)));
+    }
+
+    /// Whether this region's link to that of `peer` cannot carry one copy of its frames.
+    pub fn is_link_narrow(&self, now: Micros, peer: ReplicaId) -> bool {
+        let Router { membership, wide_area, .. } = &*self.lock_router();
+        membership.is_known(peer) && wide_area.list_narrow_regions(now).contains(membership.get_region(peer))
+    }
+
+    /// Notes that `relay` acknowledges frames on a congested path.
+    pub fn record_congested_delivery(&self, now: Micros, relay: ReplicaId) {
+        self.lock_router().wide_area.delivery_times.insert(relay, now);
     }
 
     /// Returns a member of each region that has a detour, and one of the region through which that leads.
     pub fn list_detours(&self, now: Micros) -> Vec<[ReplicaId; 2]> {
         let router = self.lock_router();
-        router.get_detours().list_detours(now, router.routes.is_second_hub.into())
+        router.wide_area.list_detours(now, router.routes.is_second_hub.into())
     }
 
     /// Whether `encoded` starts with the published header.

@@ -141,6 +141,11 @@ impl Replicator {
         (free_basis_points / BULK_SHEDDING_LOG_PERCENTS.len()).min(100)
     }
 
+    /// Whether a hub has asked for a pause of bulk updates, because a link to another region cannot carry them.
+    pub fn is_bulk_paused(&self) -> bool {
+        self.view.now < self.broadcaster.bulk_paused_until
+    }
+
     pub(super) fn get_own_region_bytes(&self) -> u64 {
         self.view.table.get_region_bytes()[usize::from(self.view.region.0)]
     }

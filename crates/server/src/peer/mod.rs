@@ -169,6 +169,14 @@ impl Transport {
         Some(links.get(usize::from(peer.0))?.as_ref()?.writers[Lane::Control as usize][0].as_ref()?.link.clone())
     }
 
+    /// Whether a lane of frames or of repair to `peer` is connected.
+    fn has_data_link(&self, peer: ReplicaId) -> bool {
+        let links = self.links.lock().unwrap();
+        let Some(Some(links)) = links.get(usize::from(peer.0)) else { return false };
+        let writers = [Lane::Broadcast, Lane::Repair].into_iter().flat_map(|lane| &links.writers[lane as usize]);
+        writers.flatten().any(|writer| writer.link.is_connected())
+    }
+
     /// Returns the name of a member or of a removed member.
     fn find_member_name(&self, id: ReplicaId) -> Option<String> {
         self.member_names.lock().unwrap().get(usize::from(id.0)).cloned()

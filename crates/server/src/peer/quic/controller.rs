@@ -2,11 +2,14 @@
 
 use std::any::Any;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use latchdb_datagram::{CongestionControl, PathStatistics, Priority};
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
+
+/// Several seconds of feedback at its highest rate.
+const FEEDBACK_WINDOW_BYTES: u64 = 256 << 10;
 
 /// Clones share their state. It serves one connection.
 #[derive(Clone)]
@@ -23,6 +26,10 @@ impl SharedController {
 
     pub fn set_priority(&self, priority: Priority) {
         self.control.lock().unwrap().set_priority(priority);
+    }
+
+    pub fn record_feedback(&self, now: Instant, receiver_time: Duration) {
+        self.control.lock().unwrap().record_feedback(now, receiver_time);
     }
 
     pub fn get_statistics(&self) -> PathStatistics {
@@ -62,6 +69,38 @@ impl Controller for SharedController {
 }
 
 impl ControllerFactory for SharedController {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
+
+/// The controller of an acceptor, which sends only feedback.
+#[derive(Clone)]
+pub(super) struct FixedWindow;
+
+impl Controller for FixedWindow {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        FEEDBACK_WINDOW_BYTES
+    }
+
+    fn initial_window(&self) -> u64 {
+        FEEDBACK_WINDOW_BYTES
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(FixedWindow)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for FixedWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         self.clone_box()
     }

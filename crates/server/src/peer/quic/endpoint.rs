@@ -1,11 +1,12 @@
 //! The UDP socket on the peer port, which all QUIC connections share, and their handshakes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use latchdb_command::ReplicaId;
 use latchdb_replica::Lane;
 use prometheus_client::metrics::counter::Counter;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
@@ -18,7 +19,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::sync::oneshot;
 
 use super::Ticket;
-use super::controller::SharedController;
+use super::controller::{FixedWindow, SharedController};
 use crate::peer::Transport;
 use crate::peer::frame::build_error;
 use crate::security::{PeerCertificate, PeerTls, format_peer_name};
@@ -51,8 +52,19 @@ pub(in crate::peer) struct QuicEndpoint {
     offers: Offers,
     /// Used in a cluster without `peer_tls`, since QUIC has no cleartext mode.
     public_tls: Mutex<Option<PeerTls>>,
-    /// By site.
-    congestion_times: Mutex<HashMap<String, Instant>>,
+    /// The peers from which a connection has been accepted.
+    dialers: Mutex<HashSet<ReplicaId>>,
+    /// By site and level.
+    congestion_times: Mutex<HashMap<String, [Option<Instant>; 2]>>,
+}
+
+/// What live data has recently met on the path to a site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum CongestionLevel {
+    /// A standing queue, which can also be a busy CPU. Repair leaves TCP, and keeps a useful rate.
+    Queue,
+    /// Repair yields fully.
+    Overflow,
 }
 
 /// Admits one connection until it is dropped.
@@ -76,16 +88,35 @@ impl QuicEndpoint {
             endpoint: Mutex::default(),
             offers: Offers::default(),
             public_tls: Mutex::default(),
+            dialers: Mutex::default(),
             congestion_times: Mutex::default(),
         }
     }
 
-    pub fn record_congestion(&self, site: &str) {
-        self.congestion_times.lock().unwrap().insert(site.to_owned(), Instant::now());
+    pub(super) fn record_dialer(&self, peer: ReplicaId) {
+        self.dialers.lock().unwrap().insert(peer);
     }
 
-    pub(super) fn is_congested(&self, site: &str) -> bool {
-        self.congestion_times.lock().unwrap().get(site).is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
+    /// Whether `peer` has ever used QUIC to this replica, and thus needs timely replies.
+    pub(super) fn has_accepted(&self, peer: ReplicaId) -> bool {
+        self.dialers.lock().unwrap().contains(&peer)
+    }
+
+    pub fn record_congestion(&self, site: &str) {
+        self.record_level(site, CongestionLevel::Overflow);
+    }
+
+    pub(super) fn record_level(&self, site: &str, level: CongestionLevel) {
+        self.congestion_times.lock().unwrap().entry(site.to_owned()).or_default()[level as usize] =
+            Some(Instant::now());
+    }
+
+    /// Returns the highest level of the last `CONGESTION_DURATION`.
+    pub(super) fn find_congestion(&self, site: &str) -> Option<CongestionLevel> {
+        let times = *self.congestion_times.lock().unwrap().get(site)?;
+        let is_recent =
+            |&level: &CongestionLevel| times[level as usize].is_some_and(|time| time.elapsed() < CONGESTION_DURATION);
+        [CongestionLevel::Overflow, CongestionLevel::Queue].into_iter().find(is_recent)
     }
 
     /// Returns the current certificates.
@@ -109,6 +140,8 @@ impl QuicEndpoint {
         // The acceptor sends only feedback, and its acknowledgement can wait for the dialer's next message.
         let mut frequency = AckFrequencyConfig::default();
         frequency.ack_eliciting_threshold(8u8.into()).max_ack_delay(Some(Duration::from_millis(200)));
+        // Feedback limits its own rate. A window that shrank on loss would hold back the acknowledgements too.
+        options.congestion_controller_factory(Arc::new(FixedWindow));
         options.mtu_discovery_config(None).ack_frequency_config(Some(frequency));
         config.transport_config(Arc::new(options)).migration(false);
         config.max_incoming(MAX_INCOMING_COUNT).incoming_buffer_size(INCOMING_BUFFER_BYTES);

@@ -39,6 +39,7 @@ pub(in crate::peer) async fn serve_datagrams(
             let offer = endpoint.create_offer(transport)?;
             tickets.send(offer.ticket).await.map_err(io::Error::other)?;
             let connection = timeout_at(deadline, endpoint.accept_peer(transport, offer, &peer)).await??;
+            endpoint.record_dialer(preamble.source);
             let (receiver, has_block) = (Mutex::new(Receiver::new(order)), Notify::new());
             let blocks = futures::stream::unfold((), |()| async {
                 loop {

@@ -1,5 +1,7 @@
 //! The dialer's end: it connects with each offered ticket, and sends the frames of its link as blocks.
 
+mod backlog;
+
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
@@ -16,7 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::controller::SharedController;
-use super::endpoint::SEND_BUFFER_BYTES;
+use super::endpoint::{CongestionLevel, SEND_BUFFER_BYTES};
 use super::queue::{DatagramQueue, Mode, fits_block};
 use super::{QuicEndpoint, Ticket, get_site};
 use crate::peer::Transport;
@@ -26,14 +28,20 @@ use crate::peer::outbound::Link;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Frames go over TCP too once feedback is missing for this long and two round trips.
 const STALL_TIMEOUT: Duration = Duration::from_millis(400);
+/// TCP would not yield, and a few packets on a congested path are often all lost.
+const YIELDING_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A second copy on a link that cannot carry the first sends only enough to keep its connection.
+const SUSPENDED_SEND_INTERVAL: Duration = Duration::from_millis(200);
 /// How often a full send buffer of `quinn` is checked.
 const BUFFER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A pause or a partition can fail one handshake. After this many, an offer shows that only UDP is blocked.
 const ALARM_FAILURE_COUNT: u32 = 2;
 /// How often a connection exchanges its priority and its congestion with the rest of the replica.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-/// A second copy that would wait longer for a narrow link is dropped.
-const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(50);
+/// How often a control lane on TCP checks whether it needs QUIC.
+const DEMAND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A new connection ignores a shorter queue on the control lane.
+const MAX_IGNORED_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 /// The state that a link shares with its QUIC connection.
 #[derive(Default)]
@@ -96,13 +104,20 @@ pub(in crate::peer) async fn send_datagrams(
     let _clear_failure = scopeguard::guard((), |()| *link.quic.failure.lock().unwrap() = None);
     while let Some(endpoint) = &transport.quic
         && tickets.changed().await.is_ok()
-        && !transport.shutdown.is_cancelled()
     {
+        while !needs_quic(link, transport, endpoint) {
+            sleep(DEMAND_CHECK_INTERVAL).await;
+        }
+        if transport.shutdown.is_cancelled() {
+            break;
+        }
         if failure_count >= ALARM_FAILURE_COUNT {
             *link.quic.failure.lock().unwrap() = Some(last_error.clone());
         }
-        let (ticket, controller) =
-            (*tickets.borrow_and_update(), create_controller(link, transport, endpoint.is_congested(&site)));
+        let (ticket, controller) = (
+            *tickets.borrow_and_update(),
+            create_controller(link, transport, find_congestion(link, transport, endpoint, &site)),
+        );
         let connect = endpoint.connect_peer(transport, (address, peer), (ticket, lane), controller.clone());
         match timeout(HANDSHAKE_TIMEOUT, connect).await.unwrap_or_else(|_| Err(io::Error::other("no reply"))) {
             Ok(connection) => {
@@ -124,14 +139,35 @@ pub(in crate::peer) async fn send_datagrams(
     std::future::pending().await
 }
 
-/// Under BBR, TCP carries a large repair with less CPU. But it does not yield.
-fn prefers_tcp(link: &Link, transport: &Transport, endpoint: &QuicEndpoint, site: &str) -> bool {
-    link.lane == Lane::Repair && transport.uses_bbr.load(Ordering::Relaxed) && !endpoint.is_congested(site)
+/// A control lane with only the probes and the gossip of a learner stays on TCP, which needs a third of the packets. One
+/// beside a repair measures the congestion to which that yields.
+fn needs_quic(link: &Link, transport: &Transport, endpoint: &QuicEndpoint) -> bool {
+    link.lane != Lane::Control
+        || transport.engine.get_frame_router().get_router().needs_datagrams()
+        || endpoint.has_accepted(link.destination)
+        || transport.has_data_link(link.destination)
 }
 
-fn select_priority(link: &Link, transport: &Transport, is_congested: bool) -> Priority {
+fn is_link_narrow(link: &Link, transport: &Transport) -> bool {
+    let (router, now) = (transport.engine.get_frame_router(), transport.engine.convert_instant(Instant::now()));
+    router.get_router().is_link_narrow(now, link.destination)
+}
+
+/// While a hub limits the updates, it keeps the queue too short for the other replicas to notice.
+fn find_congestion(link: &Link, transport: &Transport, endpoint: &QuicEndpoint, site: &str) -> Option<CongestionLevel> {
+    is_link_narrow(link, transport).then_some(CongestionLevel::Overflow).or_else(|| endpoint.find_congestion(site))
+}
+
+/// Under BBR, TCP carries a large repair with less CPU. But it does not yield.
+fn prefers_tcp(link: &Link, transport: &Transport, endpoint: &QuicEndpoint, site: &str) -> bool {
+    link.lane == Lane::Repair
+        && transport.uses_bbr.load(Ordering::Relaxed)
+        && find_congestion(link, transport, endpoint, site).is_none()
+}
+
+fn select_priority(link: &Link, transport: &Transport, congestion: Option<CongestionLevel>) -> Priority {
     match link.lane {
-        Lane::Repair if is_congested => Priority::YieldingRepair,
+        Lane::Repair if congestion == Some(CongestionLevel::Overflow) => Priority::YieldingRepair,
         Lane::Repair => Priority::Repair,
         Lane::Broadcast if transport.engine.get_frame_router().get_router().is_second_hub() => Priority::SecondCopy,
         _ => Priority::Live,
@@ -139,14 +175,15 @@ fn select_priority(link: &Link, transport: &Transport, is_congested: bool) -> Pr
 }
 
 /// A connection that opens on a congested path would take the queue for its length, so it starts from what others know.
-fn create_controller(link: &Link, transport: &Transport, is_congested: bool) -> SharedController {
-    let mut control = CongestionControl::new(Instant::now(), select_priority(link, transport, is_congested));
-    if is_congested {
-        let control_link = transport.find_control_link(link.destination);
-        let statistics = control_link.and_then(|link| Some(link.quic.controller.borrow().as_ref()?.get_statistics()));
-        control.assume_congestion(
-            statistics.map(|path| path.round_trip - path.queue_delay).filter(|base| !base.is_zero()),
-        );
+fn create_controller(link: &Link, transport: &Transport, congestion: Option<CongestionLevel>) -> SharedController {
+    let mut control = CongestionControl::new(Instant::now(), select_priority(link, transport, congestion));
+    let control_link = transport.find_control_link(link.destination);
+    let statistics = control_link.and_then(|link| Some(link.quic.controller.borrow().as_ref()?.get_statistics()));
+    let has_queue = |path: PathStatistics| {
+        path.base_round_trip.is_some_and(|base| path.round_trip > base + MAX_IGNORED_QUEUE_DELAY)
+    };
+    if congestion.is_some() || statistics.is_some_and(has_queue) {
+        control.assume_queue(statistics.and_then(|path| path.base_round_trip));
     }
     SharedController::new(control)
 }
@@ -162,6 +199,8 @@ struct BlockWriter<'a> {
     sent_frames: VecDeque<Vec<Frame>>,
     /// Whether TCP has every frame that is queued or undelivered.
     is_stalled: bool,
+    /// The earliest time of the next datagram, while the connection is suspended.
+    suspended_until: Option<Instant>,
 }
 
 impl Drop for BlockWriter<'_> {
@@ -180,7 +219,16 @@ impl<'a> BlockWriter<'a> {
         link.extract_frames(fits_block).iter().for_each(|frame| _ = queue.push_frame(frame, usize::MAX));
         link.quic.controller.send_replace(Some(controller.clone()));
         let (sender, sent_frames) = Default::default();
-        BlockWriter { link, transport, connection, controller, sender, sent_frames, is_stalled: false }
+        BlockWriter {
+            link,
+            transport,
+            connection,
+            controller,
+            sender,
+            sent_frames,
+            is_stalled: false,
+            suspended_until: None,
+        }
     }
 
     /// Returns `Ok` once repair prefers TCP, or once the transport shuts down and the live frames before that are delivered.
@@ -190,23 +238,34 @@ impl<'a> BlockWriter<'a> {
         let (mut timer, mut is_closing) = (std::pin::pin!(sleep_until(Instant::now().into())), false);
         let (mut priority, mut refresh_at) = (Priority::Live, Instant::now());
         loop {
-            let (now, statistics) = (Instant::now(), self.controller.get_statistics());
+            let (now, mut statistics) = (Instant::now(), self.controller.get_statistics());
+            // The other lanes keep their parity.
+            statistics.is_narrow &= self.link.lane == Lane::Broadcast;
             if now >= refresh_at {
-                (priority, refresh_at) =
-                    (select_priority(self.link, transport, endpoint.is_congested(site)), now + REFRESH_INTERVAL);
+                (priority, refresh_at) = (
+                    select_priority(self.link, transport, find_congestion(self.link, transport, endpoint, site)),
+                    now + REFRESH_INTERVAL,
+                );
                 self.controller.set_priority(priority);
+                let is_suspended = priority == Priority::SecondCopy && is_link_narrow(self.link, transport);
+                self.suspended_until = is_suspended.then(|| self.suspended_until.unwrap_or(now));
                 // A busy CPU alone can cause the short delay at which the other priorities yield.
                 if statistics.is_congested && priority == Priority::Live {
                     endpoint.record_congestion(site);
+                } else if statistics.has_standing_queue && priority == Priority::Live {
+                    endpoint.record_level(site, CongestionLevel::Queue);
                 }
                 is_closing |= prefers_tcp(self.link, transport, endpoint, site);
             }
-            if let (Priority::SecondCopy, Some(capacity)) = (priority, statistics.capacity_bytes_per_second) {
-                self.drop_late_frames(now, capacity);
+            if self.link.lane == Lane::Broadcast {
+                self.manage_backlog(now, priority, &statistics);
             }
             let send_deadline = self.send_due_datagrams(now, &statistics)?;
-            let stall_deadline =
-                self.sender.get_silence_start().map(|start| start + STALL_TIMEOUT + 2 * statistics.round_trip);
+            let is_yielding =
+                statistics.is_narrow && priority != Priority::Live || priority == Priority::YieldingRepair;
+            let stall_timeout =
+                if is_yielding { YIELDING_STALL_TIMEOUT } else { STALL_TIMEOUT + 2 * statistics.round_trip };
+            let stall_deadline = self.sender.get_silence_start().map(|start| start + stall_timeout);
             self.set_stalled(stall_deadline.is_some_and(|deadline| deadline <= now));
             if is_closing {
                 let mut queue = path.queue.lock().unwrap();
@@ -244,7 +303,11 @@ impl<'a> BlockWriter<'a> {
             max_bytes.ok_or_else(|| build_error(format!("the peer takes no {MIN_DATAGRAM_BYTES}-byte datagram")))?;
         let buffer_bytes = (self.controller.window() as usize / 8).clamp(2 * max_bytes, SEND_BUFFER_BYTES);
         while self.connection.datagram_send_buffer_space() + buffer_bytes >= SEND_BUFFER_BYTES + max_bytes {
+            if let Some(time) = self.suspended_until.filter(|&time| now < time) {
+                return Ok(Some(time));
+            }
             if let Some(datagram) = self.sender.take_datagram(now, max_bytes, statistics) {
+                self.suspended_until = self.suspended_until.map(|_| now + SUSPENDED_SEND_INTERVAL);
                 match self.connection.send_datagram(datagram) {
                     // The MTU has just shrunk, and the datagram counts as lost.
                     Ok(()) | Err(SendDatagramError::TooLarge) => continue,
@@ -265,23 +328,12 @@ impl<'a> BlockWriter<'a> {
         Ok(Some(now + BUFFER_POLL_INTERVAL))
     }
 
-    fn drop_late_frames(&self, now: Instant, capacity_bytes_per_second: f64) {
-        let limit_bytes = (capacity_bytes_per_second * MAX_SECOND_COPY_DELAY.as_secs_f64()) as usize;
-        let dropped_count = self.link.quic.queue.lock().unwrap().drop_oldest_frames(limit_bytes);
-        if dropped_count > 0 {
-            let Transport { engine, metrics, .. } = self.transport;
-            metrics.dropped_second_copies.inc_by(dropped_count as u64);
-            engine
-                .get_frame_router()
-                .get_router()
-                .record_dropped_frame(engine.convert_instant(now), self.link.destination);
-        }
-    }
-
     fn handle_feedback(&mut self, feedback: &[u8]) -> io::Result<()> {
-        if !self.sender.handle_feedback(Instant::now(), feedback) {
+        let now = Instant::now();
+        if !self.sender.handle_feedback(now, feedback) {
             return Err(build_error(format!("feedback of {} bytes is malformed", feedback.len())));
         }
+        self.controller.record_feedback(now, self.sender.get_receiver_time());
         self.sent_frames.drain(..self.sent_frames.len() - self.sender.count_undelivered_blocks());
         self.transport.metrics.retransmitted_peer_blocks.inc_by(self.sender.take_retransmitted_block_count());
         Ok(())

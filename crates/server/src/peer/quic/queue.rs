@@ -67,6 +67,10 @@ impl DatagramQueue {
         self.frames.iter()
     }
 
+    pub fn count_bytes_before_newest_frame(&self) -> usize {
+        self.byte_count - self.frames.back().map_or(0, Frame::get_queued_size)
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
