@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `scenario`, `spanning_scenario` | Draws the parameters of a schedule |
+//! | `scenario`, `spanning_scenario`, `datagram_scenario` | Draws the parameters of a schedule |
 //! | `simulation` | Runs its phases, and checks progress after faults |
 //! | `cluster` | Drives the replicas, their disks and the network |
 //! | `faults` | Injects and reverts faults |
@@ -20,6 +20,7 @@
 mod backup;
 mod cluster;
 mod coverage;
+mod datagram_scenario;
 mod durability;
 mod faults;
 mod invariants;
@@ -37,7 +38,8 @@ mod violation;
 mod workload;
 
 pub use coverage::Coverage;
-pub use faults::{FAULT_KINDS, FaultKind};
+pub use datagram_scenario::FIRST_DATAGRAM_SEED;
+pub use faults::{DATAGRAM_FAULT_KINDS, FAULT_KINDS, FaultKind};
 pub use load::{LoadOptions, LoadReport, run_load};
 pub use runner::{CampaignOptions, Outcome, Summary, run_campaign, run_schedule};
 pub use spanning_scenario::FIRST_SPANNING_SEED;

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use latchdb_simulator::{CampaignOptions, FIRST_SPANNING_SEED, Summary, ViolationKind, run_campaign, run_schedule};
+use latchdb_simulator::{
+    CampaignOptions, FIRST_DATAGRAM_SEED, FIRST_SPANNING_SEED, Summary, ViolationKind, run_campaign, run_schedule,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -26,6 +28,9 @@ struct Arguments {
     /// Adds 1,000,000,000 to --first-seed. The schedules from that seed on have a spanning region.
     #[arg(long, conflicts_with = "seed")]
     spanning: bool,
+    /// Adds 250,000,000 to --first-seed. Those schedules lose and reorder datagrams, and have narrow links.
+    #[arg(long, conflicts_with = "seed")]
+    datagrams: bool,
     /// The number of schedules.
     #[arg(long, default_value_t = 10_000)]
     count: u64,
@@ -68,6 +73,7 @@ fn main() -> ExitCode {
         return ExitCode::from(u8::from(violation.is_some()));
     }
     let first_seed = arguments.first_seed.saturating_add(if arguments.spanning { FIRST_SPANNING_SEED } else { 0 });
+    let first_seed = first_seed.saturating_add(if arguments.datagrams { FIRST_DATAGRAM_SEED } else { 0 });
     let (first_seed, count) = arguments.seed.map_or((first_seed, arguments.count), |seed| (seed, 1));
     let options = CampaignOptions {
         seeds: first_seed..first_seed.saturating_add(count),

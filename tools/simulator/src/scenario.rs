@@ -4,6 +4,7 @@ use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, SPANNING_REGION_NAME};
 use latchdb_replica::{Genesis, Settings};
 
+use crate::datagram_scenario;
 use crate::faults::{FAULT_KINDS, FaultKind, FaultOptions, SiteFault};
 use crate::operator::{OPERATION_KINDS, OperationKind};
 use crate::random::Random;
@@ -109,6 +110,7 @@ pub struct Scenario {
     pub faults: FaultOptions,
     /// Whether the first round begins while the cluster is still forming.
     pub has_faults_at_genesis: bool,
+    pub uses_datagrams: bool,
     pub rounds: Vec<Round>,
 }
 
@@ -137,7 +139,12 @@ impl Scenario {
     pub fn generate(seed: u64) -> Scenario {
         let random = &mut Random::new(seed);
         let is_spanning = seed >= FIRST_SPANNING_SEED;
-        let members = if is_spanning { spanning_scenario::generate_members(random) } else { generate_members(random) };
+        let uses_datagrams = datagram_scenario::uses_datagrams(seed);
+        let members = match (is_spanning, uses_datagrams) {
+            (true, _) => spanning_scenario::generate_members(random),
+            (false, true) => datagram_scenario::generate_members(random),
+            (false, false) => generate_members(random),
+        };
         let mut rounds = generate_rounds(random, &members);
         let mut keyspaces = random.choose_swarm(KEYSPACES, 25);
         let has_large_values = random.draw_percent(3);
@@ -183,6 +190,7 @@ impl Scenario {
                     * if has_long_round { 5 } else { 1 },
             },
             has_faults_at_genesis: random.draw_percent(15),
+            uses_datagrams,
             rounds,
         };
         scenario.append_last_rounds(random);
@@ -190,6 +198,9 @@ impl Scenario {
         scenario
             .rounds
             .retain(|round| !(has_rule && matches!(round, Round::Move | Round::HomeLoss(_) | Round::RegionRemoval)));
+        if uses_datagrams {
+            datagram_scenario::add_faults(random, &mut scenario.faults.kinds);
+        }
         if is_spanning {
             let weight = scenario.faults.kinds.iter().map(|&(_, weight)| weight).sum::<u32>().div_ceil(2);
             scenario.faults.kinds.push((FaultKind::Site, weight));

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use latchdb_checker::Check;
 use latchdb_simulator::{
-    CampaignOptions, FAULT_KINDS, FIRST_RULE_SEED, FIRST_SPANNING_SEED, Summary, run_campaign, run_schedule,
+    CampaignOptions, DATAGRAM_FAULT_KINDS, FAULT_KINDS, FIRST_DATAGRAM_SEED, FIRST_RULE_SEED, FIRST_SPANNING_SEED,
+    Summary, run_campaign, run_schedule,
 };
 
 /// Protocol steps and checks that the quick set must reach, besides every fault and every check of the history.
@@ -83,6 +84,17 @@ fn spanning_set_keeps_every_guarantee_and_seals_without_a_site() {
     for name in ["fault.site", "check.seals_resume_without_site"] {
         assert!(summary.coverage.get_count(name) > 0, "no schedule reached {name}");
     }
+}
+
+#[test]
+fn datagram_set_keeps_every_guarantee_on_lossy_and_narrow_links() {
+    let summary = run_passing_schedules(FIRST_DATAGRAM_SEED..FIRST_DATAGRAM_SEED + 100, Some(12));
+    let faults = DATAGRAM_FAULT_KINDS.iter().map(|fault| fault.0.get_name());
+    for name in faults.chain(["protocol.narrow_link_detour"]) {
+        assert!(summary.coverage.get_count(name) > 0, "no schedule reached {name}");
+    }
+    let first_spanning_seed = FIRST_SPANNING_SEED + FIRST_DATAGRAM_SEED;
+    run_passing_schedules(first_spanning_seed..first_spanning_seed + 10, Some(12));
 }
 
 #[test]

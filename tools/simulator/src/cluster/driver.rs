@@ -271,7 +271,9 @@ impl Cluster {
             }
             self.traffic.iter_mut().for_each(|traffic| traffic.record_message((source, destination), message));
             let sites = (self.get_site(source), self.get_site(destination));
-            let transmission = Transmission { link: (source, destination), sites, lane, byte_count: message.len() };
+            let is_second_copy = lane == Lane::Broadcast && self.report_backlog((source, destination), sites);
+            let (link, byte_count) = ((source, destination), message.len());
+            let transmission = Transmission { link, sites, lane, byte_count, is_second_copy };
             if let Some(model) = self.processor_model {
                 self.send_packets(model, transmission, message);
                 continue;
@@ -281,6 +283,21 @@ impl Cluster {
                 self.queue.push_event(time, Event::Arrival { source, destination, input });
             }
         }
+    }
+
+    /// Tells the source's router about a narrow link, as the server's transport does. Returns whether the source is a second hub
+    /// on such a link.
+    fn report_backlog(&mut self, (source, destination): Link, sites: (usize, usize)) -> bool {
+        let Some((delay, capacity)) = self.network.find_backlog(self.now, sites) else { return false };
+        let Some(process) = &self.nodes[source].process else { return false };
+        let (reading, frame_router) = (process.clock.get_reading(self.now), process.replica.get_frame_router());
+        let router = frame_router.get_router();
+        if !router.is_second_hub() && router.record_backlog(reading, ReplicaId(destination as u16), delay, capacity) {
+            self.coverage.count_event("protocol.narrow_link_detour");
+        } else if router.is_second_hub() && delay > super::network::MAX_YIELDING_DELAY {
+            router.record_dropped_frame(reading, ReplicaId(destination as u16));
+        }
+        router.is_second_hub()
     }
 
     /// Sends `message` once the network core has time. Until then, later messages on its connection share its packet.

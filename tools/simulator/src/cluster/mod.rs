@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 pub use cold_damage::reports_cold_damage;
 pub use lifecycle::StopKind;
-pub use network::{Conditions, Link, MAX_NODE_COUNT, Network, NodeIndex, list_links, list_two_way_links};
+pub use network::{Conditions, Link, MAX_NODE_COUNT, NarrowLinks, Network, NodeIndex, list_links, list_two_way_links};
 pub use node::Node;
 pub use processor::{ProcessorModel, ProcessorUsage};
 pub use tcp::TcpLoss;

@@ -4,6 +4,8 @@ mod datagrams;
 
 use latchdb_replica::Lane;
 
+use self::datagrams::LinkQueue;
+pub use self::datagrams::{MAX_YIELDING_DELAY, NarrowLinks};
 use super::tcp::{TcpConnection, TcpLoss};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -28,16 +30,41 @@ pub struct Transmission {
     pub sites: (usize, usize),
     pub lane: Lane,
     pub byte_count: usize,
+    /// Whether its source is a second hub.
+    pub is_second_copy: bool,
 }
 
 /// What happens to messages on links that are not cut.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Conditions {
     pub loss_percent: u32,
     pub duplicate_percent: u32,
     /// The share of messages that leave their connection's order and take up to `max_reorder_delay` longer.
     pub reorder_percent: u32,
     pub max_reorder_delay: Micros,
+    /// Replaces `Network::wide_area_loss`.
+    pub packet_loss: Option<TcpLoss>,
+    /// The most that a frame between sites takes longer than the ones that follow it.
+    pub max_datagram_jitter: Micros,
+    pub narrow_links: Option<NarrowLinks>,
+}
+
+impl Conditions {
+    pub const NORMAL: Conditions = Conditions {
+        loss_percent: 0,
+        duplicate_percent: 0,
+        reorder_percent: 0,
+        max_reorder_delay: 0,
+        packet_loss: None,
+        max_datagram_jitter: 0,
+        narrow_links: None,
+    };
+}
+
+impl Default for Conditions {
+    fn default() -> Conditions {
+        Conditions::NORMAL
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -62,6 +89,8 @@ pub struct Network {
     pub wide_area_loss: Option<TcpLoss>,
     /// Whether those links use QUIC except for repair. Frames then arrive in any order.
     pub uses_datagrams: bool,
+    /// By the sites of the source and the destination.
+    link_queues: [[LinkQueue; MAX_SITE_COUNT]; MAX_SITE_COUNT],
     /// The bandwidth of each connection of `Lane::Repair`. `None` is unlimited.
     pub repair_bytes_per_second: Option<u64>,
 }
@@ -83,6 +112,7 @@ impl Network {
             conditions: Conditions::default(),
             wide_area_loss: None,
             uses_datagrams: false,
+            link_queues: Default::default(),
             repair_bytes_per_second: None,
         }
     }
@@ -126,9 +156,15 @@ impl Network {
         self.get_link(link).connections[lane as usize].sent_at
     }
 
+    /// Returns the delay of the frames that wait for the link between `sites`, and its capacity, if it is narrow.
+    pub fn find_backlog(&self, now: Micros, sites: (usize, usize)) -> Option<(Micros, u64)> {
+        let narrow = self.conditions.narrow_links.filter(|narrow| narrow.contains(sites))?;
+        Some((self.link_queues[sites.0][sites.1].get_delay(now), narrow.bytes_per_second))
+    }
+
     /// Returns the arrival time of each copy of `message`, which is sent at `now`.
     pub fn route_message(&mut self, now: Micros, message: &Transmission) -> [Option<Micros>; 2] {
-        let Transmission { link, sites, lane, byte_count } = *message;
+        let Transmission { link, sites, lane, byte_count, is_second_copy } = *message;
         let (conditions, delay) = (self.conditions, self.get_delay(sites.0, sites.1));
         if self.is_cut(link) || self.random.draw_percent(conditions.loss_percent) {
             return [None; 2];
@@ -140,7 +176,18 @@ impl Network {
         let state = &mut self.links[link.0 * self.capacity + link.1];
         let connection = &mut state.connections[lane as usize];
         let mut arrival = now.max(state.stall_end) + delay + jitter;
-        if let Some(loss) = self.wide_area_loss.filter(|_| sites.0 != sites.1) {
+        if let Some(narrow) = conditions.narrow_links.filter(|narrow| narrow.contains(sites) && lane != Lane::Control) {
+            let (queue, is_yielding) =
+                (&mut self.link_queues[sites.0][sites.1], is_second_copy || lane == Lane::Repair);
+            let Some(wait) = queue.push_message(now, byte_count, narrow.bytes_per_second, is_yielding) else {
+                return [None; 2];
+            };
+            arrival += wait;
+        }
+        if is_datagram && conditions.max_datagram_jitter > 0 {
+            arrival += self.random.draw_range(0..=conditions.max_datagram_jitter);
+        }
+        if let Some(loss) = conditions.packet_loss.or(self.wide_area_loss).filter(|_| sites.0 != sites.1) {
             arrival += match is_datagram {
                 true => datagrams::draw_retransmission_delay(&mut self.random, loss, byte_count, round_trip),
                 false => connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip),

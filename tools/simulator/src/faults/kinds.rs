@@ -7,6 +7,13 @@ macro_rules! define_faults {
             $($(#[$comment])* $variant,)*
             /// Any `SiteFault`. Every schedule with a spanning region has it, and no other.
             Site,
+            /// This and the next three are `DATAGRAM_FAULT_KINDS`.
+            PacketLoss,
+            DatagramReordering,
+            /// Limits one link between sites, or all links to one site.
+            NarrowLink,
+            /// Cuts the link between two sites, which leaves a detour through any third one.
+            SiteLinkCut,
         }
 
         /// Each fault with its relative frequency.
@@ -18,6 +25,10 @@ macro_rules! define_faults {
                 match self {
                     $(FaultKind::$variant => concat!("fault.", $name),)*
                     FaultKind::Site => "fault.site",
+                    FaultKind::PacketLoss => "fault.packet_loss",
+                    FaultKind::DatagramReordering => "fault.datagram_reordering",
+                    FaultKind::NarrowLink => "fault.narrow_link",
+                    FaultKind::SiteLinkCut => "fault.site_link_cut",
                 }
             }
         }
@@ -82,6 +93,14 @@ define_faults! {
     FileOfOtherCluster = "file_of_other_cluster", weight 1;
     EditedGenesis = "edited_genesis", weight 1;
 }
+
+/// The faults that only the schedules with datagrams have.
+pub const DATAGRAM_FAULT_KINDS: &[(FaultKind, u32)] = &[
+    (FaultKind::PacketLoss, 1),
+    (FaultKind::DatagramReordering, 1),
+    (FaultKind::NarrowLink, 3),
+    (FaultKind::SiteLinkCut, 2),
+];
 
 impl FaultKind {
     pub fn is_disk_loss(self) -> bool {

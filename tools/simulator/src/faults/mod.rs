@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use latchdb_disk::MemoryFileSystem;
 use latchdb_replica::Lane;
 
-pub use kinds::{FAULT_KINDS, FaultKind};
+pub use kinds::{DATAGRAM_FAULT_KINDS, FAULT_KINDS, FaultKind};
 pub use sites::SiteFault;
 
 use crate::cluster::{Cluster, Conditions, Link, NodeIndex, StopKind, Timer};

@@ -1,11 +1,12 @@
 //! The faults of the network.
 
 use super::{Action, FaultInjector, FaultKind};
-use crate::cluster::{Cluster, Link, NodeIndex, list_links, list_two_way_links};
+use crate::cluster::{Cluster, Link, NarrowLinks, NodeIndex, TcpLoss, list_links, list_two_way_links};
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 impl FaultInjector {
     pub fn inject_network_fault(&mut self, cluster: &mut Cluster, kind: FaultKind, node: NodeIndex, duration: Micros) {
+        let site = cluster.get_site(node);
         let conditions = &mut cluster.network.conditions;
         match kind {
             FaultKind::Loss => conditions.loss_percent = self.random.draw_logarithmic(1..=60) as u32,
@@ -13,6 +14,21 @@ impl FaultInjector {
             FaultKind::Reordering => {
                 conditions.reorder_percent = self.random.draw_logarithmic(1..=80) as u32;
                 conditions.max_reorder_delay = self.random.draw_logarithmic(MILLISECOND..=3 * SECOND);
+            }
+            FaultKind::PacketLoss => {
+                let probability = self.random.draw_logarithmic(1..=300) as f64 / 1e3;
+                conditions.packet_loss =
+                    Some(TcpLoss { probability, packet_bytes: self.random.choose_item(&[100, 1400]) });
+            }
+            FaultKind::DatagramReordering => {
+                conditions.max_datagram_jitter = self.random.draw_logarithmic(MILLISECOND..=500 * MILLISECOND);
+            }
+            FaultKind::NarrowLink => {
+                let source_site = self.choose_other_site(cluster, site).filter(|_| self.random.draw_percent(60));
+                let bytes_per_second = self.random.draw_logarithmic(100..=50_000);
+                let narrow_links = NarrowLinks { source_site, destination_site: site, bytes_per_second };
+                cluster.trace_phase(|| format!("{narrow_links:?}"));
+                cluster.network.conditions.narrow_links = Some(narrow_links);
             }
             FaultKind::ConnectionReset => {
                 let peer = self.choose_node(cluster);
@@ -49,6 +65,10 @@ impl FaultInjector {
         self.schedule_action(cluster, duration, Action::RestoreLinks(links));
     }
 
+    fn choose_other_site(&mut self, cluster: &Cluster, site: usize) -> Option<usize> {
+        self.random.choose_from(cluster.list_nodes().map(|node| cluster.get_site(node)).filter(|&other| other != site))
+    }
+
     fn draw_cut(&mut self, cluster: &Cluster, kind: FaultKind, node: NodeIndex) -> Vec<Link> {
         let nodes: Vec<_> = cluster.list_nodes().collect();
         let mut links = list_links(&nodes, &nodes);
@@ -57,6 +77,13 @@ impl FaultInjector {
             FaultKind::Isolation => return self.draw_isolation(cluster, node),
             FaultKind::Partition => return self.draw_partition(cluster),
             FaultKind::RegionSplit => return self.draw_region_split(cluster, region),
+            FaultKind::SiteLinkCut => {
+                let sites = [Some(cluster.get_site(node)), self.choose_other_site(cluster, cluster.get_site(node))];
+                let [left, right] = sites.map(|site| {
+                    Vec::from_iter(cluster.list_nodes().filter(|&node| Some(cluster.get_site(node)) == site))
+                });
+                return self.draw_directions(&left, &right);
+            }
             FaultKind::LinkCuts => {
                 let cut_percent = self.random.draw_range(10..=50) as u32;
                 links.retain(|_| self.random.draw_percent(cut_percent));

@@ -13,7 +13,7 @@ use crate::time::{MILLISECOND, SECOND};
 const SOURCES: [NodeIndex; 3] = [0, 1, 2];
 const RECEIVERS: [NodeIndex; 3] = [3, 4, 5];
 const REORDERING: Conditions =
-    Conditions { loss_percent: 0, duplicate_percent: 0, reorder_percent: 40, max_reorder_delay: 150 * MILLISECOND };
+    Conditions { reorder_percent: 40, max_reorder_delay: 150 * MILLISECOND, ..Conditions::NORMAL };
 
 /// Creates keys whose events are acknowledged in the same batch, as an import of paid prizes does.
 fn submit_completed_events(script: &mut Script, node: NodeIndex, key_count: usize) {

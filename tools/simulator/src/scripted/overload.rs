@@ -1,5 +1,7 @@
 //! Overload, under which bulk updates are refused before urgent ones.
 
+mod narrow_links;
+
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, Operation, Path, ReasonCode, Request, ResponseBody, Update, UpdatePacker};
 use latchdb_replica::{RequestId, Settings};

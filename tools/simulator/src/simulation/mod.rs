@@ -51,8 +51,10 @@ pub struct Simulation {
 impl Simulation {
     pub fn new(scenario: Scenario, is_tracing: bool) -> Simulation {
         let mut random = Random::new(scenario.run_seed);
+        let mut cluster = Cluster::new(random.fork(), scenario.genesis.clone(), scenario.settings.clone(), is_tracing);
+        cluster.network.uses_datagrams = scenario.uses_datagrams;
         Simulation {
-            cluster: Cluster::new(random.fork(), scenario.genesis.clone(), scenario.settings.clone(), is_tracing),
+            cluster,
             clients: Clients::new(random.fork(), scenario.clients.clone(), &scenario.keyspaces),
             resender: Resender::new(random.fork()),
             operator: Operator::new(random.fork(), scenario.genesis.members.len()),
