@@ -467,6 +467,8 @@ A file in this directory records one design decision: the problem, each option w
 
 - [Cold data](cold-data.md)
 - [Paged cold files](paged-cold-files.md)
+- [Large values on disk](large-cold-values.md)
+- [Eviction against release 0.5.0](eviction-regressions.md)
 - [Checkpoints on an old store](endurance.md)
 
 <details><summary>Bugs</summary>
@@ -541,6 +543,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Backups
 
 - [Backups and baseline imports](backup-and-import.md)
+- [Incremental backups](incremental-backups.md)
 - [Finality after a restore](restore-hold.md)
 - [One command line for several shards](shard-commands.md)
 

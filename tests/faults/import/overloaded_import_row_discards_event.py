@@ -1,6 +1,6 @@
 """An import row that gets `OVERLOADED` leaves the event of its key unacknowledged.
 
-Steps: fill the replicas to their memory limit. Import a file in which ada has won `rounds:7`. The row gets OVERLOADED,
+Steps: fill the replicas beyond their memory limit. Import a file in which ada has won `rounds:7`. The row gets OVERLOADED,
 and the round stays empty. Raise the limit. The application then plays that round, and bob wins it.
 Promises: F2, Q2 (a refused update has no effect), docs/import-export.md (a row and its acknowledgement are in one batch).
 Expected: the feed has the `sealed` event of the round.
@@ -51,6 +51,8 @@ def check_event(cluster: Cluster) -> Verdict:
     cluster.start_regions("eu", schema=SCHEMA)
     restart_with_memory_limit(cluster, 16 << 20)
     exhaust_memory(cluster)
+    # The rounds have not filled the memory, and so would get a reserve up to 110% of the limit.
+    restart_with_memory_limit(cluster, 12 << 20)
     path = cluster.write_file("rows.csv", "key,index,value\nrounds:7,0,ada\n")
     has_succeeded, output = cluster.try_latchdb("import", path, OPTION, "--timeout-seconds", 3, at="eu-1")
     require_equal((has_succeeded, "OVERLOADED" in output), (False, True), f"the refusal of the row in {output!r}")

@@ -1,7 +1,7 @@
 """If a home region is at its memory limit, the metrics of the other regions name the keyspaces whose new keys it refuses.
 
 Steps: the replicas of eu have a `memory_limit_bytes` of 16 MiB, and those of us have 128 MiB. Sets are filled at us-1 until eu is above
-90% of its limit, and then above 100%. The limits are then raised. At each step, us-1 gets new keys of a sealable and an unsealable
+90% of its limit, 100% and 110%, where the reserve of the rounds ends. The limits are then raised. At each step, us-1 gets new keys of a sealable and an unsealable
 keyspace whose home is eu. With CONTROL=1, the sets are not filled.
 Promise: M9.
 Expected: `latchdb_keyspace_refusing_updates` at us-1 names exactly the keyspaces that refuse the new key.
@@ -35,7 +35,12 @@ def check_metrics(cluster: Cluster) -> Verdict:
         refused_names = [name for name, update in updates.items() if cluster.execute_command("us-1", *update) != "OK"]
         return refused_names, sorted(cluster.list_refusing_keyspaces("us-1"))
 
-    steps = [(SMALL_LIMIT_BYTES, 93, ["best"]), (None, 103, ["best", "rounds"]), (LARGE_LIMIT_BYTES, 0, [])]
+    steps = [
+        (SMALL_LIMIT_BYTES, 93, ["best"]),
+        (None, 103, ["best"]),
+        (None, 112, ["best", "rounds"]),
+        (LARGE_LIMIT_BYTES, 0, []),
+    ]
     for limit_bytes, percent, names in steps:
         for name in EU_NAMES if limit_bytes else ():
             # After its first restart, a replica is a child of this script, which `latchdb cluster stop` does not know.

@@ -127,8 +127,16 @@ async fn refuses_growth_at_memory_limit_and_keeps_serving() {
         assert!(matches!(client.get_final(key, WAIT_TIMEOUT).await.unwrap(), Finality::Final(_)));
     }
     assert_eq!(client.check_at_least("shots:old", 2, Duration::ZERO).await.unwrap(), Verdict::Yes);
-    assert_eq!(client.fill_slot("rounds:new", 0, "a").await.into_result().unwrap_err().code, ErrorCode::Overloaded);
+    let mut batch = UpdateBatch::default();
+    let operation = Operation::Tally { event_id: b"match-1", amount: 1 };
+    batch.push(&Update { key: b"all_wins:new", path: Path::ROOT, operation }).unwrap();
+    assert_eq!(client.submit_updates(batch).await.into_result().unwrap_err().code, ErrorCode::Overloaded);
 
     run_operator_command(&cluster, "eu-1", "schema retire all_wins --yes").await.unwrap();
+    wait_until("the store is below its limit", async || {
+        let status = cluster.get_status("eu-1", false).await.unwrap();
+        (!status.has_reached_memory_limit).then_some(()).ok_or(status.memory_bytes)
+    })
+    .await;
     wait_until("growth resumes", async || client.fill_slot("rounds:new", 0, "a").await.into_result()).await;
 }

@@ -36,8 +36,9 @@ pub(crate) fn check_memory(
     let log_percent = (100 - OVERHEAD_PERCENT).saturating_sub(compute_percent(data_bytes)).max(MIN_LOG_PERCENT);
     state.set_log_memory_budget(MIN_LOG_BYTES.max(limit / 100 * log_percent));
     let percent = compute_percent(data_bytes.saturating_sub(state.get_store().get_read_cache_bytes()));
+    state.update_memory_reserve(percent, limit);
     state.set_full_keyspaces(match percent {
-        100.. => Some(FullKeyspaces::All),
+        100.. if !state.get_store().can_urgent_keyspaces_grow() => Some(FullKeyspaces::All),
         RESERVE_PERCENT.. => Some(FullKeyspaces::Bulk),
         _ => None,
     });

@@ -178,6 +178,11 @@ impl ReplicatedState {
         self.store.measure_memory()
     }
 
+    /// See `Store::update_memory_reserve`.
+    pub fn update_memory_reserve(&mut self, percent: u64, limit_bytes: u64) {
+        self.store.update_memory_reserve(percent, limit_bytes);
+    }
+
     pub fn set_log_memory_budget(&mut self, byte_count: u64) {
         self.replicator.set_log_memory_budget(byte_count as usize);
     }

@@ -1,5 +1,7 @@
 //! The part of a flush that writes the members of split maps and the rank indexes, to a file of their own.
 
+use std::rc::Rc;
+
 use latchdb_disk::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter};
 use latchdb_lattice::{Lattice, Value};
 
@@ -8,32 +10,34 @@ use super::auxiliary::{AuxiliaryKey, encode_auxiliary_body};
 use super::event_stamps::put_event_stamps;
 use super::flush::Flush;
 use super::rank_index::{DIRECTORY_ID, RankDirectory, build_block_key, encode_rank_index, find_score_type};
-use super::split_record::iter_members;
+use super::split_record::{get_member, iter_members};
 use crate::keyspace::cell::Cell;
 
 enum PendingRecord {
-    /// What memory has of a member, and the stamp of its key.
-    Member(Cell, u64),
+    /// What memory has of a map, the stamp of its key, and the length of the member. Copies of the tallies would double it.
+    Member(Rc<Cell>, u64, usize),
     RankBlock(Vec<u8>),
 }
 
 #[derive(Default)]
 pub struct AuxiliaryRecords(Vec<(AuxiliaryKey, PendingRecord)>);
 
+/// Returns `member` of the map in `cell` as a cell of its own.
+fn copy_member(cell: &Cell, member: &[u8]) -> Cell {
+    let tally = get_member(&cell.value, member);
+    // A frozen tally must never arrive at a key that is open.
+    let is_frozen = matches!(tally, Value::Tally(tally) if tally.is_frozen());
+    let mut member_cell = if is_frozen { cell.copy_close_timestamp() } else { Cell::default() };
+    member_cell.value.clone_from(tally);
+    member_cell
+}
+
 impl Flush {
     pub(super) fn add_members(&self, records: &mut AuxiliaryRecords, head: &Record, cell: &Cell) {
-        for (member, tally) in iter_members(&cell.value) {
-            let mut member_cell = Cell::new(tally.clone());
-            // A frozen tally must never arrive at a key that is open.
-            if let (Value::Tally(tally), Some(timestamp)) = (tally, cell.get_close_timestamp())
-                && tally.is_frozen()
-            {
-                member_cell.close_at(timestamp);
-            }
-            records.0.push((
-                self.series.build_member_key(&head.name, member),
-                PendingRecord::Member(member_cell, head.stamp),
-            ));
+        let shared_cell = Rc::new(cell.clone());
+        for (member, _) in iter_members(&cell.value) {
+            let record = PendingRecord::Member(shared_cell.clone(), head.stamp, member.len());
+            records.0.push((self.series.build_member_key(&head.name, member), record));
         }
     }
 
@@ -97,7 +101,10 @@ impl Flush {
         let (mut lookup, mut writer, record_count) = (ColdLookup::new(&self.series.files), None, records.len() as u64);
         for (key, record) in records {
             let contents = match record {
-                PendingRecord::Member(cell, stamp) => self.join_member(&mut lookup, &key, cell, stamp)?,
+                PendingRecord::Member(cell, stamp, member_bytes) => {
+                    let member = &key.name[key.name.len() - member_bytes..];
+                    self.join_member(&mut lookup, &key, copy_member(&cell, member), stamp)?
+                }
                 // No state delta selects it.
                 PendingRecord::RankBlock(payload) => Some((0, payload)),
             };

@@ -23,6 +23,7 @@
 //! | `files` | Merges, verifies and deletes files |
 //! | `filter_cache` | Which filters of files stay in memory |
 //! | `manifest` | What a checkpoint records |
+//! | `memory_reserve` | Which keyspaces may grow once eviction cannot keep the store within its limit |
 //! | `pacing` | Whether a repair waits for eviction, or eviction for the repair |
 //! | `install_preview` | Which keys of a snapshot are final before its end |
 //! | `scan` | The resumable scan of the files |
@@ -45,6 +46,7 @@ mod job;
 mod late_increments;
 mod load;
 mod manifest;
+mod memory_reserve;
 mod pacing;
 mod rank_index;
 mod rank_reads;
@@ -76,6 +78,7 @@ use load::Loads;
 pub use load::{LoadPriority, LoadRequests, QueuedLoadFlag};
 use manifest::StampMap;
 pub use manifest::{ColdManifest, SeriesTotals};
+use memory_reserve::MemoryReserve;
 use pacing::Pacing;
 pub use rank_index::{PAGE_LENGTH, RankDirectory, decode_page, find_score_type, search_bucket};
 use rank_reads::RankReads;
@@ -149,6 +152,7 @@ pub struct ColdTier {
     eviction: Eviction,
     routine: Routine,
     pacing: Pacing,
+    memory_reserve: MemoryReserve,
     loads: Loads,
     split_demands: SplitDemands,
     rank_reads: RankReads,

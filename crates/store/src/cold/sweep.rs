@@ -25,6 +25,8 @@ use crate::keyspace::Keyspace;
 const WINDOW_KEY_COUNT: usize = 1024;
 /// About the memory of a pending event with its stub.
 const EVENT_BYTES: u64 = 160;
+/// The backlog of a consumer moves to disk from this share of the install ceiling on, which is 73% of the memory limit.
+const BACKLOG_CEILING_PERCENT: u64 = 83;
 /// The cost of one request, in units of `STEP_BUDGET`.
 const REQUEST_COST: usize = 100;
 /// The finality of a keyspace counts as stalled once its watermark is this far behind the clock.
@@ -215,7 +217,11 @@ impl Store {
             self.is_bulk_loading(self.get_group_keyspace(group_index)) || self.has_stalled_outcomes(group_index);
         let is_memory_short = match is_transient {
             true => self.cold.would_reach_ceiling(0),
-            false => self.get_group_trigger(group_index).winner_count.is_none(),
+            // A reader that acknowledges nothing gets no deferred event, so a low eviction threshold alone is no reason.
+            false => {
+                self.cold.memory_bytes >= self.cold.pacing.get_max_install_bytes() / 100 * BACKLOG_CEILING_PERCENT
+                    && self.get_group_trigger(group_index).winner_count.is_none()
+            }
         };
         is_memory_short
             && self.cold.eviction.is_full_scan()

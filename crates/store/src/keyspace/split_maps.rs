@@ -13,7 +13,7 @@ use crate::keyspace::cell::Cell;
 
 /// About the memory of a `SplitMap` with its name.
 const MAP_BYTES: usize = 256;
-/// Larger changes are not recorded one by one.
+/// Changes are recorded one by one up to this size, or half that of the totals.
 const MAX_CHANGE_BYTES: usize = 1 << 20;
 
 /// The members whose totals may be too low.
@@ -95,7 +95,7 @@ impl SplitMaps {
         self.modify_map(name, |map| {
             if let ChangedMembers::Some(changes) = &mut map.changed_members {
                 repeat_change(changes, definition);
-                if changes.value.get_heap_size() > MAX_CHANGE_BYTES {
+                if changes.value.get_heap_size() > MAX_CHANGE_BYTES.max(map.totals.get_heap_size() / 2) {
                     map.changed_members = ChangedMembers::All;
                 }
             }

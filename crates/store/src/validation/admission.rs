@@ -179,7 +179,7 @@ impl Preparation<'_> {
             && match self.context.memory_pressure {
                 MemoryPressure::Normal => false,
                 MemoryPressure::High => !keyspace.is_urgent(),
-                MemoryPressure::Exhausted => true,
+                MemoryPressure::Exhausted => !self.store.has_memory_reserve(keyspace),
             }
     }
 

@@ -76,7 +76,8 @@ fn crash_after_any_disk_operation_keeps_every_event_of_a_split_map() {
             wait_for_totals(script, 3, round);
             script.wait_until(|script| script.get_status(3).counters.checkpoints > 0);
         }
-        assert!(script.get_status(3).cold_file_count > 1);
+        // An open map has files only if it is split.
+        assert!(script.get_status(3).cold_file_count > 0);
         check_final_ranks(script, round);
     });
 }
