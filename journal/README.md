@@ -268,6 +268,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Deadlines](deadlines.md)
 - [Rules and derived keyspaces](rules.md)
 - [An independent check of rules, deadlines, drops, ranks and connectors](independent-check-rules.md)
+- [An independent check of the network and the storage](independent-check-network-and-storage.md)
 - [The catalog's home](catalog-home.md)
 
 <details><summary>Bugs</summary>
