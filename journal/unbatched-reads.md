@@ -63,6 +63,9 @@ One replica had two idle cores of a machine that was otherwise overloaded, and t
 **That is 0.3 times Valkey by default, and 0.6 to 0.85 times with two threads, so the target is still missed.** With one thread, the gain is within the noise, and the tail of 2,000 connections is longer.
 That tail was 327 ms until the runtime polled its global queue at every other task, which supports the guess about its overflow.
 
+With all threads of the replica on one core, the gain is clear: 38,000 to 39,000 reads a second became 53,000 to 75,000, and the p99 of 2,000 connections fell from 211 to 286 ms to 102 to 131.
+Using the engine thread whenever the global queue is long, instead of polling it more often, left that p99 at 202 to 276 ms, and was dropped.
+
 Beside reads from a driver of two cores, which did not saturate the replicas, a prize had a p99 of 5.5, 6.8 and 5.1 ms with one thread, and 8.4, 3.4 and 3.9 with two.
 The default stays at one, because the second thread's cost to prizes is not measured under saturation or at the peak.
 
