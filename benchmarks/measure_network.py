@@ -3,7 +3,7 @@
 
 It needs root, `ip`, `cc`, `curl` and /dev/net/tun, and creates its own network namespaces. Each scenario prints a RESULT
 line that compares a condition with the same cluster without it, and then checks the history of all its runs.
-If the extra client of redelivery or standings writes for 10 s beyond a run, that check reports a late convergence.
+If the extra client of standings writes for 10 s beyond a run, that check reports a late convergence.
 Raise --duration-s then.
 """
 
@@ -201,7 +201,8 @@ def measure_slow_origin(arguments: argparse.Namespace) -> None:
 
 def measure_redelivery(arguments: argparse.Namespace) -> None:
     """Redelivers wins that have counted already, as a consumer with a reset offset does, and measures other clients."""
-    rate = arguments.rate or 100_000
+    # The replicas pace the consumer, which stops after 23 s at the latest.
+    rate, duration_s = arguments.rate or 100_000, max(arguments.duration_s, 20)
     with start_runner(arguments, "eu,us", extra_schema=REDELIVERY_SCHEMA) as runner:
 
         def redeliver_wins(connection_count: int, win_count: int, _end_time: float) -> None:
@@ -210,11 +211,11 @@ def measure_redelivery(arguments: argparse.Namespace) -> None:
 
         runner.send_commands("TALLY season:%d10 match%m10", 500_000, 1_000_000)
         runner.run_load("warm-up", rate, WARMUP_S)
-        baseline = runner.run_load("no redelivery", rate, arguments.duration_s)
+        baseline = runner.run_load("no redelivery", rate, duration_s)
         for connection_count, win_count in [(6, 1_500_000), (60, 3_500_000), (300, 6_000_000)]:
             label = f"{connection_count * 500} in flight"
             inject_fault = functools.partial(redeliver_wins, connection_count, win_count)
-            print_comparison(label, runner.run_load(label, rate, arguments.duration_s, inject_fault), baseline)
+            print_comparison(label, runner.run_load(label, rate, duration_s, inject_fault), baseline)
 
 
 def measure_standings(arguments: argparse.Namespace) -> None:

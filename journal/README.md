@@ -513,6 +513,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Overload](overload.md)
 - [Reason codes](reason-codes.md)
 - [Statistics are shed first](shedding.md)
+- [Redelivered wins](redeliveries.md)
 - [A window on bulk updates](bulk-window.md): An origin appends statistics no faster than it joins those of others.
 - [Fewer refusals at peak, and smoother overload](overload-tuning.md): Peers shed for the size of a backlog, and scans yield to queued updates.
 - [Pacing eviction and checkpoints](background-pacing.md): Each gets a fixed share of the engine.
@@ -625,6 +626,7 @@ A file in this directory records one design decision: the problem, each option w
 ## Client libraries
 
 - [Retries, hedges and dots in the client](client-retries.md)
+- [Reads at a slow replica](slow-replica-reads.md)
 - [One Python core for blocking and asyncio callers](python-client.md)
 
 <details><summary>Bugs</summary>

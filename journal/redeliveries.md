@@ -36,6 +36,8 @@ Up to 10,000 such events a second are still logged at once, so ordinary retries 
 | 150,000 | 3.4% missed; 168 Mbit/s | 1.5% missed; 97 Mbit/s | **21, and none missed;** 298,000/s; 29 Mbit/s |
 
 In the last cell, seals took 124 ms against 119, and no update of any client was refused. The target was twice the p99.
+A second run, on three busy cores at 20,000 other updates a second, had 53 ms against 56, and seals of 250 against 199. Its consumer got only 73,000 a second, which is the rate of the paced log.
+In that run, the history check failed only because the slowed consumer wrote for over 10 s after the load. The first had one violation too, and such a consumer. The scenario now lasts 20 s.
 
 **Cost.** The consumer is slower: a request waits about 100 ms for its check, plus the longest round trip. Every request that starts with a win costs one more lookup.
 
