@@ -73,19 +73,40 @@ fn split_name(name: &[u8]) -> (&[u8], u8, u64) {
 }
 
 impl BlockBuilder {
-    fn add_record(&mut self, record: &PayloadRecord<'_, '_>) {
-        let Some((kind_index, operand)) = classify_change(&record.change) else { return };
-        let is_increment = KINDS[kind_index] == NumberKind::Increment;
-        let fits = match record.path.is_root() {
-            true => self.add_number(kind_index, record, operand).is_some(),
-            false => !is_increment,
-        };
-        if !fits {
+    fn new(kinds: [bool; KINDS.len()]) -> BlockBuilder {
+        BlockBuilder {
+            templates: kinds.map(|has_kind| has_kind.then(Vec::new)),
+            records: Vec::new(),
+            dot_runs: Vec::new(),
+        }
+    }
+
+    /// Returns the records of `section` that this block does not take. They are incomplete if a kind stops fitting meanwhile.
+    fn add_section(&mut self, section: &[u8]) -> Option<Vec<u8>> {
+        let (mut others, mut dot) = (SectionBuilder::default(), None::<Dot>);
+        UpdateBatch { region: RegionId(0), timestamp: 0, payload: section }.visit_records(|record| {
+            if matches!(record.change, Change::Update(Update::Increment { .. })) {
+                dot = record.first_dot.or_else(|| dot.and_then(get_successor));
+            }
+            if !self.add_record(&record) {
+                others.put_record(record.keyspace_index, record.name, record.path, &record.change, dot);
+            }
+        })?;
+        Some(others.payload)
+    }
+
+    /// Returns whether this block takes `record`.
+    fn add_record(&mut self, record: &PayloadRecord<'_, '_>) -> bool {
+        let Some((kind_index, operand)) = classify_change(&record.change) else { return false };
+        let (is_increment, is_root) = (KINDS[kind_index] == NumberKind::Increment, record.path.is_root());
+        let fits = is_root && self.add_number(kind_index, record, operand).is_some();
+        if !fits && (is_root || is_increment) {
             self.templates[kind_index] = None;
         } else if is_increment {
             self.dot_runs.extend(record.first_dot.map(|dot| (dot, 0)));
             self.dot_runs.last_mut().expect("the first increment of a section has a dot").1 += 1;
         }
+        fits
     }
 
     /// Returns `None` if `record` does not fit.
@@ -110,15 +131,13 @@ impl BlockBuilder {
         fits.then(|| self.records.push(NumberRecord { kind_index, template_index, suffix, operand }))
     }
 
-    fn has_record(&self, record: &PayloadRecord<'_, '_>) -> bool {
-        record.path.is_root()
-            && classify_change(&record.change).is_some_and(|(kind_index, _)| self.templates[kind_index].is_some())
+    fn count_templates(&self) -> usize {
+        self.templates.iter().flatten().map(Vec::len).sum()
     }
 
     /// Returns `None` if the block has no record.
-    fn encode_block(&mut self) -> Option<Vec<u8>> {
-        self.records.retain(|record| self.templates[usize::from(record.kind_index)].is_some());
-        let template_count: usize = self.templates.iter().flatten().map(Vec::len).sum();
+    fn encode_block(&self) -> Option<Vec<u8>> {
+        let template_count = self.count_templates();
         let index_bit_count = count_bits(template_count.checked_sub(1)? as u64);
         let (mut output, mut fields, mut previous_prefix) = (vec![template_count as u8], Vec::new(), None);
         let mut first_indexes = [0; KINDS.len()];
@@ -155,7 +174,7 @@ impl BlockBuilder {
 
     fn encode_dot_runs(&self) -> Vec<u8> {
         let mut output = Vec::new();
-        for &(dot, length) in self.dot_runs.iter().filter(|_| self.templates[0].is_some()) {
+        for &(dot, length) in &self.dot_runs {
             put_varint(&mut output, length);
             put_fixed(&mut output, dot.writer_id.0);
             put_varint(&mut output, dot.sequence);
@@ -192,29 +211,16 @@ pub fn pack_section(section: &[u8]) -> Option<Vec<u8>> {
     if section.len() < MIN_SECTION_BYTES {
         return None;
     }
-    let batch = UpdateBatch { region: RegionId(0), timestamp: 0, payload: section };
-    let mut block =
-        BlockBuilder { templates: KINDS.map(|_| Some(Vec::new())), records: Vec::new(), dot_runs: Vec::new() };
-    let mut record_count = 0;
-    batch.visit_records(|record| {
-        record_count += 1;
-        block.add_record(&record);
-    })?;
+    let mut block = BlockBuilder::new([true; KINDS.len()]);
+    let mut others = block.add_section(section)?;
+    let fitting_kinds = block.templates.each_ref().map(Option::is_some);
+    if fitting_kinds.contains(&false) && block.count_templates() > 0 {
+        block = BlockBuilder::new(fitting_kinds);
+        others = block.add_section(section)?;
+    }
     let mut packed = vec![BLOCK_HEADER];
     put_bytes(&mut packed, &block.encode_block()?);
-    if block.records.len() < record_count {
-        let (mut others, mut previous_dot) = (SectionBuilder::default(), None::<Dot>);
-        batch.visit_records(|record| {
-            if block.has_record(&record) {
-                return;
-            }
-            if matches!(record.change, Change::Update(Update::Increment { .. })) {
-                previous_dot = record.first_dot.or_else(|| previous_dot.and_then(get_successor));
-            }
-            others.put_record(record.keyspace_index, record.name, record.path, &record.change, previous_dot);
-        })?;
-        packed.extend_from_slice(&others.payload);
-    }
+    packed.extend_from_slice(&others);
     (packed.len() < section.len()).then_some(packed)
 }
 
