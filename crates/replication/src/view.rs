@@ -5,11 +5,12 @@ use latchdb_stream::{Descriptor, Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::broadcast::grid::{Grid, HUB_COUNT};
+use crate::broadcast::grid::{ForwarderRating, Grid, HUB_COUNT};
 use crate::clock::{MILLISECOND, Micros};
 use crate::failure_detection::detector::{FailureDetector, MemberReport};
 use crate::failure_detection::health::{Health, PeerStatus};
 use crate::failure_detection::overload::OverloadEstimate;
+use crate::failure_detection::readiness::ServiceLevel;
 use crate::settings::ReplicationSettings;
 use crate::truncation::shutdown_record::HeldShutdownRecords;
 
@@ -194,6 +195,15 @@ impl ClusterView {
     pub fn rate_carrier(&self, replica: ReplicaId) -> Health {
         let best = if self.detector.is_overdue(replica, self.now) { Health::Congested } else { Health::Normal };
         self.rate_peer(replica).max(best)
+    }
+
+    /// `is_hub` says whether `replica` is a hub of this region.
+    pub fn rate_forwarder(&self, replica: ReplicaId, is_hub: bool) -> ForwarderRating {
+        let (health, status) = (self.rate_carrier(replica), self.get_live_status(replica).unwrap_or_default());
+        let has_failed = health == Health::Unreachable
+            || self.detector.is_overdue(replica, self.now)
+            || status.readiness.offered_level == ServiceLevel::Unavailable;
+        ForwarderRating { health, has_failed, has_role: is_hub || status.role.is_origin }
     }
 
     /// Returns the minimum interval between two frames of an origin. In a large region with few origins it is shorter than

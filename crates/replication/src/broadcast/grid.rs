@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use latchdb_command::{RegionId, ReplicaId};
 use latchdb_stream::Membership;
 
+use crate::failure_detection::health::Health;
 use crate::settings::ReplicationSettings;
 
 /// Every batch travels on this many disjoint paths, so that no single failure or retransmission delays it.
@@ -19,6 +20,16 @@ pub(crate) const HUB_COUNT: usize = 2;
 /// A forwarder sends to at most about this many peers, which bounds its burst and its connections. Up to this size, the
 /// origins of a region send to every member.
 const MAX_FAN_OUT: usize = 12;
+
+/// How well a member would work as a forwarder.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ForwarderRating {
+    pub health: Health,
+    /// Whether it misses probes, or is not routable.
+    pub has_failed: bool,
+    /// Whether it is an origin or a hub now.
+    pub has_role: bool,
+}
 
 /// A column for the frames of one source region.
 struct Column {
@@ -137,14 +148,15 @@ impl Grid {
         (if self.has_forwarders() { 2 * self.member_count.isqrt() } else { self.member_count }).saturating_sub(1)
     }
 
-    /// Returns the other members of the column of `replica` for the frames of `source`. Its forwarders come first, so that
-    /// they send no duplicate, and then its origins, because seals wait for them.
+    /// Returns the other members of the column of `replica` for the frames of `source`. Its origins come first, because
+    /// seals wait for them. Its forwarders come last: one that gets a frame drops its own copy, although the sender may pause
+    /// before the next peer.
     pub fn list_column_peers(&self, source: RegionId, replica: ReplicaId) -> Vec<ReplicaId> {
         let Some(column) = self.list_columns(source).find(|column| column.members.contains(&replica)) else {
             return Vec::new();
         };
         let mut peers = Vec::from_iter(column.members.iter().rev().copied().filter(|&peer| peer != replica));
-        peers.sort_by_key(|peer| !column.forwarders.contains(peer));
+        peers.sort_by_key(|peer| column.forwarders.contains(peer));
         peers
     }
 
@@ -195,30 +207,33 @@ impl Grid {
         (0..depth).flat_map(|index| groups.iter().filter_map(move |group| group.get(index).copied())).collect()
     }
 
-    /// Returns one member of every column for a hub of `source`: the preferred one, unless another has a lower rating, or it
-    /// has since become an origin or a hub. The other hub's forwarder is the last substitute.
+    /// Returns one member of every column for a hub of `source`: the better of its first two candidates that have not failed.
     ///
-    /// `rate_peer` returns a rating that is at least the default, and whether the member is an origin or a hub now.
-    pub fn select_forwarders<R: Ord + Default>(
+    /// The preferred forwarder is first, and the other hub's is last. The order of the others differs between trees. If every tree
+    /// could move to the healthiest member, that of a busy column would send all frames, and become its slowest.
+    pub fn select_forwarders(
         &self,
         source: RegionId,
         hub_index: usize,
-        rate_peer: impl Fn(ReplicaId) -> (R, bool),
+        rate_peer: impl Fn(ReplicaId) -> ForwarderRating,
     ) -> Vec<ReplicaId> {
         let tree_index = self.get_first_tree_index(source) + hub_index;
         let select_forwarder = |Column { members, free_count, forwarders }: &Column| {
-            let (preferred, free) = (forwarders[hub_index], &members[..*free_count]);
+            let (preferred, other, free) = (forwarders[hub_index], forwarders[1 - hub_index], &members[..*free_count]);
             let rank_candidate = |&candidate: &ReplicaId| {
-                let (rating, has_role) = rate_peer(candidate);
+                let ForwarderRating { health, has_failed, has_role } = rate_peer(candidate);
                 let is_role_planned = candidate == preferred && !free.contains(&candidate);
-                (rating, candidate == forwarders[1 - hub_index], has_role && !is_role_planned)
+                (has_failed, health, candidate == other, has_role && !is_role_planned)
             };
             if rank_candidate(&preferred) == Default::default() {
                 return Some(preferred);
             }
-            // The trees of a failed forwarder go to different substitutes.
-            let substitutes = &free[tree_index % free.len().max(1)..];
-            [preferred].iter().chain(substitutes).chain(members).copied().min_by_key(rank_candidate)
+            let mut substitutes = Vec::from_iter(members.iter().copied().filter(|member| !forwarders.contains(member)));
+            let spare_count = substitutes.partition_point(|member| free.contains(member));
+            substitutes[..spare_count].rotate_left(tree_index % spare_count.max(1));
+            let candidates = || [preferred].into_iter().chain(substitutes.iter().copied()).chain([other]);
+            let working = candidates().filter(|&candidate| !rate_peer(candidate).has_failed);
+            working.take(2).min_by_key(rank_candidate).or_else(|| candidates().min_by_key(rank_candidate))
         };
         self.list_columns(source).filter_map(select_forwarder).collect()
     }
@@ -249,10 +264,11 @@ mod tests {
         for membership in GROUP_SIZES.map(build_membership) {
             let (grid, is_dead) =
                 (Grid::new(&membership, REGION, &Default::default()), |replica: ReplicaId| replica.0 % 7 == 6);
+            let rate_peer = |member| ForwarderRating { has_failed: is_dead(member), ..Default::default() };
             let mut expected = membership.get_region_members(REGION).to_vec();
             expected.retain(|&member| !is_dead(member));
             for (source, hub_index) in membership.list_regions().flat_map(|source| [(source, 0), (source, 1)]) {
-                let mut reached = grid.select_forwarders(source, hub_index, |member| (is_dead(member), false));
+                let mut reached = grid.select_forwarders(source, hub_index, rate_peer);
                 reached.retain(|&forwarder| !is_dead(forwarder));
                 for forwarder in reached.clone() {
                     let leaves = grid.list_column_peers(source, forwarder);
@@ -272,7 +288,7 @@ mod tests {
             let grid = Grid::new(&membership, REGION, &Default::default());
             for source in membership.list_regions() {
                 let [first, second] = [0, 1].map(|hub_index| {
-                    let forwarders = grid.select_forwarders(source, hub_index, |_| ((), false));
+                    let forwarders = grid.select_forwarders(source, hub_index, |_| ForwarderRating::default());
                     BTreeSet::from_iter(forwarders.into_iter().chain([grid.rank_roots(source)[hub_index]]))
                 });
                 assert!(first.is_disjoint(&second), "size {size}: {first:?} and {second:?}");
@@ -308,7 +324,7 @@ mod tests {
     fn count_trees(membership: &Membership, grid: &Grid) -> BTreeMap<u16, usize> {
         let mut tree_counts = BTreeMap::new();
         for (source, hub_index) in membership.list_regions().flat_map(|source| [(source, 0), (source, 1)]) {
-            for forwarder in grid.select_forwarders(source, hub_index, |_| ((), false)) {
+            for forwarder in grid.select_forwarders(source, hub_index, |_| ForwarderRating::default()) {
                 *tree_counts.entry(forwarder.0).or_default() += 1;
             }
         }
@@ -328,8 +344,28 @@ mod tests {
     #[test]
     fn learner_that_becomes_an_origin_stops_forwarding() {
         let grid = Grid::new(&build_membership(&[14, 13, 13]), REGION, &Default::default());
-        let promoted = grid.select_forwarders(REGION, 0, |_| ((), false))[0];
-        assert!(!grid.select_forwarders(REGION, 0, |member| ((), member == promoted)).contains(&promoted));
+        let promoted = grid.select_forwarders(REGION, 0, |_| ForwarderRating::default())[0];
+        let rate_peer = |member| ForwarderRating { has_role: member == promoted, ..Default::default() };
+        assert!(!grid.select_forwarders(REGION, 0, rate_peer).contains(&promoted));
+    }
+
+    #[test]
+    fn only_healthy_member_of_a_column_replaces_at_most_one_forwarder_of_a_source() {
+        let membership = build_membership(&[14, 13, 13]);
+        let grid = Grid::new(&membership, REGION, &Default::default());
+        for (&healthy, &planned_count) in &count_trees(&membership, &grid) {
+            let rate_peer = |member: ReplicaId| ForwarderRating {
+                health: if member.0 == healthy { Health::Normal } else { Health::Congested },
+                ..Default::default()
+            };
+            let count_source_trees = |source| {
+                let trees = [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_peer));
+                trees.iter().filter(|forwarders| forwarders.contains(&ReplicaId(healthy))).count()
+            };
+            let counts = Vec::from_iter(membership.list_regions().map(count_source_trees));
+            assert!(counts.iter().all(|&count| count <= 1), "member {healthy} is in {counts:?} trees");
+            assert!(counts.iter().sum::<usize>() >= planned_count);
+        }
     }
 
     #[test]

@@ -139,12 +139,11 @@ impl Broadcaster {
             select_roots(view, if substitutes.is_empty() { candidates } else { &substitutes }, rate_relay)
         };
         let relay_pairs = Vec::from_iter(self.relay_candidates.iter().map(select_relays));
-        let is_origin = |peer| view.get_live_status(peer).is_some_and(|status| status.role.is_origin);
         // Each tree rates every member whose column has no healthy forwarder, which in an overload is the whole region.
         let last_member = view.membership.get_region_members(view.region).last();
         let ratings = vec![OnceCell::new(); last_member.map_or(0, |last| usize::from(last.0) + 1)];
         let rate_forwarder = |peer: ReplicaId| {
-            let compute_rating = || (rate_carrier(peer), is_origin(peer) || hubs.contains(&peer));
+            let compute_rating = || view.rate_forwarder(peer, hubs.contains(&peer));
             ratings.get(usize::from(peer.0)).map_or_else(compute_rating, |rating| *rating.get_or_init(compute_rating))
         };
         let select_trees = |source| [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_forwarder));

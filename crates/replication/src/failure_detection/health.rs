@@ -22,7 +22,7 @@ pub(crate) const RECOVERY_PERIOD: Micros = 10 * SECOND;
 pub enum Health {
     #[default]
     Normal,
-    /// Most of its round trips within its region have recently exceeded `SLOW_ROUND_TRIP`.
+    /// Most of its round trips within its region have recently exceeded `SLOW_ROUND_TRIP`, or it stalls more than its peers.
     Slow,
     /// It has recently been unable to apply batches as fast as the cluster commits them.
     Congested,

@@ -28,6 +28,8 @@ pub enum Impairment {
     ConnectionLimit,
     #[error("this replica does not yet accept updates to sealable keys")]
     NotAdmitted,
+    #[error("this replica pauses much more often than its peers")]
+    Stalling,
 }
 
 impl Impairment {
@@ -41,6 +43,7 @@ impl Impairment {
             Impairment::MemoryLimit => ReasonCode::MemoryLimit.get_name(),
             Impairment::ConnectionLimit => "connection_limit",
             Impairment::NotAdmitted => ReasonCode::NotAdmitted.get_name(),
+            Impairment::Stalling => "stalling",
         }
     }
 }
@@ -92,6 +95,8 @@ impl Replicator {
     /// Returns the worst current impairment.
     pub fn find_impairment(&self) -> Option<Impairment> {
         let is_sync_blocked = self.roles.sync_meter.get_current_delay() > self.view.get_failure_timeout();
+        // The clients of one member of a small region would overload the others.
+        let is_stalling = self.view.get_grid().has_forwarders() && self.roles.stalls.is_stalling(&self.view);
         (self.find_refusal().map(Impairment::Refusing))
             .or((self.has_slow_disk() || is_sync_blocked).then_some(Impairment::SlowDisk))
             .or(self.is_in_minority().then_some(Impairment::Minority))
@@ -99,6 +104,7 @@ impl Replicator {
             .or(self.is_backlogged().then_some(Impairment::Backlogged))
             .or(self.reached_limit)
             .or((!self.accepts_sealable_updates()).then_some(Impairment::NotAdmitted))
+            .or(is_stalling.then_some(Impairment::Stalling))
     }
 
     fn get_service_level(&self) -> ServiceLevel {

@@ -142,7 +142,12 @@ impl PeerSender {
         }
     }
 
+    /// The writers run in the order of their first messages.
     pub fn wake_writers(&mut self) {
+        // A worker of the runtime first runs the task that it has woken last.
+        if self.links_to_wake.len() > 1 && Handle::try_current().is_ok() {
+            self.links_to_wake.rotate_left(1);
+        }
         for link in self.links_to_wake.drain(..) {
             link.wake_writer();
         }

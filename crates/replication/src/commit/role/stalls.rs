@@ -1,7 +1,7 @@
 //! Finds the replicas whose process or disk stalls often, each time too briefly for a failure detector.
 //!
-//! Every seal waits for every origin, so such an origin leaves its role to a learner that does not stall. Replicas compare
-//! `PeerStatus::round_trip_us`, which includes their stalls. See `journal/stalling-origins.md`.
+//! Every seal waits for every origin, so such an origin leaves its role to a learner that does not stall. In a region with
+//! forwarders, such a replica also passes no frames on, and stops being routable. Replicas compare `PeerStatus::round_trip_us`, which includes their stalls. See `journal/stalling-origins.md`.
 
 use latchdb_command::ReplicaId;
 
@@ -27,6 +27,7 @@ pub(crate) struct StallDetector {
     due_at: Option<Micros>,
     /// The median `PeerStatus::round_trip_us` of the other origins.
     median_delay: Option<Micros>,
+    is_slow_carrier: bool,
 }
 
 impl StallDetector {
@@ -48,19 +49,33 @@ impl StallDetector {
         let origins = view.list_local_peers().filter(|&peer| is_working_origin(view, peer));
         let delays = Vec::from_iter(origins.filter_map(|origin| get_delay(view, origin)));
         self.median_delay = (!delays.is_empty()).then(|| find_quantile(delays, 50));
+        // Its roles are part of its load, so it takes them back only well below the delay at which it has left them.
+        let divisor = if self.is_slow_carrier { 4 } else { 2 };
+        self.is_slow_carrier = view.get_grid().has_forwarders()
+            && self.mean_stall > MIN_MEAN_STALL / divisor
+            && self.exceeds_median(view.status.round_trip_us.into(), divisor);
+    }
+
+    /// Whether others should be the hubs, relays and forwarders. Those roles move more cheaply than that of an origin, so
+    /// this holds earlier than `is_stalling`.
+    pub fn is_slow_carrier(&self) -> bool {
+        self.is_slow_carrier
+    }
+
+    /// Whether `delay` exceeds that of the median origin by more than a `divisor`th, and by `DELAY_MARGIN`.
+    fn exceeds_median(&self, delay: Micros, divisor: u64) -> bool {
+        self.median_delay.is_some_and(|median| delay > median + median / divisor + DELAY_MARGIN)
     }
 
     /// Whether this replica stalls, and has over twice the delay of the median origin. In a region in which most origins
     /// stall, none does.
-    pub(super) fn is_stalling(&self, view: &ClusterView) -> bool {
-        let delay = Micros::from(view.status.round_trip_us);
-        self.mean_stall > MIN_MEAN_STALL && self.median_delay.is_some_and(|median| delay > 2 * median + DELAY_MARGIN)
+    pub fn is_stalling(&self, view: &ClusterView) -> bool {
+        self.mean_stall > MIN_MEAN_STALL && self.exceeds_median(view.status.round_trip_us.into(), 1)
     }
 
     /// Whether `replica` is nearer to the median origin than one that `is_stalling`, so that it would keep the role.
     pub(super) fn is_steady(&self, view: &ClusterView, replica: ReplicaId) -> bool {
-        let is_near_median = |(delay, median)| delay <= median + median / 2 + DELAY_MARGIN;
-        get_delay(view, replica).zip(self.median_delay).is_none_or(is_near_median)
+        get_delay(view, replica).is_none_or(|delay| !self.exceeds_median(delay, 2))
     }
 }
 

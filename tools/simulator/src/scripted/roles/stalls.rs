@@ -66,3 +66,29 @@ fn stalls_change_no_role_if_they_are_rare_or_common_or_no_learner_is_better() {
         });
     }
 }
+
+#[test]
+fn stalling_hub_of_a_large_region_sends_no_frames_and_is_not_routable_until_it_recovers() {
+    const HUB: NodeIndex = 12;
+    run_scripts(&[13], &Settings::default(), |script| {
+        let measure_sent_bytes = |script: &mut Script| {
+            let initial_bytes = script.get_status(HUB).counters.peer_bytes_sent;
+            let update = script.submit_scores(2, 10_000);
+            script.wait_for_acknowledgement(update);
+            script.wait_for_keys();
+            script.get_status(HUB).counters.peer_bytes_sent - initial_bytes
+        };
+        let list_unroutable_nodes = |script: &Script| {
+            let is_routable = |node| script.cluster.get_replica(node).unwrap().get_replicator().is_routable();
+            Vec::from_iter(script.cluster.list_nodes().filter(|&node| !is_routable(node)))
+        };
+        let hub_bytes = measure_sent_bytes(script);
+        repeat_pauses(script, &[HUB], 45 * MILLISECOND, 66 * MILLISECOND, 4 * SECOND);
+        assert!(measure_sent_bytes(script) < hub_bytes / 10);
+        repeat_pauses(script, &[HUB], 45 * MILLISECOND, 66 * MILLISECOND, 4 * SECOND);
+        assert_eq!(list_unroutable_nodes(script), [HUB]);
+        script.run_for(40 * SECOND);
+        assert!(list_unroutable_nodes(script).is_empty());
+        assert!(measure_sent_bytes(script) > hub_bytes / 2);
+    });
+}
