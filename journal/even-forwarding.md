@@ -24,7 +24,8 @@ The trace labels the last one "remote log, waits for its write", since a blocked
 | A forwarder writes to the other forwarder last. | A frame that stops the second copy has been written to the whole column. |
 | An origin broadcasts its last batches with its stream's `Close`, as the mirrors of a failed one do. | No region fetches them from another. |
 
-The rules about stalls apply only to regions of over 12 replicas. Tokio first runs the task that was woken last, so the writers are woken in a rotated order.
+The rules about stalls and the order of writes apply only to regions of over 12 replicas. With the new order in regions of three, a simulated seal after a heal took 1,020 ms, against a test's limit of 1,000.
+I did not find out whether that is chance, and kept their order. Tokio first runs the task that was woken last, so the writers are woken in a rotated order.
 
 ## Measurements
 

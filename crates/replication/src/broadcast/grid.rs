@@ -150,13 +150,13 @@ impl Grid {
 
     /// Returns the other members of the column of `replica` for the frames of `source`. Its origins come first, because
     /// seals wait for them. Its forwarders come last: one that gets a frame drops its own copy, although the sender may pause
-    /// before the next peer.
+    /// before the next peer. In a region of one column they are the relays, and come first, so that they send no duplicate.
     pub fn list_column_peers(&self, source: RegionId, replica: ReplicaId) -> Vec<ReplicaId> {
         let Some(column) = self.list_columns(source).find(|column| column.members.contains(&replica)) else {
             return Vec::new();
         };
         let mut peers = Vec::from_iter(column.members.iter().rev().copied().filter(|&peer| peer != replica));
-        peers.sort_by_key(|peer| column.forwarders.contains(peer));
+        peers.sort_by_key(|peer| column.forwarders.contains(peer) == self.has_forwarders());
         peers
     }
 
