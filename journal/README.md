@@ -18,6 +18,8 @@ A file in this directory records one design decision: the problem, each option w
 - [Rotating connections only under BBR](connection-rotation.md)
 - [Frames that skip their tick](early-frames.md)
 - [A lagging link closes no local stream](remote-lag.md)
+- [Number blocks](number-blocks.md)
+- [Forwarders without CPU, and their substitutes](even-forwarding.md)
 - [Replacing an origin that stalls](stalling-origins.md)
 - [Waiting for the remote log](remote-log-waits.md)
 - [An old copy of `peer_logs`](outdated-peer-logs.md)
