@@ -333,7 +333,7 @@ impl FailureDetector {
         // The transport repeats a reply whose acknowledgement was lost. It would count as a long round trip, and hide a cut.
         let is_new = |peer: &&mut Peer| {
             let is_repeated = sent_at == peer.confirmed_at && status == peer.status && peer.unanswered_since.is_some();
-            sent_at >= peer.confirmed_at && !is_repeated
+            sent_at >= peer.confirmed_at && !(is_repeated && peer.base_round_trip.is_some())
         };
         if let Some(peer) = self.get_peer_mut(source).filter(is_new) {
             peer.status = status;
