@@ -21,5 +21,16 @@ in another run 76,809. Release 0.5.0 was not run beside them, and the changes we
 [The heal of an aged store](aged-heals.md) had 7 to 100 times more refused updates than 0.5.0 while its tallies aged. The guess there was the sort of each tally's stamps
 in a flush. That was wrong: the threads that flush used 15% more samples for 10% more bytes, and the sort was not among the largest functions.
 
-The cause was `RecentEvents::extend_mark`, with 11% of the engine's samples, all in the first 30 s. Every other region is unreachable for a moment at a start, which began
+One cause was `RecentEvents::extend_mark`, with 11% of the engine's samples, all in the first 30 s. Every other region is unreachable for a moment at a start, which began
 30 s of tracking, and a mark is a cache miss for each win. That run refused 81,673 updates, against 20,645 for 0.5.0. The tracking now outlasts an absence only by three times its length.
+
+**That did not end the regression.** With that change, two runs refused 2.6 and 3.0 million updates, and 0.5.0 between them 34,000. Those builds had no link-time optimization.
+Each replica has one nearly saturated core there, so a few percent of CPU time decide how many updates are refused and retried.
+
+| Remaining difference from 0.5.0 | Measured |
+|---|---|
+| The threads that flush and merge | 25,200 samples against 21,900, in the profile of two regions |
+| The threads of the peer connections, which now use QUIC between regions | 8,600 against 5,800, in that profile |
+| One region that evicts at 400,000 wins a second, one run each | 3% more CPU time, 15% more flushed bytes, and 17,000 refusals for a backlog against none |
+
+The additional bytes are probably the stamps of events. Records that append would remove the rewriting of each tally, which is most of a flush.
