@@ -89,13 +89,54 @@ It then stops its urgent sections too, for as long as the rest of the backlog ta
 The same run shows why replicas stay behind: a backlog drains only in the spare time, and a replica is not routable meanwhile. On the 200 machines the slowest had lost 43 to 47% of their CPU
 to the host. That this was the cause there is an inference from the timing.
 
+## Deltas within a region
+
+A member that was stopped or starved gets a delta from its own region, and its regions are paused meanwhile.
+
+| Change | Before | After |
+|---|---|---|
+| Masks also while a member is absent, not only in a partition. `absent_member_downloads_old_events` has 4.0 MB of earlier events. | 4.28 MB | 0.28 to 0.32 MB |
+| Installing during the download. `measure_repair.py pause --keys 15000000 --rate 1000000 --fault-s 15`, with a threshold of 32 MiB: from the last chunk to the adoption | 0.31, 0.32 and 0.34 s | 0.26 s, in one run of an earlier form that still left two thirds of the bytes for the end |
+
+- The tracking costs 8 bytes and one more cache line for each changed tally. It used to run for 30 s after every start, where it took 11% of the engine under a load of wins alone. It now outlasts an absence by three times its length at most.
+- The mark is now prefetched, and a scan builds the selected events with one allocation. Neither was measured alone.
+- Early keys make tokens cover the source's position. If the source then crashed during a cut, sessions would wait for that cut. So a second member must have the position: a secondary source, or one whose gossip says so.
+  With gossip alone, the evidence came too late in one run of two. No protocol model has this rule. The simulator checks it, with the mutation `install_local_delta_without_substitute_source`.
+- The scan is the longer phase: 0.3 to 0.85 s for 35 MB, at its paced rate.
+
+## Where the time of a heal goes
+
+One profiled run of the aged model at 1/8 scale, before those changes, on one core for each replica. The memory was at its limit, and the generator's final reads overlapped the installation.
+
+| Phase | Half; last, s after the heal | Largest shares of all CPU time |
+|---|---|---|
+| Offer | 0.19; 0.20 | |
+| Scan and download of 27 and 57 MB | 0.74; 1.01 | Engines 35%, reading cold files 18%, peer threads 14%, the proxy 14% |
+| Installation | 1.59; 2.34 | Engines 44%, eviction 17%, worker threads 15%, cold reads 11% |
+| Equal digests | 9.0 | Reading and hashing cold tallies 52%, engines 25% |
+
+That scales to about 17 s on one core. No function has over 5% of any phase, so no single change of the joins would halve one.
+
 ## What stands in the way of 8 s
 
 - **Eviction during the installation.** If the delta does not fit between 75% and 88% of the memory limit, each evicted tally reads and rewrites its whole record: 29 s against 3. Only records that append would remove that.
-- **The installation still follows the download.** Keys that are installed earlier must be covered by tokens, so a second cut would strand every session, and the delta must be synced before an answer rests on it.
+- **The installation of another region's delta still follows its download.** Keys that are installed earlier must be covered by tokens, so a second cut would strand every session, and the delta must be synced before an answer rests on it.
   Files that are attached at the end avoid both, but every stub's total and every trigger must still see its key, which is the work of the installation.
   On 200 machines the receivers had no idle time during the download, so an overlap would gain little there.
+- **Adopting the urgent keys first** was considered, and not built. Queries of statistics would get `LAGGING` until the counters are installed, and with two free cores the tallies take longer than all the rest.
 - **Machines.** None of this has run on more than one.
+
+## Digests
+
+A digest still costs what is stored in memory, and one read for each cold tally with later events. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Sums by range of hashes or of entries, computed again when a range changes | By estimate, 5% of the tallies change in 10 s of the peak, which invalidates over half of all ranges of 16 keys. Only a nearly idle store would gain. |
+| Subtracting a key's old hash at its first change | Exact, but it moves the cost into the joins and the heal, and a stub would need its record for that. |
+| A hash that is a sum over events | A later event may repeat a cold one, and only the record shows that. |
+
+So a digest in 1 s after a load needs another definition of a tally's digest, or a read at each update of a stub.
 
 ## Wrong guesses
 

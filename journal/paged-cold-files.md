@@ -47,7 +47,7 @@ But release 0.5.0 failed on those cores too, so that change has no measured gain
 
 ## How the later parts fit the format
 
-None of these is built. A reader ignores what follows the offsets in the index, so each can append a section.
+A block is [repaired from parity](block-repair.md) instead of by its range. A reader ignores what follows the offsets in the index, so each can append a section.
 
 | Part | Design |
 |---|---|
