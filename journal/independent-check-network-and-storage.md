@@ -37,6 +37,7 @@ G4 had omitted the exception, and now states it. The script is unchanged, and ca
 | Datagrams, fallback and detours | `promise_check` with the fault `datagrams`: three regions with kills and cold keys; with spanning members; during the upgrade from 0.5.0 with partitions; with one and two shards across restores, with lost disks and no filters |
 | Large regions | The same fault in two regions of 13 with kills, and in two of seven with TLS, a bulk load and changes of members. Both had no filters, and used RESP and both libraries. |
 | A slow learner | One of seven replicas was paused for most of the run, and took four state deltas. Its reads never went back, and 3,000 counters and 2,000 tallies were exact after 380 batches. |
+| Local deltas that are installed during their download, and the new congestion control | At `c30150e9`, two regions of five took 96 state deltas under a bulk load, with `datagrams`, `links`, pauses, kills and partitions. |
 | A changing path | With rounds of 20 KB, the MTU fell from 65,536 to 1,500, 1,280 and 1,100 bytes. No seal took over 0.6 s. |
 | No filters | 941 schedules, and 103 with a spanning region, all with eviction. `aged_keys.py` with six power cuts and a wipe, and `repair_cuts.py` with four cuts. |
 | A corrupt filter page, without parity | At a running replica and at a start. Its keys, also new ones, got `UNKNOWN` or `LAGGING`, no answer was wrong, and the repair restored every key and event. |
@@ -66,3 +67,5 @@ By reading alone, I found no fault in the wait table, the one load path, early f
 | `alert_rules_and_manual_name_only_exported_metrics` | As strict. Each metric of the manual is exported by a cluster, except the capacity, which a unit test covers. |
 | The scripts of damaged cold files, and `cold_files.rs` | As strict. They also damage the parity, so they reach the same path. |
 | `abandoned_group_exhausts_memory` | Stricter for updates, which must never be refused. It no longer drops a group at the memory limit. |
+| Three tests of the memory limit, such as `refuses_growth_at_memory_limit_and_keeps_serving` | They follow the new reserve of keyspaces that have not filled the memory, and each still expects a refusal. |
+| `crash_after_any_disk_operation_keeps_every_event_of_a_split_map` | It requires one cold file instead of two, which still shows that the map is split. Its checks of the totals and ranks are unchanged. |
