@@ -34,6 +34,10 @@ In the simulator, a hub that pauses for 45 of every 66 ms sends no frames after 
 None of these rules has a measured gain in latency. Two regions of 13 processes saturated eight cores at any rate, with a prize p99 of 114 to 160 ms for every build, so one machine resolves nothing.
 The thresholds are those of [stalling origins](stalling-origins.md), and have not been calibrated on 200 machines.
 
+One run on 70 machines had these rules and the other changes of this release: a prize p99 of 116 ms, a seal p99 of 482 ms, and 7.9 bytes an update.
+**The rules about stalls did not remove its worst machines.** One with 45% steal time was still a hub, and had 33% of the slowest prizes as a reader. One with 41% stayed an origin, and had 18%.
+Several hosts of that region stole over 20%, which probably raised the median. Next, record each member's `round_trip_us` and health in such a run, and try the lower quartile of all members as the reference.
+
 ## Not built
 
 [Three counted streams a region](stalling-origins.md#not-built-three-counted-streams-a-region) need more than a model of the rules listed there. A `Close` names its proposer's stream as the successor,

@@ -48,6 +48,7 @@ After a timeout of 10 ms, a relay passes its frames on at once, until it has app
 | Prize p50, ms | 51, 51 | 58, 64 |
 
 The eight cores were saturated, so every thread handoff took milliseconds, and the acknowledgements, which no relay delays, were 5 to 9 ms slower too. The effect on latency is therefore unknown.
+In one trace of 70 machines, a typical prize spent 2.6 ms at its relay, and waited 0.4 ms for the reader's write. On 200 machines before, those were 0.2 and 2.6 ms, so the median has gained little.
 In the simulator, only the two relays of a region write more than 30 times a second.
 
 ## Removing old files
