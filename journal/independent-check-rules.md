@@ -57,6 +57,7 @@ The Rust library ran only as part of the connector and the command line.
 | Observation | Explanation |
 |---|---|
 | The first three runs with random faults reported every result as wrong. | The checker's queries lacked a session. |
+| Of 1,110 new schedules with rules, seed 700001141 failed `answers_persist`. | The checker took the drop of another trigger's group for the end of the rule's source, and so dated the derived seal too early. That is fixed, and makes it stricter. |
 | After a killed connector, its successor got no Kafka message. The lag was 4 instead of 10. | A plain librdkafka consumer showed the same: that broker kept the dead member for over 40 s, and its end offsets count batches. |
 | After a purge of a work queue, 100 wins were missing and 95 were reported. | nats-server 2.9.10 also dropped the pending state of the five retained messages, which it had sent to a killed instance. `/health` failed. |
 | 33 wins were missing after an outage beyond `max_age`, and 100 were reported. | The others had been `UNKNOWN`, and took effect. |

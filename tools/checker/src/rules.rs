@@ -236,7 +236,9 @@ fn list_target_events(schema: &Schema, target: &Keyspace, records: &[Record<'_>]
         let ends_source = |record: &&Record| match record.event {
             Event::KeyspaceSeal(seal) => seal.keyspace == source.name && !matches!(seal.outcome, Outcome::Refused(_)),
             Event::Retirement(retirement) => {
-                retirement.keyspace == source.name && !matches!(retirement.outcome, Outcome::Refused(_))
+                let ends_rule = (retirement.dropped_feed.as_ref())
+                    .is_none_or(|feed| feed.trigger == trigger.name && feed.group.is_none());
+                retirement.keyspace == source.name && ends_rule && !matches!(retirement.outcome, Outcome::Refused(_))
             }
             _ => false,
         };
