@@ -96,7 +96,7 @@ A member that was stopped or starved gets a delta from its own region, and its r
 | Change | Before | After |
 |---|---|---|
 | Masks also while a member is absent, not only in a partition. `absent_member_downloads_old_events` has 4.0 MB of earlier events. | 4.28 MB | 0.28 to 0.32 MB |
-| Installing during the download. `measure_repair.py pause --keys 15000000 --rate 1000000 --fault-s 15`, with a threshold of 32 MiB: from the last chunk to the adoption | 0.31, 0.32 and 0.34 s | 0.26 s, in one run of an earlier form that still left two thirds of the bytes for the end |
+| Installing during the download. `measure_repair.py pause --keys 15000000 --rate 1000000 --fault-s 15`, with a threshold of 32 MiB: from the last chunk to the adoption | 0.31, 0.32 and 0.34 s | 0.21 s, in one run |
 
 - The tracking costs 8 bytes and one more cache line for each changed tally. It used to run for 30 s after every start, where it took 11% of the engine under a load of wins alone. It now outlasts an absence by three times its length at most.
 - The mark is now prefetched, and a scan builds the selected events with one allocation. Neither was measured alone.

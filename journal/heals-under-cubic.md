@@ -36,6 +36,9 @@ The cost: under CUBIC, if UDP is blocked or the peer runs release 0.5.0, a new c
 With `--keys 15000000 --cut-s 100`, before these changes, the larger delta had 66 MB. The last replica had requested it after 0.64 s, had its offer after 0.75, had downloaded it after 2.34 and had installed it after 3.47.
 A delta of 23 MB took as long to download, so the opening of the connections and their slow starts set that time, not the link. The request needs three round trips: TCP, TLS and the gossip.
 
+One run after these changes, still without the slow start, was **slower**: downloaded after 2.59 s and installed after 4.78 s, with an acknowledgement p99 of 557 ms in the worst second, against 115.
+It had no link-time optimization, unlike the first, and its threads used 41% more CPU time over the whole run, the cut included. So the two runs show neither a gain nor its absence, and should be repeated with equal builds.
+
 ## What remains
 
 - One first fetch of six in a traced run got no answer, and cost its timeout of 1.5 s. The cause is unknown.
