@@ -6,3 +6,19 @@ On 200 machines, the peer thread computes for 13% of the time and waits for a co
 Linux lets any thread ask for a shorter time slice, or a lower priority. Does either shorten prizes?
 
 The competitors are the kernel's network path and the host, which processes on one machine do not have. Five regions of 14 are the smallest cluster with trees and learners, and each machine still joins the whole peak.
+
+## First attempt: inconclusive
+
+One run of 252 s changed the settings of all replicas every 6 s, in six random orders. Each cell is the trimmed mean of 30 seconds' quantiles, in ms.
+
+| Threads that wait for sockets and disks | Engine | Prize p50 | Seal p50 | Acknowledgement p99 |
+|---|---|---|---|---|
+| Default | Default | 47.0 | 412 | 114 |
+| Default | Nice 5 | 47.7 | 453 | 104 |
+| Slice of 0.3 ms | Default | 47.2 | 395 | 96 |
+| The same | Nice 5 | 49.2 | 413 | 96 |
+| The same | Slice of 0.3 ms | 47.7 | 404 | 108 |
+| The same | Slice of 10 ms | 47.3 | 386 | 90 |
+| The same | Pinned to one core | 47.1 | 383 | 83 |
+
+The median prize does not move. Its p99 was a miss in nearly every second, because of [slow learners](slow-learners.md), so the run cannot decide the question.
