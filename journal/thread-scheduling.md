@@ -22,3 +22,7 @@ One run of 252 s changed the settings of all replicas every 6 s, in six random o
 | The same | Pinned to one core | 47.1 | 383 | 83 |
 
 The median prize does not move. Its p99 was a miss in nearly every second, because of [slow learners](slow-learners.md), so the run cannot decide the question.
+
+## Second attempt
+
+The same cluster size, with backlogs that are replaced and with fewer bytes. Does a run of four minutes now have a p99, and do the time slices change it?
