@@ -712,6 +712,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Release 0.5.0 at full size: where the time goes](full-size-0.5.0.md)
 - [The datagram transport at full size](full-size-datagrams.md)
 - [The main number with datagrams, and the slower catch-up](full-size-catch-up.md)
+- [A learner that cannot join the peak](slow-learners.md)
 - [Scheduling on two cores](thread-scheduling.md)
 - [Release 0.5.0 with real packets](real-packets.md)
 - [The stage trace](stage-trace.md)

@@ -24,7 +24,8 @@ A delta costs the keys that changed, and the backlog costs the updates. Under Zi
 A learner defers bulk sections for 120 s, or until the queue is full. It then joins a queue of under 32 MiB, and replaces a larger one by a delta from its own region. In both cases it defers again at once.
 The adoption joins the sections within the delta's base, which the delta may omit. The others stay queued until the adoption, so that queries keep waiting for them.
 
-Origins keep the earlier rule. Their queue limits their own updates, and in a small region a slow one limits the rate of statistics instead.
+Origins keep the earlier rule, since their queue limits their own updates. So do all members of a region of up to six, where a slow one limits the rate of statistics instead.
+At first a demoted origin of such a region counted as a learner, and an existing test found that its checkpoint came four times later.
 
 The model `batch_sections` has the action, with the mutant `ReplaceWithinBase`. The simulator's processor model charges a join when the table advances, so it cannot show the gain.
 

@@ -16,7 +16,9 @@ impl ReplicatedState {
     /// Whether urgent sections wait for a backlog that costs more than a state delta.
     pub(super) fn needs_backlog_replacement(&self) -> bool {
         let min_bytes = self.replicator.get_state_delta_threshold().unwrap_or(MIN_REPLACED_BYTES);
-        self.deferral.is_suspended && !self.replicator.is_origin() && self.bulk.get_byte_count() as u64 > min_bytes
+        self.deferral.is_suspended
+            && self.replicator.is_regular_learner()
+            && self.bulk.get_byte_count() as u64 > min_bytes
     }
 
     /// If a state delta should replace the backlog, returns the positions of all streams before their queued sections.
@@ -31,9 +33,9 @@ impl ReplicatedState {
             return false;
         }
         // A replaced section would hold back the bulk updates of an origin, and a merge needs this replica's own counters.
-        let replaced = match self.replicator.is_origin() {
-            true => RegionSet::EMPTY,
-            false => regions.intersection(self.get_table().find_dominating_regions(&position.streams)),
+        let replaced = match self.replicator.is_regular_learner() {
+            true => regions.intersection(self.get_table().find_dominating_regions(&position.streams)),
+            false => RegionSet::EMPTY,
         };
         self.bulk.replace_sections(replaced, &self.expand_base(base));
         self.join_queued_bulk(regions)

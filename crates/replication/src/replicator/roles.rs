@@ -17,6 +17,11 @@ impl Replicator {
         self.view.status.role.is_origin
     }
 
+    /// Whether this replica is a learner of a region that always has some. A smaller region needs each member's checkpoints.
+    pub fn is_regular_learner(&self) -> bool {
+        !self.is_origin() && crate::commit::role::has_learners(&self.view)
+    }
+
     /// Whether `replica` was an origin that accepts updates when it last answered a probe.
     pub fn is_working_origin(&self, replica: ReplicaId) -> bool {
         is_working_origin(&self.view, replica)
