@@ -185,6 +185,8 @@ A file in this directory records one design decision: the problem, each option w
 - [State deltas](state-deltas.md)
 - [State deltas on two cores](parallel-repair.md)
 - [Heals of an aged store](aged-heals.md)
+- [Repairing one block](block-repair.md)
+- [Heals under CUBIC](heals-under-cubic.md)
 
 <details><summary>Bugs</summary>
 
@@ -269,6 +271,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Sealing a keyspace](keyspace-seal.md)
 - [Deadlines](deadlines.md)
 - [Rules and derived keyspaces](rules.md)
+- [Ranked keyspaces](ranked-keyspaces.md)
 - [An independent check of rules, deadlines, drops, ranks and connectors](independent-check-rules.md)
 - [An independent check of the network and the storage](independent-check-network-and-storage.md)
 - [The catalog's home](catalog-home.md)
