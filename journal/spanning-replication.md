@@ -57,6 +57,13 @@ Twenty replicas shared three cores of a busy machine, with the same round trips,
 That member's resident memory rose from 94 to 128 MB in the first minute, and by 5 MB in the next two. Within 4 s of the heal, us-east was ready
 and had every key, from one state delta. The slowest seal after the heal took 0.93 s, when the origins returned to their nearest mirrors.
 
+### With real packets
+
+Three regions of three with one spanning member each took 400,000 updates/s on eight idle cores, with TLS, 1,500-byte packets and 0.1% loss. One region had 16 of 18 shares.
+In one run, the p99 was 153 ms for acknowledgements, 151 for prizes and 311 for seals, against floors of about 120 for the first two. A later build without link-time optimization had 187, 183 and 371.
+Each spanning member used half a core. The stage trace puts the slowest 1% on the distance to the mirrors and back, and finds no stage on a machine above 4 ms. **One machine does not reproduce the seals of over 1 s.**
+With the nearest mirror's region cut off, at 20,000 updates/s on busy cores, the worst second's seals took 1.4 s.
+
 ## Wrong guesses
 
 - **A larger window of uncommitted batches seemed to be only a matter of time.** The detection of a rolled-back origin relies on a mirror being at
