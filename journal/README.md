@@ -15,6 +15,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Datagrams with parity between regions](datagram-transport.md)
 - [Dialing](dialing.md)
 - [Few origins](few-origins.md)
+- [Narrow and cut links](narrow-links.md)
 - [Rotating connections only under BBR](connection-rotation.md)
 - [Frames that skip their tick](early-frames.md)
 - [A lagging link closes no local stream](remote-lag.md)

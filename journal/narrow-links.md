@@ -50,7 +50,17 @@ Each row is one run on idle cores, of a build shortly before the last changes.
 | A cut link, three runs | 49 to 63 | 279 to 311 | None |
 | One direction is cut | Normal after **2 to 3 s** | | None |
 
-With one direction cut, the transport repeated a probe's reply over TCP. The detector took it for a new reply with a long round trip, and the detour stopped until the lease ended. It now ignores a repeated reply. That fix is not measured.
+With one direction cut, the transport repeated a probe's reply over TCP. The detector took it for a new reply with a long round trip, and the detour stopped until the lease ended. It now ignores a repeated reply.
+
+Two runs of the final build had these worst seconds, against prizes of 20 and 26 ms and seals of 123 and 139.
+
+| Link | Prize | Seal |
+|---|---|---|
+| 94% | 47, 51 | 164, 172 |
+| 60% | 59, **139** | 180, **295** |
+| 30% | **205, 197** | **328, 377** |
+
+Its one run with cuts had disturbed cores, and prizes of 98 ms without a fault. They took 119 ms with one direction cut, and 188 with both.
 
 **The shared stream is not what misses the target at 30%.** It sets the length of the first 2 to 3 s, in which wins wait behind the statistics that were accepted before the first pause.
 After that, the hub's backlog stays under 10 kB. The link still drops 5 to 90 packets a second, each of which costs a block without parity a round trip, and without any drop the queue itself reaches about 100 ms.
@@ -60,6 +70,7 @@ Separate streams would share that queue. The next step is to pace the first hub 
 
 - The changes were measured only in groups, because each run takes a minute of idle cores.
 - On a link that refuses statistics, repair keeps only about 35 kB/s for each connection. A gap that no retransmission fills, as after the crash of a hub, then delays wins for a long time. Repair that a gap needs should displace statistics.
+- A link of 60% no longer collapses, but two runs of four had one or two seconds with a lost block, and prizes a round trip late.
 - If a working detour becomes narrow, frames can be dropped on both paths. In the simulator, results were then over 0.5 s late 5 s later.
 - A hub that sends under about 300 kB/s never limits its window, and TCP reports no backlog. Neither refuses statistics.
-- The control lane of a learner stays on TCP unless its peer uses QUIC, or a repair runs beside it. Origins still pay for QUIC on every probe.
+- The control lane of a learner stays on TCP unless its peer uses QUIC, or a repair runs beside it. Origins and their contacts still pay: in two idle regions of 16, the quietest peer thread used 10 ms/s against 16 before and 7 in 0.5.0, and the median one 21 against 22 and 12.
