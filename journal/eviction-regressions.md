@@ -25,6 +25,7 @@ One cause was `RecentEvents::extend_mark`, with 11% of the engine's samples, all
 30 s of tracking, and a mark is a cache miss for each win. That run refused 81,673 updates, against 20,645 for 0.5.0. The tracking now outlasts an absence only by three times its length.
 
 **That did not end the regression.** With that change, two runs refused 2.6 and 3.0 million updates, and 0.5.0 between them 34,000. Those builds had no link-time optimization.
+A later pair, under the profiler, refused 46 million with four more state deltas and 95 slow turns, against 4.6 million for the build before all these changes. That collapse is not explained.
 Each replica has one nearly saturated core there, so a few percent of CPU time decide how many updates are refused and retried.
 
 | Remaining difference from 0.5.0 | Measured |
