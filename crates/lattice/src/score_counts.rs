@@ -146,6 +146,7 @@ impl ScoreCounts {
         let old_chunks = &mut self.chunks[indexes.clone()];
         let runs = Vec::from_iter(old_chunks.iter_mut().flat_map(|chunk| merge_runs(&chunk.runs, &mut chunk.changes)));
         let (mut lower_bound, last_bound) = (old_chunks[0].bounds.0, old_chunks[old_chunks.len() - 1].bounds.1);
+        require_integrity(last_bound == self.upper_bounds[indexes.end - 1]);
         let chunk_count = runs.len().div_ceil(MAX_RUN_COUNT).max(1);
         let chunks = Vec::from_iter((0..chunk_count).map(|index| {
             let (start, end) = (runs.len() * index / chunk_count, runs.len() * (index + 1) / chunk_count);
@@ -210,6 +211,18 @@ mod tests {
             corrupt_counts(&mut counts);
             assert!(is_corruption_reported(|| counts.count_scores_above(100)));
         }
+    }
+
+    #[test]
+    fn division_does_not_copy_a_changed_upper_bound() {
+        let mut counts = ScoreCounts::default();
+        (0..2000).for_each(|score| counts.replace_score(None, score));
+        let upper_bound = counts.upper_bounds[0];
+        counts.chunks[0].bounds.1 += 8;
+        assert!(is_corruption_reported(|| {
+            counts.divide_chunks(0..1);
+            counts.count_scores_above(upper_bound + 4)
+        }));
     }
 
     proptest! {
