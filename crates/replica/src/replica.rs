@@ -961,7 +961,7 @@ impl Replica {
     /// Returns when `run_turn` is next due. It is not in the future while work remains.
     pub fn get_next_deadline(&self) -> Micros {
         let deadlines = [
-            Some(self.state.get_replicator().get_next_deadline()),
+            Some(self.state.get_replicator().get_next_deadline(self.state.may_apply_entries())),
             self.updates.get_deadline(&self.state),
             self.queries.get_deadline(),
             self.rules.get_deadline(&self.state, &self.updates),
