@@ -1,5 +1,7 @@
 //! A consumer redelivers thousands of wins that have counted.
 
+mod configurations;
+
 use std::ops::Range;
 use std::sync::Arc;
 
