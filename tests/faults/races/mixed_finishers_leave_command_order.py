@@ -5,6 +5,8 @@ two races, and gets increments before and after each finisher. The requests use 
 to a keyspace that survives a region, to two shards, and to a cluster that is still at the wire version of `LATCHDB_0_5_0`.
 With CONTROL=1, one replica issues all writers.
 Promises: Q18, Q47. Expected: every update is acknowledged, and the positions are those of running the commands one at a time.
+G4 exempts a request that a library retries, as after a pause of 2 s. The replicas' counters reveal that. Its finishers must still win,
+and one of two further requests must then have no retry, and the exact order.
 
 Tags: wrong
 """
@@ -34,7 +36,7 @@ survives = "SURVIVES"
     for name, threshold in THRESHOLDS.items()
 )
 REGIONAL_SCHEMA = SCHEMA.replace("SURVIVES", "failure_group")
-KEY_COUNT, INCREMENT_COUNT = 25, 120
+KEY_COUNT, INCREMENT_COUNT, MAX_REQUEST_COUNT = 25, 120, 3
 
 
 def send_increments(cluster, name, interface, increments):
@@ -59,34 +61,65 @@ def send_increments(cluster, name, interface, increments):
             )
 
 
+def count_attempts(cluster):
+    """Returns the number of update attempts that the replicas have answered."""
+    names = ("acknowledged_updates", "refused_updates", "unknown_updates")
+    statuses = map(cluster.get_status, cluster.replicas)
+    return sum(status["counters"][name] for status in statuses for name in names)
+
+
+def list_finishers(increments, threshold):
+    totals, keys = Counter(), []
+    for key, amount, *_ in increments:
+        if totals[key] < threshold <= totals[key] + amount:
+            keys.append(key)
+        totals[key] += amount
+    return keys
+
+
+def send_requests(cluster, name, writers):
+    """Returns the increments of all requests, and the keys of the retried ones. Each interface ends with one without a retry."""
+    sequences = {writer_id: itertools.count(2) for writer_id in writers}
+    generator, all_increments, retried_keys = random.Random(1), [], set()
+    for interface in ("resp", "http", "python", "rust"):
+        for request_index in range(MAX_REQUEST_COUNT):
+            increments = []
+            for _ in range(INCREMENT_COUNT):
+                key = f"kills:{{cup}}{interface}{'+' * request_index}-{generator.randrange(KEY_COUNT)}"
+                amount, writer_id = generator.randint(1, 4), generator.choice(writers)
+                increments.append((key, amount, writer_id, next(sequences[writer_id])))
+            initial_count = count_attempts(cluster)
+            send_increments(cluster, name, interface, increments)
+            all_increments += increments
+            attempt_count = count_attempts(cluster) - initial_count
+            if interface in ("resp", "http") or attempt_count <= INCREMENT_COUNT:
+                break
+            retried_keys.update(key for key, *_ in increments)
+        require_equal(attempt_count, INCREMENT_COUNT, f"the attempt count of the last request of {interface}")
+    return all_increments, retried_keys
+
+
 def check_interfaces(cluster, name, issuers, feed_options=()):
     writers = [int(create_writer(cluster, issuers[0] if IS_CONTROL else issuer)) for issuer in issuers]
     for writer_id in writers:
         retry_update(cluster, name, "INCRBY", "kills:{cup}setup", 1, "DOT", writer_id, 1)
-    sequences = {writer_id: itertools.count(2) for writer_id in writers}
-    generator, expected = random.Random(1), {trigger: [] for trigger in THRESHOLDS}
-    for interface in ("resp", "http", "python", "rust"):
-        totals, increments = Counter(), []
-        for _ in range(INCREMENT_COUNT):
-            key, amount = f"kills:{{cup}}{interface}-{generator.randrange(KEY_COUNT)}", generator.randint(1, 4)
-            for trigger, threshold in THRESHOLDS.items():
-                if totals[key] < threshold <= totals[key] + amount:
-                    expected[trigger].append(key)
-            totals[key] += amount
-            writer_id = generator.choice(writers)
-            increments.append((key, amount, writer_id, next(sequences[writer_id])))
-        send_increments(cluster, name, interface, increments)
-    for trigger, keys in expected.items():
+    (increments, retried_keys), position_count = send_requests(cluster, name, writers), 0
+    for trigger, threshold in THRESHOLDS.items():
+        finishers = list_finishers(increments, threshold)
 
         def list_winners(trigger=trigger):
             positions = list_race_positions(cluster, name, trigger, feed_options)
             return sorted(positions, key=positions.get)
 
-        wait_until(lambda keys=keys: len(list_winners()) == len(keys), 30)
-        if (winners := list_winners()) != keys:
-            pairs = [pair for pair in itertools.zip_longest(winners, keys) if pair[0] != pair[1]]
+        wait_until(lambda finishers=finishers: len(list_winners()) == len(finishers), 30)
+        winners = list_winners()
+        if missing_or_extra_keys := set(winners) ^ set(finishers):
+            return Verdict(False, f"{trigger} has missing or extra winners: {sorted(missing_or_extra_keys)[:3]}")
+        actual, expected = ([key for key in keys if key not in retried_keys] for keys in (winners, finishers))
+        if pairs := [pair for pair in zip(actual, expected, strict=True) if pair[0] != pair[1]]:
             return Verdict(False, f"{len(pairs)} positions of {trigger} are wrong (actual, expected): {pairs[:3]}")
-    return Verdict(True, f"{sum(map(len, expected.values()))} positions follow the order of the commands")
+        position_count += len(expected)
+    return Verdict(True, f"{position_count} positions follow the command order; {len(retried_keys)} keys were retried")
 
 
 def check_learner(cluster: Cluster) -> Verdict:
