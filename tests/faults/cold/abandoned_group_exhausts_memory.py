@@ -1,8 +1,8 @@
 """A consumer group without a consumer stops no update, and can be dropped while its events are on disk.
 
 Steps: the trigger of a keyspace of rounds has the groups `brackets` and `analytics`. Under a memory limit of 64 MiB, play 1.5 million
-rounds that only `brackets` acknowledges. Drop `analytics`, play 400,000 more, and restart a replica.
-With CONTROL=1, the group is dropped before the first round.
+rounds that only `brackets` acknowledges. Drop `analytics`, play 800,000 more, and restart a replica.
+In a second cluster, drop the group while a set fills the memory. With CONTROL=1, the first drop precedes all rounds.
 Promises: R3 and Q50.
 Expected: all rounds and a win in another keyspace are accepted. The drop needs `--discard-events`, and the digests are equal afterwards.
 
@@ -13,13 +13,17 @@ import time
 
 from convergence import measure_convergence
 from fault_steps import IS_CONTROL, restart_after_kill, retry_update
-from harness import EU_NAMES, Cluster, Verdict, run_checks
+from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
+from memory_limits import add_members
+from resp import Error
 from scale_support import BATCH_LENGTH, encode_acknowledgement, encode_fill, load_updates
 
-BATCH_COUNT, LATER_BATCH_COUNT, MEMORY_LIMIT_BYTES = 150, 40, 64 << 20
+BATCH_COUNT, LATER_BATCH_COUNT, MEMORY_LIMIT_BYTES = 150, 80, 64 << 20
+OPTIONS = ("--no-proxy", "--set", f"settings.memory_limit_bytes={MEMORY_LIMIT_BYTES}")
 DROP_COMMAND = ("schema", "drop-group", "decided", "analytics", "--yes")
 SCHEMA = """
 [keyspaces]
+badges = { type = "set", sealable = true }
 wins = { type = "tally(100)", triggers.prize = { at_least = 100, groups = ["payer"] } }
 rounds = { type = "slots(1)", triggers.decided = { outcome = "decided", groups = ["brackets", "analytics"] } }
 """
@@ -41,8 +45,7 @@ def play_rounds(cluster: Cluster, batch_indexes: range) -> int:
 
 
 def check_rounds(cluster: Cluster) -> Verdict:
-    options = ("--no-proxy", "--set", f"settings.memory_limit_bytes={MEMORY_LIMIT_BYTES}")
-    cluster.start_regions("eu", *options, schema=SCHEMA)
+    cluster.start_regions("eu", *OPTIONS, schema=SCHEMA)
     if not IS_CONTROL:
         if (batch_count := play_rounds(cluster, range(BATCH_COUNT))) < BATCH_COUNT:
             return Verdict(False, f"{batch_count * BATCH_LENGTH} rounds fill the memory")
@@ -59,4 +62,16 @@ def check_rounds(cluster: Cluster) -> Verdict:
     return Verdict(later_count == LATER_BATCH_COUNT and seconds < 90, summary)
 
 
-run_checks(check_rounds)
+def check_drop_at_memory_limit(cluster: Cluster) -> Verdict:
+    cluster.start_regions("eu", *OPTIONS, schema=SCHEMA)
+    require_equal(play_rounds(cluster, range(1)), 1, "the count of accepted batches")
+
+    def is_memory_full() -> bool:
+        return add_members(cluster, "eu-2") == 0 and cluster.get_status("eu-2")["has_reached_memory_limit"]
+
+    require_equal(wait_until(is_memory_full, 60), True, "a refusal at the memory limit")
+    cluster.run_latchdb(*DROP_COMMAND, "--discard-events", at="eu-2")
+    return cluster.check_replies(EU_NAMES, ("FEED", "decided", "analytics"), Error("RETIRED"))
+
+
+run_checks(check_rounds, check_drop_at_memory_limit)
