@@ -26,7 +26,7 @@ declaring node 3 destroyed raised the alarm too. **The cost of the fix:** like a
 `mixed_finishers_leave_command_order` expects the order of the commands from the libraries too, which hide their retries. A finisher whose first attempt fails ranks by its retry, as the manual says.
 I sent its requests while one to three replicas were paused for 1.8 to 2.6 s, which is about `RANK_DELAY`. Through the Python library, 6 of 12 requests were misranked, although every update was acknowledged in the end.
 Through RESP, all 12 had failed updates, and the 50 finishers of keys without an `UNKNOWN` kept their order. The original run left no log, so that it had such a pause is an inference.
-G4 had omitted the exception, and now states it. The script is unchanged, and can fail again after a pause of about 2 s.
+G4 had omitted the exception, and now states it. The script now [detects a retry](test-review.md#changes-since-6c130f90).
 
 ## What held
 

@@ -154,3 +154,22 @@ The verdicts are model-labelled. They cover the existing tests that changed sinc
 | `interrupted_rekeying_refuses_replay`, `repeated_removal_hides_no_loss_of_a_disk_that_it_has_yet_to_check` | As strict | The setups differ, and the outcomes are the same. The first waits 40 s in place of 20 s, for a start and two activations. |
 | The tests of cold files, store convergence, score counts and Kafka offsets, `rekeying_counts_each_event_once`, `rolling_upgrade_keeps_updates` | Stricter | They have more cases or assertions. One node of `convergence.rs` keeps the old formats. |
 | Six edited mutations, and all other changed tests | As strict | They follow renamed code. |
+
+## Changes since `6c130f90`
+
+The verdicts are model-labelled, and come from reading the changes up to `59c6bb1f`. The repaired scripts ran once. Nobody independent has checked the repairs.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `abandoned_group_exhausts_memory` | Weaker; repaired | A backlog on disk can no longer fill the memory, so the old setup is impossible. But no test dropped a group at the limit, and the control had 40 batches instead of 80. A set now fills the memory for a second check, and 80 batches follow the drop. The bytes that a drop frees are not measured. |
+| The simulator's possible seal after a retirement | Weaker, justified; partly covered | A retirement now seals a rule's source. The operator excuses that seal after any outcome, also if pending events forbid it. Two new checks of `retired_source_drops_undecided_results` require such a source to stay open. |
+| `mixed_finishers_leave_command_order` | Replaced, because it demanded more than G4 | The replicas' counters reveal a library's retry. Such a request must have the right winners, in any order, and one of two further ones must have no retry and the exact order. RESP and HTTP get no exemption. It held with three replicas paused for 2.4 s during each library's request, and failed with reordered commands. A relay could name the retried keys, but the Python library bypasses it with shards. |
+| The tests that damage parity too, and `cold_data.rs` with 40 KiB | As strict | They reach the same path. `parity.rs` covers smaller damage, and the bytes of the parity that `cold_files.rs` skips. |
+| `MemoryFileSystem` | As strict | A write clears an unreadable sector, as on a disk. It does so before the sync, and no test has a sector that stays unreadable after its repair. |
+| `refuses_growth_at_memory_limit_and_keeps_serving`, `overloaded_import_row_discards_event`, `remote_status_hides_full_home` | As strict for the documented reserve | Each still gets its refusal. The last keeps its step at 103%, and refuses rounds at 112%. The first also waits until the store is below its limit, since the reserve would accept its last round anyway. |
+| `pinned_seeds.txt` | As strict | Only the paged cold file and the datagram feedback changed, which no release has. |
+| The checker's end of a rule's source | Stricter | The drop of another feed no longer excuses a derived seal. Its other exemptions apply only to `rank_at_most`, which has its own checks. |
+| `test_season.py` | As strict | It checks every rank and score, and their order. The order of equal scores is documented as arbitrary. |
+| `score_counts.rs` | As strict | The bound on chunks became the same bound in bytes, and it has two more corruptions. |
+| `expected_failures.txt` | As strict for old scripts | Both additions are new scripts, and known issues. |
+| `mutations.toml`, `grid.rs`, the tests of datagrams and of replays, the models `repetitions` and `batch_sections` | As strict or stricter | They only gained cases, or follow new signatures. One test of decimal digits moved unchanged. |
