@@ -138,11 +138,22 @@ fn redelivered_wins_of_a_destroyed_region_are_logged() {
 
 #[test]
 fn redelivered_wins_are_logged_during_the_replay_after_a_restore() {
-    let script = &mut Script::new(0, define_members(&[3, 3]), SCHEMA.to_owned(), &Settings::default());
+    // A restore would give a tally of the first schema two event hashes.
+    let schema = "keyspaces.best.type = 'max'".to_owned();
+    let script = &mut Script::new(0, define_members(&[3, 3]), schema, &Settings::default());
     script.start_processes();
+    apply_schema(script, SCHEMA);
+    script.run_for(SECOND);
     commit_wins(script, 3, "wins:ada", 0..WIN_COUNT);
     let backup = download_backup(script, 0, false).unwrap();
     restore_backup(script, &backup, ClusterId(2));
     assert!(is_redelivery_logged(script, 0));
-    wait_for_total(script, 2, WIN_COUNT);
+
+    accept_loss(script, 0);
+    script.run_for(5 * SECOND);
+    assert!(!is_redelivery_logged(script, 0));
+    stop_nodes(script, &[0, 1, 2]);
+    wipe_disk(script, 0);
+    start_nodes(script, &[0, 1, 2]);
+    wait_for_total(script, 0, WIN_COUNT);
 }
