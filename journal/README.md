@@ -275,6 +275,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Ranked keyspaces](ranked-keyspaces.md)
 - [An independent check of rules, deadlines, drops, ranks and connectors](independent-check-rules.md)
 - [An independent check of the network and the storage](independent-check-network-and-storage.md)
+- [An independent check of redeliveries, replaced backlogs and immediate answers](independent-check-redeliveries.md)
 - [The catalog's home](catalog-home.md)
 
 <details><summary>Bugs</summary>

@@ -50,5 +50,6 @@ New wins have cold keys too, so only about 2% of the time is open to such loads,
 ## Still open
 
 - A flood of *new* wins, or of other repeated updates, is still refused for all clients alike.
+- A tally from before release 0.3.0 has two event hashes. Its redeliveries are [neither confirmed nor paced](independent-check-redeliveries.md#finds).
 - After the removal of a region, nobody can confirm its batches. Redeliveries then always take the paced log.
 - The check has not run in a region with learners under real load, where each one asks all 40 members for a disk report.
