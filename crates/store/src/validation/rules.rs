@@ -63,15 +63,15 @@ impl<'a> Preparation<'a> {
             .map_err(|error| reject_update(ErrorCode::Malformed, update.key, &format!("does not fit {error:#}")))
     }
 
-    /// Returns the group that an acknowledgement for `group_name` concerns. A rule gets a new group after each restore or loss, and
-    /// a client's acknowledgement for any of its groups is for the newest.
+    /// Returns the group that an acknowledgement for `group_name` concerns. Each restore or loss replaces the group of a rule by
+    /// one with a new name, so a client's `$rule` is an alias of the current group.
     #[inline(always)]
     pub(super) fn resolve_group_name(&self, trigger_name: &str, group_name: &'a str) -> &'a str {
-        if self.context.is_rule || !group_name.starts_with('$') {
+        if self.context.is_rule || group_name != "$rule" {
             return group_name;
         }
         let schema = &self.store.schema;
-        let trigger = schema.find_group(trigger_name, group_name).and(schema.find_trigger(trigger_name));
+        let trigger = schema.find_trigger(trigger_name);
         trigger.and_then(|trigger| schema.find_rule_group(trigger)).map_or(group_name, |group| &group.name)
     }
 

@@ -220,3 +220,25 @@ fn old_result_that_does_not_fit_a_new_rule_holds_the_seal_until_a_client_discard
     write_update(script, "results:void", acknowledgement);
     check_final_totals(script, 12);
 }
+
+#[test]
+fn client_discards_an_invalid_event_under_the_first_group_name_after_a_restore() {
+    let script =
+        &mut ShardedScript::start(0, 1, &[3], "keyspaces.results = { type = 'slots(1)', requires_seal = true }");
+    (0..12).for_each(|index| report_match(script, index, false));
+    write_update(script, "results:void", Operation::Fill { index: 0, value: b"" });
+    let request = AdminRequest::ApplySchema { schema: SCHEMA.to_owned(), backfill: Some(true) };
+    script.shards[0].run_admin_request(0, request).unwrap();
+    let backup = download_backup(&mut script.shards[0], 0, false).unwrap();
+    restore_backup(&mut script.shards[0], &backup, ClusterId(9));
+    run_in_shard(script, 0, AdminRequest::AcceptLoss);
+    seal_results(script, 0..1);
+    check_nothing_final(script);
+
+    let build_acknowledgement = |group| Operation::FeedAck { trigger: "count", group };
+    for (key, group) in [("results:1", "$rule"), ("results:void", "$rule-99")] {
+        assert_eq!(script.shards[0].run_update(0, key, build_acknowledgement(group)), Some(ErrorCode::Malformed));
+    }
+    write_update(script, "results:void", build_acknowledgement("$rule"));
+    check_final_totals(script, 12);
+}
