@@ -52,6 +52,7 @@ A file in this directory records one design decision: the problem, each option w
 - [late_update_refuses_other_keys](bugs/late_update_refuses_other_keys.md)
 - [learner_reports_lag_for_undefined_trigger](bugs/learner_reports_lag_for_undefined_trigger.md)
 - [log_line_follows_exit_error](bugs/log_line_follows_exit_error.md)
+- [narrow_link_refuses_only_statistics](bugs/narrow_link_refuses_only_statistics.md)
 - [outdated_probe_reply_blocks_restart](bugs/outdated_probe_reply_blocks_restart.md)
 - [overdue_update_fails_in_healthy_keyspace](bugs/overdue_update_fails_in_healthy_keyspace.md)
 - [region_restart_in_cut_refuses_rounds](bugs/region_restart_in_cut_refuses_rounds.md)

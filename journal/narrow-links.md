@@ -68,6 +68,7 @@ Separate streams would share that queue. The next step is to pace the first hub 
 
 ## What remains
 
+- On busy cores, a narrow link [can still collapse](bugs/narrow_link_refuses_only_statistics.md).
 - The changes were measured only in groups, because each run takes a minute of idle cores.
 - On a link that refuses statistics, repair keeps only about 35 kB/s for each connection. A gap that no retransmission fills, as after the crash of a hub, then delays wins for a long time. Repair that a gap needs should displace statistics.
 - A link of 60% no longer collapses, but two runs of four had one or two seconds with a lost block, and prizes a round trip late.
