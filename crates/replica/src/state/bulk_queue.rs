@@ -259,3 +259,37 @@ impl BulkQueue {
         positions.into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::ReplicaId;
+
+    use super::*;
+
+    #[test]
+    fn replaced_sections_withhold_queries_and_are_never_joined() {
+        let (mut queue, stream, region) = (BulkQueue::default(), StreamId::new(ReplicaId(0), 1), RegionId(0));
+        for sequence in 1..=3 {
+            let batch = Batch {
+                stream,
+                sequence,
+                timestamp: sequence,
+                watermark_lags: [0; 2],
+                has_sealable_update: false,
+                control: None,
+                payload: Default::default(),
+                checksum: None,
+            };
+            queue.push_batch(region, batch, true);
+        }
+        let [base, applied] = [1, 3].map(|sequence| Frontier::from(vec![(stream, sequence)]));
+        let joined_sequences = [(); 2].map(|()| {
+            queue.replace_sections(RegionSet::ALL, &base);
+            queue.pop_batch(Selection::All, region).map(|(_, batch)| batch.sequence)
+        });
+        assert_eq!(joined_sequences, [Some(1), None]);
+        assert!(queue.has_section_within(&applied));
+        queue.discard_replaced_sections();
+        assert!(queue.is_empty() && queue.get_byte_count() == 0);
+    }
+}
