@@ -579,12 +579,16 @@ fn urgent_keyspace_that_has_not_filled_the_memory_gets_a_bounded_reserve() {
     let refusal = Outcome::Rejected(ErrorCode::Overloaded);
     assert_eq!(replica.validate_update(create_update("rounds:new", crate::harness::create_fill(0, "ada"))), refusal);
     assert_eq!(replica.validate_update(create_update("friends:new", Operation::Add { member: b"ada" })), refusal);
+    let full_percent = measure_percent(&mut replica);
+    let mut percent = full_percent;
     while replica.validate_update(create_win(player_count)) == Outcome::Added {
+        assert!(percent < 110 && percent <= full_percent + 5, "a win is accepted at {percent}%, from {full_percent}%");
         add_wins(&mut replica, player_count);
         player_count += 200;
-        assert!(measure_percent(&mut replica) < 115);
+        percent = measure_percent(&mut replica);
     }
-    assert!(measure_percent(&mut replica) >= 104);
+    // The last wins can make their table allocate 1 MiB at once, which is 12.5% of this limit.
+    assert!((104..=123).contains(&percent), "the reserve ends at {percent}%");
 }
 
 #[test]
