@@ -40,7 +40,7 @@ Open sets still cannot move to disk, and a sealable one took the store to 100%, 
 | Option | Outcome |
 |---|---|
 | Refuse the largest keyspace from 95% on | Not built. The wins are often the largest, although they do not grow. |
-| Let the urgent keyspaces that have grown little since 80% add another 5% (**chosen**) | The store can reach 110% of its limit. The replica still reports that it is full, and if an urgent keyspace has filled it, other regions list every keyspace as refusing. |
+| Let the urgent keyspaces that have grown little since 80% add another 5% (**chosen**) | The store accepts updates up to 110% of its limit, and one more growth of a table can follow. The replica still reports that it is full, and if an urgent keyspace has filled it, other regions list every keyspace as refusing. |
 
 ## Result
 

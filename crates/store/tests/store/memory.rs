@@ -588,7 +588,8 @@ fn urgent_keyspace_that_has_not_filled_the_memory_gets_a_bounded_reserve() {
         percent = measure_percent(&mut replica);
     }
     // The last wins can make their table allocate 1 MiB at once, which is 12.5% of this limit.
-    assert!((104..=123).contains(&percent), "the reserve ends at {percent}%");
+    let max_percent = (full_percent + 5).min(109) + 14;
+    assert!((104..=max_percent).contains(&percent) && percent > full_percent, "the reserve ends at {percent}%");
 }
 
 #[test]
