@@ -1,7 +1,7 @@
 //! Executes the disk work of a store, and restarts it from a checkpoint.
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use latchdb_command::RegionSet;
 use latchdb_disk::{ColdError, MemoryFileSystem, remove_other_cold_files};
@@ -28,9 +28,10 @@ impl Replica {
 
     /// Ends every pause and idle period of eviction, and lets it start.
     pub fn advance_cold_clock(&mut self) {
-        static CLOCK: AtomicU64 = AtomicU64::new(0);
+        // Tests that share a process must not advance each other's clocks.
+        thread_local!(static CLOCK: Cell<u64> = const { Cell::new(0) });
         for _ in 0..2 {
-            self.set_wall_clock(CLOCK.fetch_add(2_000_000, Ordering::Relaxed));
+            self.set_wall_clock(CLOCK.replace(CLOCK.get() + 2_000_000));
             self.finish_maintenance();
         }
         self.measure_memory();
