@@ -1,20 +1,21 @@
 """A shard whose memory is full of a rule's pending events drains them, and later runs the rule again over its cold keys.
 
-Steps: on two shards with a small memory limit, kill shard 1. Report results to shard 0 until it refuses them. Each gives a
-win in both shards. Restart shard 1. Then back up and restore the cluster, accept the loss, and seal the results.
+Steps: on two shards with a small memory limit, kill shard 1. Report results to shard 0 until it refuses them, or
+has moved a backlog beyond that limit to disk. Each gives a win in both shards.
+Restart shard 1. Then back up and restore the cluster, accept the loss, and seal the results.
 Promises: G6, docs/rules.md#when-a-rule-waits.
 Expected: results are accepted again, and each acknowledged one has counted once in the final totals.
 
 Tags: hang, no_control
 """
 
-import itertools
-
 from harness import Cluster, Verdict, require_equal, run_checks, wait_until
 from resp import Error
 from sharded_cluster import restore_shards, start_shards
 
 SETTING = "settings.memory_limit_bytes=16000000"
+# The memory holds under half of these. Whether eviction falls behind, and so causes a refusal, depends on the load.
+MAX_RESULT_COUNT = 120_000
 SCHEMA = """
 [keyspaces.results]
 type = "slots(1)"
@@ -37,12 +38,14 @@ def check_drain(cluster: Cluster) -> Verdict:
     value = '{{"winner":"{}","partner":"{}"}}'.format(*(key.removeprefix("wins:") for key in keys))
     cluster.kill_replicas(*shards.list_names(1))
     connection, result_count = cluster.open_session(name), 0
-    for start in itertools.count(0, 2000):
+    for start in range(0, MAX_RESULT_COUNT, 2000):
         replies = connection.execute_pipeline([("FILL", f"{prefix}{start + index}", 0, value) for index in range(2000)])
-        require_equal(Error("UNKNOWN") in replies or start > 10**6, False, "an unknown outcome, or no limit")
+        require_equal(Error("UNKNOWN") in replies, False, "an unknown outcome")
         result_count += replies.count("OK")
         if any("memory" in str(reply) for reply in replies):
             break
+    else:
+        require_equal(cluster.get_status(name)["cold_key_count"] > 0, True, "a backlog on disk")
 
     cluster.start_replicas(*shards.list_names(1))
     cluster.require_readiness(*shards.list_names(1))
