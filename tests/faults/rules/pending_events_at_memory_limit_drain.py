@@ -45,7 +45,9 @@ def check_drain(cluster: Cluster) -> Verdict:
         if any("memory" in str(reply) for reply in replies):
             break
     else:
-        require_equal(cluster.get_status(name)["cold_key_count"] > 0, True, "a backlog on disk")
+        status = cluster.get_status(name)
+        if status["cold_key_count"] < result_count // 4 or status["memory_bytes"] > 1.1 * status["memory_limit_bytes"]:
+            return Verdict(False, f"no refusal at {status['memory_bytes']} bytes, with {status['cold_key_count']} cold")
 
     cluster.start_replicas(*shards.list_names(1))
     cluster.require_readiness(*shards.list_names(1))
