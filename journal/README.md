@@ -721,6 +721,7 @@ A file in this directory records one design decision: the problem, each option w
 - [A learner that cannot join the peak](slow-learners.md)
 - [Scheduling on two cores](thread-scheduling.md)
 - [Fewer bytes at full size](full-size-fewer-bytes.md)
+- [Tracing a heal on many machines](full-size-heal-trace.md)
 - [Release 0.5.0 with real packets](real-packets.md)
 - [The stage trace](stage-trace.md)
 - [The path of a frame](frame-path.md)

@@ -8,7 +8,7 @@ On 70 machines, number blocks, even forwarding and the other changes since `6c13
 - What do 3 and 4 million updates a second do, and a cut of a region?
 - Does the peak now fit with 1,500-byte packets, which overloaded both builds before?
 
-The last question has no answer here, because no machines were available for it.
+Only 70 machines were available for the last question.
 
 ## Method
 
@@ -34,6 +34,19 @@ These runs do not separate the changes. Each build used its own generator, so th
 |---|---|---|---|---|
 | 3 million updates/s | 127 | 482 | 172 | None |
 | 4 million | 422 | A miss | 2,191 | 11.6%, including 1,225 wins and results |
+
+## With 1,500-byte packets
+
+70 machines, one run of each build. Neither refused an update.
+
+| | 0.5.0 | New |
+|---|---|---|
+| Prize, p50 / p99 | 108 / 1,495 | 49 / 183 |
+| Seal, p99 | 3,645 | 590 |
+| Acknowledgement, p99 | 256 | 75 |
+| Query, p99 | 2,183 | 125 |
+| Cores of the median machine | 1.47 | 1.50 |
+| Its TCP segments a second | 74,000 | 47,000 |
 
 ## Where the time goes
 
