@@ -18,6 +18,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Narrow and cut links](narrow-links.md)
 - [Rotating connections only under BBR](connection-rotation.md)
 - [Frames that skip their tick](early-frames.md)
+- [Outputs before the bulk joins](early-outputs.md)
 - [A lagging link closes no local stream](remote-lag.md)
 - [Number blocks](number-blocks.md)
 - [Forwarders without CPU, and their substitutes](even-forwarding.md)

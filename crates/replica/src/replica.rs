@@ -825,9 +825,29 @@ impl Replica {
 
     /// Runs timers and about a millisecond of queued work at most.
     pub fn run_turn(&mut self, now: Micros) {
-        self.state.set_time(now);
-        self.remote_log.report_synced_entries(&mut self.state, &mut self.outbox);
-        self.state.apply_entries(self.deltas.has_urgent_scan(self.state.get_time()));
+        self.begin_turn(now);
+        self.finish_turn();
+    }
+
+    /// The part of `run_turn` before the joins of bulk sections. If there are many, it outputs what need not wait for them,
+    /// and returns `true`. No input may precede `finish_turn`. See `journal/early-outputs.md`.
+    pub fn begin_turn(&mut self, now: Micros) -> bool {
+        let Replica { state, outbox, .. } = self;
+        state.set_time(now);
+        self.remote_log.report_synced_entries(state, outbox);
+        let has_postponed_sections = state.join_urgent_sections(self.deltas.has_urgent_scan(state.get_time()));
+        if has_postponed_sections {
+            self.updates.run_turn(state, outbox);
+            self.queries.answer_woken_requests(state, outbox);
+            state.run_timers();
+            self.remote_log.write_entries(state, outbox);
+            self.collect_turn_outputs();
+        }
+        has_postponed_sections
+    }
+
+    pub fn finish_turn(&mut self) {
+        self.state.join_postponed_sections();
         self.next_timer_at = self.next_timer_at.min(self.state.get_time() + self.get_replicator().get_timer_interval());
         if self.state.get_time() >= self.next_timer_at {
             self.run_timers();
@@ -847,7 +867,15 @@ impl Replica {
         if let Some((digest, requests)) = self.digest_checker.run_turn(state) {
             requests.into_iter().for_each(|id| self.send_status(id, digest));
         }
+        self.collect_turn_outputs();
+    }
+
+    /// The frames that a relay holds become due when `collect_outputs` publishes what it has applied.
+    fn collect_turn_outputs(&mut self) {
         self.outbox.collect_outputs(&mut self.state);
+        if self.get_replicator().get_router().has_due_frames(self.state.get_time()) {
+            self.send_due_messages();
+        }
     }
 
     /// Runs only the part of a turn that evaluates queries. It suffices after `Input::Request` with queries, as long as

@@ -35,14 +35,23 @@ pub fn begin_turn(engine_time: u64) {
     }
 }
 
+/// Gives the deferred records the current time. Call it when the outputs of the turn so far leave the engine.
+#[inline]
+pub fn end_turn_part() {
+    if is_enabled() {
+        let time = read_clock();
+        TURN.lock().unwrap().deferred_records.drain(..).for_each(|record| Record { time, ..record }.submit());
+    }
+}
+
 #[inline]
 pub fn end_turn(measure_cpu_us: impl FnOnce() -> u64) {
     if !is_enabled() {
         return;
     }
-    let (time, mut turn) = (read_clock(), TURN.lock().unwrap());
-    turn.deferred_records.drain(..).for_each(|record| Record { time, ..record }.submit());
-    let duration = time.saturating_sub(turn.start_time);
+    end_turn_part();
+    let time = read_clock();
+    let duration = time.saturating_sub(TURN.lock().unwrap().start_time);
     if duration >= SLOW_OPERATION_US {
         Record { value: measure_cpu_us(), ..Record::new(time, Kind::SlowTurn, (0, duration)) }.submit();
     }

@@ -17,7 +17,9 @@ mod syncs;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub use engine::{begin_turn, end_turn, record_at_turn_end, record_batch_requests, record_request, set_intervals};
+pub use engine::{
+    begin_turn, end_turn, end_turn_part, record_at_turn_end, record_batch_requests, record_request, set_intervals,
+};
 pub use file::{TraceOptions, start_trace};
 pub use messages::{HopCode, Tag, record_queued, record_read, record_written, set_read_time, take_tag};
 pub use record::Kind;

@@ -27,7 +27,7 @@ pub enum Kind {
     RemoteWriteStart,
     RemoteWriteEnd,
     Durable,
-    /// The end of the turn that joined the urgent section.
+    /// The first outputs after the join of the urgent section.
     Applied,
     BulkApplied,
     /// The first own batch with a timestamp at or beyond a virtual seal. The value is that timestamp.

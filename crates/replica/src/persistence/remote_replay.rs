@@ -70,7 +70,7 @@ impl<'a> Replay<'a> {
             let mut version = None;
             // A step of the log scan applies no entry, and leaves the version unchanged.
             while version.replace(state.get_version()) != version || state.get_store().is_scanning_logged_keys() {
-                state.apply_entries(false);
+                state.apply_entries();
                 state.run_maintenance();
             }
             state.finish_cold_work();

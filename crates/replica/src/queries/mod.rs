@@ -43,6 +43,7 @@ const REQUEST_COST: usize = 8;
 /// The cost of adding a watch and of removing it later.
 const WATCH_COST: usize = 8;
 const REQUESTS_PER_TURN: usize = QUERIES_PER_TURN / REQUEST_COST;
+const WOKEN_QUEUE_INDEX: usize = 0;
 
 /// An entry of a queue. Cancellation leaves it there, and the driver may reuse the ID, so it has a serial number too.
 type QueueEntry = (RequestId, u64);
@@ -99,7 +100,7 @@ impl EvaluationQueues {
     }
 
     fn count_woken_requests(&self) -> usize {
-        self.0[0].len()
+        self.0[WOKEN_QUEUE_INDEX].len()
     }
 }
 
@@ -332,16 +333,25 @@ impl QueryPipeline {
         self.continue_lag_checks(state, outbox);
         self.wake_withheld_requests(state);
         self.wake_requests(state);
-        for queue_index in 0..self.queues.0.len() {
-            let mut cost = 0;
-            while cost < QUERIES_PER_TURN
-                && let Some(entry) = self.queues.0[queue_index].pop_front()
-            {
-                cost += REQUEST_COST;
-                // Only the first request of a queue has partial results, which bounds their memory.
-                if self.evaluate_step(state, outbox, entry, &mut cost).is_continue() {
-                    self.queues.0[queue_index].push_front(entry);
-                }
+        (0..self.queues.0.len()).for_each(|queue_index| self.evaluate_queue(state, outbox, queue_index));
+    }
+
+    /// Evaluates the waiting requests whose answers the urgent sections may have decided. A new request would mostly wait for the
+    /// bulk sections of the same turn.
+    pub fn answer_woken_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.wake_requests(state);
+        self.evaluate_queue(state, outbox, WOKEN_QUEUE_INDEX);
+    }
+
+    fn evaluate_queue(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, queue_index: usize) {
+        let mut cost = 0;
+        while cost < QUERIES_PER_TURN
+            && let Some(entry) = self.queues.0[queue_index].pop_front()
+        {
+            cost += REQUEST_COST;
+            // Only the first request of a queue has partial results, which bounds their memory.
+            if self.evaluate_step(state, outbox, entry, &mut cost).is_continue() {
+                self.queues.0[queue_index].push_front(entry);
             }
         }
     }

@@ -9,11 +9,18 @@ const TURN_DURATION: Micros = 500;
 /// A smaller join is dominated by its fixed costs, so it is no sample.
 const MIN_SAMPLE_BYTES: usize = 2 << 10;
 const SAMPLE_COUNT: usize = 4;
-/// Limits `count_catch_up_turns`, and so the delay that bulk joins add to an urgent section.
+/// Limits a `CatchUp`, and so the delay that bulk joins add to an urgent section.
 const MAX_CATCH_UP_DURATION: Micros = 16 * TURN_DURATION;
 
 /// See `Replica::set_step_clock`.
 pub(crate) type StepClock = Box<dyn Fn() -> Micros + Send>;
+
+#[derive(Clone, Copy)]
+pub(super) struct CatchUp {
+    pub turn_count: usize,
+    /// A thread that loses its core reaches this time before it has joined `turn_count` turns.
+    deadline: Micros,
+}
 
 pub(super) struct JoinPacer {
     read_clock: Option<StepClock>,
@@ -46,11 +53,16 @@ impl JoinPacer {
         self.backlog_left_at = self.read_clock.as_ref().filter(|_| has_backlog).map(|read_clock| read_clock());
     }
 
-    /// Returns how many turns of joins take as long as a backlog has waited for other work, or for a core. With a fixed
-    /// amount in each turn, a busy machine would join the less, the longer its turns get.
-    pub fn count_catch_up_turns(&self) -> usize {
-        let delay = self.read_clock.as_ref().zip(self.backlog_left_at).map(|(read_clock, time)| read_clock() - time);
-        (delay.unwrap_or(0).min(MAX_CATCH_UP_DURATION) / TURN_DURATION) as usize
+    /// Returns the joins that take as long as a backlog has waited for other work, or for a core. With a fixed amount in each
+    /// turn, a busy machine would join the less, the longer its turns get.
+    pub fn plan_catch_up(&self) -> Option<CatchUp> {
+        let now = self.read_clock.as_ref()?();
+        let turn_count = ((now - self.backlog_left_at?).min(MAX_CATCH_UP_DURATION) / TURN_DURATION) as usize;
+        Some(CatchUp { turn_count, deadline: now + MAX_CATCH_UP_DURATION })
+    }
+
+    pub fn has_expired(&self, catch_up: CatchUp) -> bool {
+        self.read_clock.as_ref().is_none_or(|read_clock| read_clock() >= catch_up.deadline)
     }
 
     /// Returns the bytes that fit a turn. It uses the fastest recent join, because a preempted thread makes one look slow.
@@ -85,9 +97,15 @@ mod tests {
         let turn_counts = [(false, 3000), (true, 100), (true, 3000), (true, 1_000_000)].map(|(has_backlog, delay)| {
             pacer.record_backlog(has_backlog);
             time.fetch_add(delay, Ordering::Relaxed);
-            pacer.count_catch_up_turns()
+            pacer.plan_catch_up().map_or(0, |catch_up| catch_up.turn_count)
         });
         assert_eq!(turn_counts, [0, 0, 6, 16]);
+        let catch_up = pacer.plan_catch_up().unwrap();
+        let expirations = [MAX_CATCH_UP_DURATION - 1, 1].map(|delay| {
+            time.fetch_add(delay, Ordering::Relaxed);
+            pacer.has_expired(catch_up)
+        });
+        assert_eq!(expirations, [false, true]);
     }
 
     #[test]

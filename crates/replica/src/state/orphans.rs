@@ -140,7 +140,7 @@ mod tests {
         state.cover_positions(&source.get_session_frontier());
         for entry in [Entry::Close(Close::new_lost_stream(lost).into()), retirement] {
             state.load_remote_entry(entry);
-            state.apply_entries(false);
+            state.apply_entries();
             state.run_loss_timers();
         }
         assert!(state.get_table().dominates(&source.get_frontier()));

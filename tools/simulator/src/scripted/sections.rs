@@ -1,5 +1,6 @@
 //! A replica whose bulk sections stay queued.
 
+mod early_outputs;
 mod slow_learners;
 
 use std::sync::Arc;
