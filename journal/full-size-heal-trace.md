@@ -8,3 +8,5 @@ On 200 machines, [answers were slow for 13 and 19 s after a cut](full-size-fewer
 - What happens in the 10 s after the installation of the delta?
 
 Every replica applies every update, so 70 machines have the load for each machine of 200. They are the smallest cluster with learners and relays in five regions.
+
+The first trace left a third question: does a smaller window for repair within a region keep acknowledgements fast? One machine has no queue between its replicas, so a second cluster of 70 compares the windows.

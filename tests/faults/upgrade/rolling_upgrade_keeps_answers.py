@@ -19,7 +19,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
-from fault_steps import list_alarms
+from fault_steps import list_alarms, retry_update
 from harness import BINARY, EU_NAMES, US_NAMES, Cluster, Verdict, import_client, run_checks, wait_until
 from resp import Error
 from upgrade_support import (
@@ -45,6 +45,7 @@ wins = { type = "tally", progress_cap = 1_000_000_000 }
 shots = { type = "counter", progress_cap = 1_000_000_000 }
 rounds = { type = "slots(2)" }
 laps = { type = "tally", triggers.race = { at_least = 1, first = 1_000_000, groups = ["payer"] } }
+home_probes = { type = "tally", home_region = "eu" }
 
 [keyspaces.sprints]
 type = "tally"
@@ -193,6 +194,9 @@ def check_upgrade(cluster: Cluster) -> Verdict:
         options = ("--round-trip-ms", 30, "--set", "settings.checkpoint_interval_ms=2000")
         cluster.start_regions("eu,us,ap", *options, schema=SCHEMA)
     replace_proxy(cluster)
+    # That closes every connection between regions, and readiness does not require them.
+    for name in NAMES:
+        retry_update(cluster, name, "TALLY", "home_probes:1", name)
     stop, outages = threading.Event(), HomeOutages()
     sessions = [Session(cluster, outages, index) for index in range(SESSION_COUNT)]
     try:
