@@ -123,7 +123,17 @@ impl Keyspace {
 
     /// Whether a cold key may have fired an event that the feeds lack.
     pub fn has_unevaluated_keys(&self) -> bool {
-        !self.list_uncounted_groups().is_empty() || self.cold.requests.borrow().has_trigger_loads_before(u64::MAX)
+        !self.list_uncounted_groups().is_empty()
+            || self.has_unranked_keys()
+            || self.cold.requests.borrow().has_trigger_loads_before(u64::MAX)
+    }
+
+    /// Whether a trigger with `rank_at_most` has yet to see the keys that left memory before the keyspace was ranked. A sweep
+    /// can precede the ranks, so only the backfill of the scores loads them, which this call starts.
+    pub fn has_unranked_keys(&self) -> bool {
+        self.definition.seal_state == SealState::Sealed
+            && self.triggers.iter().any(|trigger| trigger.get_max_rank().is_some())
+            && self.find_complete_scores().is_none()
     }
 }
 

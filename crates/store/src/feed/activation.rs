@@ -182,6 +182,7 @@ impl Store {
             || keyspace.find_unprocessed_key().is_some()
             || !self.gate.is_suspended_by_restore() && self.is_awaiting_finality(group)
             || self.is_group_awaiting_sweep(keyspace, group.group_index)
+            || keyspace.has_unranked_keys()
             || keyspace.cold.requests.borrow().count_trigger_loads() > 0
     }
 

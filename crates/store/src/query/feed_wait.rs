@@ -45,6 +45,7 @@ impl Store {
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         let needs_proposals = trigger.winner_count.is_some() || trigger.condition == TriggerCondition::Decided;
         self.maintenance.is_backfilling(trigger.index)
+            || (trigger.get_max_rank().is_some() && keyspace.has_unranked_keys())
             || (trigger.condition.is_outcome() && keyspace.find_unprocessed_key().is_some())
             || (needs_proposals && self.observers.decisions.has_due_proposals(keyspace))
     }

@@ -266,6 +266,49 @@ fn rank_trigger_fires_with_shared_ranks_once_the_keyspace_is_sealed_and_the_rank
     }
 }
 
+type CreateScore = fn(u64) -> Operation<'static>;
+
+/// Returns a sealed store with decided ranks, whose keys had left memory before their keyspace was ranked.
+fn create_late_ranked_replica(type_text: &str, create_score: CreateScore) -> Replica {
+    let (mut replica, schema) =
+        (create_replica(0, false), format!("[keyspaces.season]\n{type_text}\nprogress_cap = 9\n"));
+    replica.extend_schema(&schema, None);
+    replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+    replica.commit_updates(&[1, 2, 3].map(|score| create_update(format!("season:p{score}"), create_score(score))), 10);
+    seal_keyspace(&mut replica, "season");
+    (0..2).for_each(|_| replica.finish_eviction());
+    assert_eq!(replica.get_cold_statistics().key_count, 3, "{type_text}");
+    let settings = "ranked = true\ntriggers.top = { rank_at_most = 2, groups = ['payer'] }";
+    replica.extend_schema(&(schema + settings), Some(true));
+    replica.finish_eviction();
+    let decision = SchemaChange::DecideRanks { trigger: "top".into(), scores: vec![(3, 1), (2, 1)] };
+    replica.apply_schema_change(&decision).unwrap();
+    replica.finish_eviction();
+    replica
+}
+
+#[test]
+fn rank_trigger_fires_for_keys_that_left_memory_before_the_keyspace_was_ranked() {
+    let cases: [(_, CreateScore); 3] = [
+        ("type = 'tally'", |amount| Operation::Tally { event_id: b"match", amount }),
+        ("type = 'counter'", |amount| create_increment(0, amount, amount)),
+        ("type = 'max'", |score| Operation::Max(score as i64)),
+    ];
+    for (type_text, create_score) in cases {
+        let mut replica = create_late_ranked_replica(type_text, create_score);
+        assert_eq!(read_positions(&mut replica), Err(ErrorCode::Lagging), "{type_text}");
+        replica.finish_eviction();
+        let expected = BTreeMap::from([("season:p3".to_owned(), 1), ("season:p2".to_owned(), 2)]);
+        assert_eq!(read_positions(&mut replica), Ok(expected), "{type_text}");
+
+        // The end of a rule, and a retirement, depend on these.
+        let replica = create_late_ranked_replica(type_text, create_score);
+        let group = replica.get_schema().find_group("top", "payer").unwrap();
+        let index = replica.get_schema().find_keyspace(b"season").unwrap().index;
+        assert_eq!((replica.has_all_events(group), replica.check_backlogs_empty(index)), (false, None), "{type_text}");
+    }
+}
+
 #[test]
 fn leaders_of_a_map_are_its_highest_members_even_if_lower_ones_precede_them_by_name() {
     let mut replica = Replica::new(0);
