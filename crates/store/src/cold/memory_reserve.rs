@@ -9,16 +9,20 @@ use crate::keyspace::Keyspace;
 const BASELINE_PERCENT: u64 = 80;
 /// A keyspace has filled the memory if it has this fraction of the greatest growth.
 const GROWTH_DIVISOR: u64 = 4;
+/// None has until all together have grown by this share of the limit, as after a start with a full store.
+const MIN_GROWTH_PERCENT: u64 = 1;
 /// The others may together add this share of the limit, but not in a store that has `MAX_PERCENT`.
 const RESERVE_PERCENT: u64 = 5;
 const MAX_PERCENT: u64 = 110;
 
 #[derive(Default)]
 pub struct MemoryReserve {
-    /// The memory of each keyspace when the store reached `BASELINE_PERCENT`. Empty after a start with a full store.
+    /// The memory of each keyspace when this process first found the store at `BASELINE_PERCENT` or above.
     baseline_bytes: Option<BTreeMap<u32, u64>>,
-    /// While the store is full: the keyspaces that have filled it, and the memory up to which the others may grow.
-    allowance: Option<(Vec<u32>, u64)>,
+    /// The keyspaces that are filling the memory, in ascending order.
+    full_indexes: Vec<u32>,
+    /// The memory up to which the other keyspaces may grow. It is set while the store is full, and fixes `full_indexes`.
+    max_other_bytes: Option<u64>,
     is_available: bool,
 }
 
@@ -35,43 +39,38 @@ impl Store {
     /// Call it regularly, with the `percent` of `limit_bytes` that the store has.
     pub fn update_memory_reserve(&mut self, percent: u64, limit_bytes: u64) {
         let mut reserve = std::mem::take(&mut self.cold.memory_reserve);
-        match percent {
-            ..BASELINE_PERCENT => reserve = MemoryReserve::default(),
-            BASELINE_PERCENT..100 => {
-                let baseline_bytes = reserve.baseline_bytes.or_else(|| Some(self.measure_keyspaces()));
-                reserve = MemoryReserve { baseline_bytes, ..MemoryReserve::default() };
-            }
-            100.. => {
-                let (sizes, baseline) = (self.measure_keyspaces(), reserve.baseline_bytes.get_or_insert_default());
-                let sum_others = |indexes: &[u32]| -> u64 {
-                    sizes.iter().filter(|(index, _)| indexes.binary_search(index).is_err()).map(|(_, size)| size).sum()
-                };
-                let (full_indexes, max_bytes) = reserve.allowance.get_or_insert_with(|| {
-                    let get_growth =
-                        |index: &u32| sizes[index].saturating_sub(baseline.get(index).copied().unwrap_or(0));
-                    let min_growth = sizes.keys().map(get_growth).max().unwrap_or(0) / GROWTH_DIVISOR;
-                    let indexes = Vec::from_iter(sizes.keys().copied().filter(|index| get_growth(index) >= min_growth));
-                    let max_bytes = sum_others(&indexes) + limit_bytes / 100 * RESERVE_PERCENT;
-                    (indexes, max_bytes)
-                });
-                reserve.is_available = percent < MAX_PERCENT && sum_others(full_indexes) < *max_bytes;
-            }
+        // The order in which a repair brings the keyspaces says nothing about their growth.
+        if percent < BASELINE_PERCENT || reserve.baseline_bytes.is_none() && self.cold.pacing.is_catching_up() {
+            return;
         }
+        let sizes = self.measure_keyspaces();
+        let baseline = reserve.baseline_bytes.get_or_insert_with(|| sizes.clone());
+        reserve.max_other_bytes.take_if(|_| percent < 100);
+        if reserve.max_other_bytes.is_none() {
+            let get_growth = |index: &u32| sizes[index].saturating_sub(baseline.get(index).copied().unwrap_or(0));
+            let min_growth = sizes.keys().map(get_growth).max().unwrap_or(0) / GROWTH_DIVISOR;
+            let is_known = sizes.keys().map(get_growth).sum::<u64>() >= limit_bytes / 100 * MIN_GROWTH_PERCENT;
+            reserve.full_indexes =
+                sizes.keys().copied().filter(|index| is_known && get_growth(index) >= min_growth).collect();
+        }
+        let other_sizes = sizes.iter().filter(|(index, _)| reserve.full_indexes.binary_search(index).is_err());
+        let other_bytes: u64 = other_sizes.map(|(_, size)| size).sum();
+        if percent >= 100 && !reserve.full_indexes.is_empty() {
+            reserve.max_other_bytes.get_or_insert(other_bytes + limit_bytes / 100 * RESERVE_PERCENT);
+        }
+        reserve.is_available = percent < MAX_PERCENT && reserve.max_other_bytes.is_none_or(|max| other_bytes < max);
         self.cold.memory_reserve = reserve;
     }
 
     /// Whether every urgent keyspace may grow although the store has reached its limit.
     pub fn can_urgent_keyspaces_grow(&self) -> bool {
-        let MemoryReserve { allowance, is_available, .. } = &self.cold.memory_reserve;
-        let is_urgent = |&index: &u32| self.keyspaces[index as usize].is_urgent();
-        *is_available && allowance.as_ref().is_some_and(|(full_indexes, _)| !full_indexes.iter().any(is_urgent))
+        let MemoryReserve { full_indexes, is_available, .. } = &self.cold.memory_reserve;
+        *is_available && !full_indexes.iter().any(|&index| self.keyspaces[index as usize].is_urgent())
     }
 
-    /// Whether `keyspace` may grow although the store has reached its limit.
+    /// Whether `keyspace` may grow although this store has reached its limit, or that of the replica that forwards the update.
     pub(crate) fn has_memory_reserve(&self, keyspace: &Keyspace) -> bool {
-        let MemoryReserve { allowance, is_available, .. } = &self.cold.memory_reserve;
-        *is_available
-            && keyspace.is_urgent()
-            && allowance.as_ref().is_some_and(|(full_indexes, _)| full_indexes.binary_search(&keyspace.index).is_err())
+        let MemoryReserve { full_indexes, is_available, .. } = &self.cold.memory_reserve;
+        *is_available && keyspace.is_urgent() && full_indexes.binary_search(&keyspace.index).is_err()
     }
 }

@@ -16,6 +16,7 @@ mod large_pages;
 mod large_values;
 mod late_increments;
 mod memory;
+mod memory_reserve;
 mod model;
 mod queries;
 mod races;

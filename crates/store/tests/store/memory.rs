@@ -553,46 +553,6 @@ fn events_of_an_absent_consumer_move_to_disk_once_and_are_all_delivered_after_a_
 }
 
 #[test]
-fn urgent_keyspace_that_has_not_filled_the_memory_gets_a_bounded_reserve() {
-    const LIMIT_BYTES: u64 = 8 << 20;
-    let (mut replica, mut round_count) = (Replica::new(0), 0);
-    let measure_percent = |replica: &mut Replica| {
-        let percent = replica.measure_memory() * 100 / LIMIT_BYTES;
-        replica.update_memory_reserve(percent, LIMIT_BYTES);
-        percent
-    };
-    let create_win = |player: u64| create_update(format!("wins:{player}"), crate::harness::create_tally("match-1"));
-    let add_wins = |replica: &mut Replica, start: u64| {
-        replica.commit_updates(&Vec::from_iter((start..start + 200).map(create_win)), 1);
-    };
-    // The wins are the largest keyspace, but do not grow while the memory fills.
-    let mut player_count = 0;
-    while measure_percent(&mut replica) < 60 {
-        add_wins(&mut replica, player_count);
-        player_count += 200;
-    }
-    while measure_percent(&mut replica) < 100 {
-        fill_rounds(&mut replica, round_count..round_count + 200, "ada");
-        round_count += 200;
-    }
-    replica.context.memory_pressure = MemoryPressure::Exhausted;
-    let refusal = Outcome::Rejected(ErrorCode::Overloaded);
-    assert_eq!(replica.validate_update(create_update("rounds:new", crate::harness::create_fill(0, "ada"))), refusal);
-    assert_eq!(replica.validate_update(create_update("friends:new", Operation::Add { member: b"ada" })), refusal);
-    let full_percent = measure_percent(&mut replica);
-    let mut percent = full_percent;
-    while replica.validate_update(create_win(player_count)) == Outcome::Added {
-        assert!(percent < 110 && percent <= full_percent + 5, "a win is accepted at {percent}%, from {full_percent}%");
-        add_wins(&mut replica, player_count);
-        player_count += 200;
-        percent = measure_percent(&mut replica);
-    }
-    // The last wins can make their table allocate 1 MiB at once, which is 12.5% of this limit.
-    let max_percent = (full_percent + 5).min(109) + 14;
-    assert!((104..=max_percent).contains(&percent) && percent > full_percent, "the reserve ends at {percent}%");
-}
-
-#[test]
 fn backfill_delivers_the_events_of_one_part_although_the_other_has_no_consumer() {
     const KEY_COUNT: u64 = 40_000;
     let ((mut replica, _), mut reference) = (create_replica(0), Replica::new(0));
