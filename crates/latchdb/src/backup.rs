@@ -42,6 +42,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{}", extend_chain(&arguments, &directory)?);
     } else if let Some(object) = S3Object::parse_argument(&arguments.output_file)? {
         object.require_absence()?;
+        // Some servers hide the objects under a key that exists. A writer of single files may lack the right to list.
+        let has_chain =
+            object.list_children().is_ok_and(|sizes| BackupManifest::find_last_number(sizes.keys()).is_some());
+        ensure!(!has_chain, "{:?} is a prefix with backups: add a final slash to continue them", arguments.output_file);
         let (file, summary) = write_temporary_backup(&arguments)?;
         object.upload_file(&file)?;
         println!("{summary}");

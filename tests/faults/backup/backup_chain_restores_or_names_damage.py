@@ -1,10 +1,10 @@
 """A later backup in a directory or under an S3 prefix has only what is new, and a restore needs its whole chain.
 
-Steps: write 200,000 keys, and take a backup. Twice change a few keys, and take a backup at another replica. Then restore with the first
-part missing, with one flipped bit in the second, and from a part alone. Finally restore the second and the third backup.
+Steps: write 200,000 keys, and take a backup. Twice change a few keys, and take a backup at another replica. In S3, also omit the final slash.
+Then restore with the first part missing, with one flipped bit in the second, and from a part alone. Finally restore the second and the third backup.
 Promise: O15.
 Expected: a later part has under 5% of the size of the first. Each faulty restore names the part, and creates nothing. The others
-have exactly the updates before their backup.
+have exactly the updates before their backup. The backup without the slash is refused.
 
 Tags: loss, no_control
 """
@@ -54,6 +54,8 @@ def check_chain(cluster: Cluster, location: str, server: S3Server | None) -> Ver
         )
         time.sleep(1.5)
         cluster.run_latchdb("backup", location, at=name)
+    if server and cluster.try_latchdb("backup", location.rstrip("/"), at="eu-1")[0]:
+        return Verdict(False, "a backup without the final slash has written an object that hides the chain in MinIO")
     files = read_files()
     parts = sorted(name for name in files if name.endswith(".part"))
     sizes = [len(files[name]) for name in parts]
