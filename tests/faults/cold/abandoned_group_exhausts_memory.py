@@ -2,9 +2,11 @@
 
 Steps: the trigger of a keyspace of rounds has the groups `brackets` and `analytics`. Under a memory limit of 64 MiB, play 1.5 million
 rounds that only `brackets` acknowledges. Drop `analytics`, play 800,000 more, and restart a replica.
-In a second cluster, drop the group while a set fills the memory. With CONTROL=1, the first drop precedes all rounds.
+In a second cluster, drop the group while a set fills the memory. In a third, which evicts all that it can, drop it while
+the events of 100,000 rounds are in memory. With CONTROL=1, the first drop precedes all rounds.
 Promises: R3 and Q50.
 Expected: all rounds and a win in another keyspace are accepted. The drop needs `--discard-events`, and the digests are equal afterwards.
+The third drop moves every round to disk, and frees over half of the memory.
 
 Tags: hang, slow
 """
@@ -74,4 +76,27 @@ def check_drop_at_memory_limit(cluster: Cluster) -> Verdict:
     return cluster.check_replies(EU_NAMES, ("FEED", "decided", "analytics"), Error("RETIRED"))
 
 
-run_checks(check_rounds, check_drop_at_memory_limit)
+def check_freed_memory(cluster: Cluster) -> Verdict:
+    """A backlog moves to disk only near the memory limit, so here only the drop can free it."""
+    cluster.start_regions("eu", *OPTIONS, "--set", "settings.eviction_threshold_bytes=0", schema=SCHEMA)
+    require_equal(play_rounds(cluster, range(10)), 10, "the count of accepted batches")
+    require_equal(measure_convergence(cluster, EU_NAMES, time.monotonic(), 60) < 60, True, "equal digests")
+    time.sleep(3)  # Eviction has had its chance.
+
+    def list_values(field: str) -> list[int]:
+        return [cluster.get_status(name)[field] for name in EU_NAMES]
+
+    old_bytes = min(list_values("memory_bytes"))
+    require_equal(list_values("cold_key_count"), [0] * 3, "the counts of cold rounds before the drop")
+    cluster.run_latchdb(*DROP_COMMAND, "--discard-events", at="eu-2")
+
+    def is_memory_freed() -> bool:
+        return (
+            min(list_values("cold_key_count")) == 10 * BATCH_LENGTH and max(list_values("memory_bytes")) < old_bytes / 2
+        )
+
+    is_freed = wait_until(is_memory_freed, 60)
+    return Verdict(is_freed, f"the drop leaves {list_values('memory_bytes')} of {old_bytes} bytes")
+
+
+run_checks(check_rounds, check_drop_at_memory_limit, check_freed_memory)
