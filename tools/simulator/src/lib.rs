@@ -18,6 +18,7 @@
 //! | `scripted` | Tests fault sequences that schedules reach too rarely |
 
 mod backup;
+mod backup_chain;
 mod cluster;
 mod coverage;
 mod datagram_scenario;
@@ -37,6 +38,7 @@ mod time;
 mod violation;
 mod workload;
 
+pub use backup_chain::FIRST_CHAIN_SEED;
 pub use coverage::Coverage;
 pub use datagram_scenario::FIRST_DATAGRAM_SEED;
 pub use faults::{DATAGRAM_FAULT_KINDS, FAULT_KINDS, FaultKind};

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::backup_chain::add_backup_chain;
 use crate::coverage::Coverage;
 use crate::scenario::{Round, Scenario};
 use crate::simulation::Simulation;
@@ -26,9 +27,13 @@ pub struct Outcome {
     pub max_seal_delay: Micros,
 }
 
+fn generate_scenario(seed: u64) -> Scenario {
+    add_backup_chain(add_ranked_keyspaces(Scenario::generate(seed), seed), seed)
+}
+
 /// Runs the schedule `seed`. With `is_tracing`, prints every event to standard output.
 pub fn run_schedule(seed: u64, is_tracing: bool) -> Outcome {
-    let scenario = add_ranked_keyspaces(Scenario::generate(seed), seed);
+    let scenario = generate_scenario(seed);
     if is_tracing {
         println!("{scenario:#?}");
     }
@@ -78,7 +83,7 @@ pub fn run_campaign(options: &CampaignOptions, report_outcome: impl Fn(u64, &Out
             if !options.seeds.contains(&seed) {
                 return;
             }
-            let scenario = add_ranked_keyspaces(Scenario::generate(seed), seed);
+            let scenario = generate_scenario(seed);
             if (options.is_timed_only && !scenario.rounds.iter().any(Round::is_timed))
                 || (options.is_double_loss_only && !scenario.rounds.iter().any(Round::is_double_loss))
                 || (options.round_name.as_ref())

@@ -111,6 +111,7 @@ pub struct Scenario {
     /// Whether the first round begins while the cluster is still forming.
     pub has_faults_at_genesis: bool,
     pub uses_datagrams: bool,
+    pub has_backup_chain: bool,
     pub rounds: Vec<Round>,
 }
 
@@ -191,6 +192,7 @@ impl Scenario {
             },
             has_faults_at_genesis: random.draw_percent(15),
             uses_datagrams,
+            has_backup_chain: false,
             rounds,
         };
         scenario.append_last_rounds(random);

@@ -17,6 +17,7 @@ use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replica::RequestId;
 
+use crate::backup_chain::ChainWriter;
 use crate::cluster::{Cluster, NodeIndex, Notice, Reply, Timer};
 use crate::faults::FaultInjector;
 use crate::operator::{OperationKind, Operator};
@@ -40,6 +41,7 @@ pub struct Simulation {
     resender: Resender,
     operator: Operator,
     faults: FaultInjector,
+    chain_writer: Option<ChainWriter>,
     /// The request that `run_admin_request` waits for, and its reply.
     admin_call: (RequestId, Option<Reply>),
     /// The first deadline of the current round whose condition held too late.
@@ -59,6 +61,7 @@ impl Simulation {
             resender: Resender::new(random.fork()),
             operator: Operator::new(random.fork(), scenario.genesis.members.len()),
             faults: FaultInjector::new(random.fork(), scenario.faults.clone()),
+            chain_writer: scenario.has_backup_chain.then(|| ChainWriter::new(scenario.run_seed)),
             random,
             scenario,
             admin_call: (0, None),
@@ -118,7 +121,7 @@ impl Simulation {
             };
             let add_round =
                 |violation: Violation| Violation { detail: format!("in {round:?}: {}", violation.detail), ..violation };
-            result.map_err(add_round)?;
+            result.and_then(|()| self.check_backup_chain()).map_err(add_round)?;
             missed_deadline = missed_deadline.or(self.missed_deadline.take().map(add_round));
         }
         Ok(missed_deadline)
@@ -162,6 +165,7 @@ impl Simulation {
             self.run_until(end.min(self.cluster.get_time() + POLL_INTERVAL))?;
             self.cluster.check_periodic_invariants()?;
             self.start_added_members()?;
+            self.chain_writer.iter_mut().for_each(|writer| writer.run_timers(&mut self.cluster));
             self.faults.restart_discarding_nodes(&mut self.cluster)?;
             if self.resender.is_running && self.random.draw_percent(self.scenario.resend_percent) {
                 let node = self.random.draw_index(self.cluster.get_node_count());
@@ -172,7 +176,7 @@ impl Simulation {
     }
 
     fn run_until(&mut self, time: Micros) -> Result<(), Violation> {
-        let Simulation { cluster, clients, resender, operator, faults, admin_call, .. } = self;
+        let Simulation { cluster, clients, resender, operator, faults, chain_writer, admin_call, .. } = self;
         while let Some(notice) = cluster.advance_to_notice(time)? {
             match notice {
                 Notice::Timer(Timer::Client(timer)) => clients.handle_timer(cluster, timer),
@@ -183,7 +187,10 @@ impl Simulation {
                 Notice::Reply { id, reply } if operator.is_awaiting(id) => {
                     operator.handle_reply(cluster, clients, id, reply)?;
                 }
-                Notice::Reply { id, reply } => resender.handle_reply(cluster, id, &reply)?,
+                Notice::Reply { id, reply } => match chain_writer.as_mut().filter(|writer| writer.is_awaiting(id)) {
+                    Some(writer) => writer.handle_reply(cluster, reply),
+                    None => resender.handle_reply(cluster, id, &reply)?,
+                },
                 Notice::Repaired { node } => faults.handle_repair(cluster, node)?,
                 Notice::WatchedSend { node } => faults.handle_watched_send(cluster, node)?,
                 Notice::ShutdownReady { node } => faults.handle_shutdown_ready(cluster, node)?,

@@ -3,12 +3,15 @@
 use std::error::Error;
 
 use latchdb_command::ClusterId;
+use latchdb_replica::Replica;
 
-use super::Simulation;
+use super::{POLL_INTERVAL, Simulation};
 use crate::backup::Backup;
+use crate::backup_chain::{Chain, ChainWriter};
+use crate::cluster::{Cluster, NodeIndex};
 use crate::operator::OperationKind;
 use crate::scenario::{OutageExtent, generate_members};
-use crate::time::SECOND;
+use crate::time::{Micros, SECOND};
 use crate::violation::{Violation, violation};
 use crate::workload::Resender;
 
@@ -53,11 +56,54 @@ impl Simulation {
     /// Returns the reason instead if the backup fails.
     pub(super) fn take_backup(&mut self) -> Result<Result<Backup, String>, Violation> {
         let (node, requested_at) = (self.choose_victims(OutageExtent::Replica)[0], self.cluster.get_time());
+        if self.chain_writer.is_some() {
+            return Ok(self.extend_chain(node)?.map(|writer| writer.chain.take().expect("it has succeeded").backup));
+        }
         Backup::download(requested_at, false, |request| self.run_admin_request(node, request))
+    }
+
+    /// Adds a complete backup from `node` to the chain. Returns the reason instead if that fails.
+    fn extend_chain(&mut self, node: NodeIndex) -> Result<Result<&mut ChainWriter, String>, Violation> {
+        self.get_chain_writer().next_backup_at = Micros::MAX;
+        self.wait_for_chain_writer()?;
+        self.chain_writer.iter_mut().for_each(|writer| writer.begin_backup(&mut self.cluster, node, false));
+        self.wait_for_chain_writer()?;
+        let writer = self.get_chain_writer();
+        writer.next_backup_at = 0;
+        Ok(writer.failure.take().map_or(Ok(writer), Err))
+    }
+
+    fn get_chain_writer(&mut self) -> &mut ChainWriter {
+        self.chain_writer.as_mut().expect("the schedule has a chain of backups")
+    }
+
+    fn wait_for_chain_writer(&mut self) -> Result<(), Violation> {
+        while !self.get_chain_writer().is_idle() {
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Checks that the chain has exactly the state of a replica, unless that changes during the backup.
+    pub(super) fn check_backup_chain(&mut self) -> Result<(), Violation> {
+        let Some(node) = self.cluster.list_running_nodes().next().filter(|_| self.chain_writer.is_some()) else {
+            return Ok(());
+        };
+        let compute_digest = |cluster: &mut Cluster| cluster.get_replica_mut(node).and_then(Replica::compute_digest);
+        let expected = compute_digest(&mut self.cluster);
+        let digest = self.extend_chain(node)?.ok().and_then(|writer| writer.chain.as_ref().map(Chain::compute_digest));
+        if digest.is_none() || expected.is_none() || expected != compute_digest(&mut self.cluster) {
+            return Ok(());
+        }
+        self.cluster.coverage.count_event("check.backup_chain");
+        (digest == expected)
+            .then_some(())
+            .ok_or_else(|| violation!("backup_chain", "it differs from the state of n{node}"))
     }
 
     /// Replaces the cluster with one of another topology, whose processes are not started yet.
     fn restore_backup(&mut self, backup: &Backup) -> Result<(), Box<dyn Error>> {
+        self.chain_writer.iter_mut().for_each(|writer| *writer = ChainWriter::new(self.random.draw_u64()));
         let (cluster_id, members) = (ClusterId(self.random.draw_u64()), generate_members(&mut self.random));
         backup.restore_cluster(&mut self.cluster, cluster_id, members)?;
         self.clients.end_sessions();

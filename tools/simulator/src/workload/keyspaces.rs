@@ -206,6 +206,17 @@ pub const RANKED_KEYSPACES: &[(&Keyspace, u32)] = &[
     (&Keyspace { is_sealable: true, is_ranked: true, ..define_keyspace("records", "max", &[(&[], Leaf::Max)]) }, 2),
 ];
 
+const MEMBER_TALLIES: &[(&[&str], Leaf)] = &[(&[ANY_MEMBER], Leaf::Tally { cap: None })];
+
+/// Eviction splits their keys by member. See `FIRST_CHAIN_SEED`.
+pub const TALLY_MAP_KEYSPACES: &[(&Keyspace, u32)] = &[
+    (
+        &Keyspace { is_sealable: true, has_standings: true, ..define_keyspace("ladder", "map(tally)", MEMBER_TALLIES) },
+        3,
+    ),
+    (&Keyspace { has_progress_cap: true, ..define_keyspace("clans", "map(tally)", MEMBER_TALLIES) }, 3),
+];
+
 /// Every schema has this keyspace. The liveness checks use it to time seals.
 pub const PROBE_KEYSPACE: &Keyspace = &define_keyspace("probes", "slots(1)", &[(&[], Leaf::Slots { slot_count: 1 })]);
 
