@@ -839,7 +839,8 @@ impl Replica {
         if has_postponed_sections {
             self.updates.run_turn(state, outbox);
             self.queries.answer_woken_requests(state, outbox);
-            state.run_timers();
+            // The timers measure the backlog, so they must follow the bulk joins.
+            state.flush_frames();
             self.remote_log.write_entries(state, outbox);
             self.collect_turn_outputs();
         }
