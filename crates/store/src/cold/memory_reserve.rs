@@ -1,9 +1,9 @@
 //! Lets the urgent keyspaces that have not filled the memory grow a little beyond its limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Store;
-use crate::keyspace::Keyspace;
+use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces};
 
 /// The growth of each keyspace counts from this share of the limit on.
 const BASELINE_PERCENT: u64 = 80;
@@ -19,8 +19,8 @@ const MAX_PERCENT: u64 = 110;
 pub struct MemoryReserve {
     /// The memory of each keyspace when this process first found the store at `BASELINE_PERCENT` or above.
     baseline_bytes: Option<BTreeMap<u32, u64>>,
-    /// The keyspaces that are filling the memory, in ascending order.
-    full_indexes: Vec<u32>,
+    /// The keyspaces that are filling the memory.
+    full_indexes: BTreeSet<u32>,
     /// The memory up to which the other keyspaces may grow. It is set while the store is full, and fixes `full_indexes`.
     max_other_bytes: Option<u64>,
     is_available: bool,
@@ -34,6 +34,18 @@ impl Store {
             (keyspace.index, (keyspace.get_memory_bytes() + feed_bytes.sum::<usize>()) as u64)
         };
         self.keyspaces.iter_resident().map(measure_keyspace).collect()
+    }
+
+    /// Adds the keyspaces whose rules lead to one of `indexes`, because no limit refuses the updates of a rule.
+    fn add_rule_sources(&self, mut indexes: Vec<u32>) -> BTreeSet<u32> {
+        let mut result = BTreeSet::new();
+        while let Some(index) = indexes.pop() {
+            if result.insert(index) && index != CATALOG_INDEX {
+                let triggers = self.schema.iter_writing_triggers(self.keyspaces[index as usize].definition.index);
+                indexes.extend(triggers.map(|trigger| Keyspaces::convert_schema_index(trigger.keyspace_index) as u32));
+            }
+        }
+        result
     }
 
     /// Call it regularly, with the `percent` of `limit_bytes` that the store has.
@@ -50,10 +62,10 @@ impl Store {
             let get_growth = |index: &u32| sizes[index].saturating_sub(baseline.get(index).copied().unwrap_or(0));
             let min_growth = sizes.keys().map(get_growth).max().unwrap_or(0) / GROWTH_DIVISOR;
             let is_known = sizes.keys().map(get_growth).sum::<u64>() >= limit_bytes / 100 * MIN_GROWTH_PERCENT;
-            reserve.full_indexes =
-                sizes.keys().copied().filter(|index| is_known && get_growth(index) >= min_growth).collect();
+            let indexes = sizes.keys().copied().filter(|index| is_known && get_growth(index) >= min_growth);
+            reserve.full_indexes = self.add_rule_sources(indexes.collect());
         }
-        let other_sizes = sizes.iter().filter(|(index, _)| reserve.full_indexes.binary_search(index).is_err());
+        let other_sizes = sizes.iter().filter(|(index, _)| !reserve.full_indexes.contains(index));
         let other_bytes: u64 = other_sizes.map(|(_, size)| size).sum();
         if percent >= 100 && !reserve.full_indexes.is_empty() {
             reserve.max_other_bytes.get_or_insert(other_bytes + limit_bytes / 100 * RESERVE_PERCENT);
@@ -71,6 +83,6 @@ impl Store {
     /// Whether `keyspace` may grow although this store has reached its limit, or that of the replica that forwards the update.
     pub(crate) fn has_memory_reserve(&self, keyspace: &Keyspace) -> bool {
         let MemoryReserve { full_indexes, is_available, .. } = &self.cold.memory_reserve;
-        *is_available && keyspace.is_urgent() && full_indexes.binary_search(&keyspace.index).is_err()
+        *is_available && keyspace.is_urgent() && !full_indexes.contains(&keyspace.index)
     }
 }

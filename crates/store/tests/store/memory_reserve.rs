@@ -100,3 +100,18 @@ fn origin_below_its_limit_gives_a_bounded_reserve_to_the_updates_of_a_full_repli
     store.add_accepted_keys(create_win, percent + 5);
     assert_eq!(FillingStore::new(70, true).validate_new_key(create_win), REFUSAL);
 }
+
+#[test]
+fn sources_of_the_rules_that_have_filled_the_memory_get_no_reserve() {
+    let mut store = FillingStore::new(60, true);
+    let schema = "[keyspaces]
+        replays = { type = 'set' }
+        copies = { type = 'slots(1)', triggers.keep = { outcome = 'decided', updates = [{ key = 'replays:all', member = '{value}' }] } }
+        results = { type = 'slots(1)', triggers.copy = { outcome = 'decided', updates = [{ key = 'copies:{name}', index = '0', value = '{value}' }] } }";
+    store.replica.extend_schema(schema, None);
+    while store.measure_percent() < 100 {
+        store.add_keys(|index| create_update(format!("replays:{index}"), Operation::Add { member: &[7; 500] }));
+    }
+    assert_eq!(store.validate_new_key(|_| create_update("results:new", create_fill(0, "ada"))), REFUSAL);
+    assert_eq!(store.validate_new_key(create_win), Outcome::Added);
+}
