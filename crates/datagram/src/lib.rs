@@ -2,18 +2,21 @@
 //!
 //! A [`Sender`] cuts each block into data shards and adds Reed-Solomon parity shards. Any shards restore the block, if there
 //! are as many as it has data shards, so a [`Receiver`] delivers nearly every block without waiting for a round trip. It
-//! reports the rest as feedback, and the sender repeats their missing shards. [`CongestionControl`] limits the rate.
+//! reports the rest as feedback, and the sender repeats their missing shards. [`CongestionControl`] finds the rate for a [`Pacer`].
 //!
 //! The caller passes the time, and moves the datagrams. See `journal/datagram-transport.md`.
 
 mod congestion;
+mod pacer;
 mod parity;
+mod path_monitor;
 mod receiver;
 mod return_delay;
 mod sender;
 mod wire;
 
 pub use congestion::{CongestionControl, PathStatistics, Priority};
+pub use pacer::Pacer;
 pub use receiver::{DeliveryOrder, Receiver};
 pub use sender::Sender;
 

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use latchdb_datagram::{CongestionControl, PathStatistics, Priority};
+use latchdb_datagram::{CongestionControl, Pacer, PathStatistics, Priority};
 use rand::{RngExt, SeedableRng};
 
 const PACKET_BYTES: u64 = 1000;
+const DATAGRAM_BYTES: usize = 970;
 const DURATION_MS: u64 = 30_000;
 const FEEDBACK_INTERVAL_MS: u64 = 80;
 const MEASURED_MS: u64 = 20_000;
@@ -20,6 +21,8 @@ struct Path {
     return_queue_ms: u64,
     /// Whether the receiver is paused. It then loses what exceeds its socket buffer, and acknowledges the rest later.
     is_paused: bool,
+    /// Whether the sender is paused. It then neither sends nor reads acknowledgements, and its source continues.
+    is_sender_paused: bool,
     loss_fraction: f64,
 }
 
@@ -29,6 +32,7 @@ const WIDE: Path = Path {
     max_queue_ms: 200,
     return_queue_ms: 0,
     is_paused: false,
+    is_sender_paused: false,
     loss_fraction: 0.0,
 };
 /// A priority, and the packets that the source produces in a millisecond.
@@ -50,9 +54,10 @@ struct Outcome {
 
 struct Source {
     control: CongestionControl,
+    pacer: Pacer,
     packets_per_ms: u64,
     backlog_count: u64,
-    /// The packets that pacing allows.
+    /// The packets that QUIC's pacing allows.
     credit: f64,
     /// The time of the acknowledgement or of the detected loss, the send time, and whether the packet is lost.
     in_flight: VecDeque<(u64, u64, bool)>,
@@ -63,15 +68,16 @@ fn run_sources<const N: usize>(sources: [(Priority, u64); N], get_path: impl Fn(
     let (start_time, mut random) = (Instant::now(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
     let convert_time = |time_ms| start_time + Duration::from_millis(time_ms);
     let mut sources = sources.map(|(priority, packets_per_ms)| {
-        let (control, (in_flight, outcome)) = (CongestionControl::new(start_time, priority), Default::default());
-        Source { control, packets_per_ms, backlog_count: 0, credit: 0.0, in_flight, outcome }
+        let (control, (pacer, in_flight, outcome)) = (CongestionControl::new(start_time, priority), Default::default());
+        Source { control, pacer, packets_per_ms, backlog_count: 0, credit: 0.0, in_flight, outcome }
     });
     let mut queued_count = 0;
     for time_ms in 0..DURATION_MS {
         let (path, is_measured) = (get_path(time_ms), time_ms >= DURATION_MS - MEASURED_MS);
+        let now = convert_time(time_ms);
         let weight = f64::from(is_measured) / MEASURED_MS as f64;
         for index in 0..N {
-            let Source { control, packets_per_ms, backlog_count, credit, in_flight, outcome } =
+            let Source { control, pacer, packets_per_ms, backlog_count, credit, in_flight, outcome } =
                 &mut sources[(index + time_ms as usize) % N];
             if time_ms.is_multiple_of(FEEDBACK_INTERVAL_MS) {
                 control.record_feedback(
@@ -80,17 +86,23 @@ fn run_sources<const N: usize>(sources: [(Priority, u64); N], get_path: impl Fn(
                 );
             }
             while let Some((_, sent_ms, is_lost)) =
-                in_flight.pop_front_if(|packet| packet.0 <= time_ms && !path.is_paused)
+                in_flight.pop_front_if(|packet| packet.0 <= time_ms && !path.is_paused && !path.is_sender_paused)
             {
                 match is_lost {
-                    true => control.record_loss(PACKET_BYTES),
+                    true => control.record_loss(now, convert_time(sent_ms), PACKET_BYTES),
                     false => control.record_acknowledgement(convert_time(time_ms), convert_time(sent_ms), PACKET_BYTES),
                 }
             }
             let window_count = control.get_window_bytes() / PACKET_BYTES;
             *backlog_count += *packets_per_ms;
             *credit = credit.min(10.0) + 1.25 * window_count as f64 / path.round_trip_ms as f64;
-            while *backlog_count > 0 && *credit >= 1.0 && (in_flight.len() as u64) < window_count {
+            while *backlog_count > 0
+                && *credit >= 1.0
+                && (in_flight.len() as u64) < window_count
+                && !path.is_sender_paused
+                && pacer.get_deadline(now).is_none()
+            {
+                pacer.record_datagram(now, DATAGRAM_BYTES, control.get_statistics().pacing_bytes_per_second);
                 let queue_ms = queued_count / path.packets_per_ms;
                 let is_dropped = queue_ms >= path.max_queue_ms;
                 let is_lost =
@@ -211,4 +223,48 @@ fn queue_that_never_overflows_is_reported() {
 fn repair_sends_over_ten_megabytes_in_its_first_second() {
     let [outcome] = run_sources([(Priority::Repair, 100)], |_| WIDE);
     assert!(outcome.first_second_count * PACKET_BYTES > 10_000_000, "{outcome:?}");
+}
+
+/// Returns a path whose link carries a packet a millisecond from second 1, with a queue of 50 ms.
+fn get_narrow_path(time_ms: u64) -> Path {
+    Path { round_trip_ms: 80, packets_per_ms: if time_ms < 1000 { 100 } else { 1 }, max_queue_ms: 50, ..WIDE }
+}
+
+#[test]
+fn narrow_link_is_found_despite_pauses_of_either_end() {
+    for (period_ms, pause_ms) in [(200, 70), (330, 100), (700, 250)] {
+        let is_paused = |time_ms| time_ms % period_ms < pause_ms;
+        let outcomes = [
+            run_sources([(Priority::Live, 4)], |time| Path {
+                is_sender_paused: is_paused(time),
+                ..get_narrow_path(time)
+            }),
+            run_sources([(Priority::Live, 4)], |time| Path { is_paused: is_paused(time), ..get_narrow_path(time) }),
+        ];
+        for [outcome] in outcomes {
+            let has_narrowed = outcome.statistics.is_narrow && outcome.mean_capacity_bytes_per_second < 1.5e6;
+            assert!(
+                has_narrowed && outcome.dropped_per_ms < outcome.delivered_per_ms / 4.0,
+                "pauses of {pause_ms} ms: {outcome:?}"
+            );
+            assert!(outcome.delivered_per_ms > 0.45, "pauses of {pause_ms} ms: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn sender_that_delivers_little_of_what_it_sends_is_limited() {
+    let outcomes = run_sources([(Priority::Live, 10); 4], get_narrow_path);
+    assert!(outcomes.iter().all(|outcome| outcome.statistics.is_narrow), "{outcomes:#?}");
+    assert!(outcomes.iter().map(|outcome| outcome.dropped_per_ms).sum::<f64>() < 0.2, "{outcomes:#?}");
+}
+
+#[test]
+fn delay_of_a_busy_cpu_does_not_keep_a_widened_link_limited() {
+    let get_path = |time_ms| match time_ms {
+        ..3000 => get_narrow_path(time_ms),
+        _ => Path { round_trip_ms: 110 - time_ms % 30 + 20 * (time_ms / 600 % 2), ..WIDE },
+    };
+    let [outcome] = run_sources([(Priority::Live, 2)], get_path);
+    assert_eq!((outcome.max_backlog_count, outcome.statistics.capacity_bytes_per_second), (0, None), "{outcome:?}");
 }

@@ -108,7 +108,10 @@ impl SampleChecker {
             return;
         }
         let vote = self.finish_round(state, alarms, divergence).or_else(|| self.queued_vote.take());
-        let peers = select_peers(state, &mut self.random, vote.is_some());
+        let mut peers = select_peers(state, &mut self.random, vote.is_some());
+        // A query has about 20 kB, which would overflow the queue of a narrow link. A vote has one sample.
+        let router = state.get_replicator().get_router();
+        peers.retain(|&peer| vote.is_some() || router.find_narrow_capacity(state.get_time(), peer).is_none());
         self.round = vote.unwrap_or_else(|| {
             let (loss_count, frontier) = (count_losses(state), state.get_session_frontier());
             let samples = state.get_store().sample_keys(|| self.random.random());

@@ -87,7 +87,16 @@ impl Backpressure {
         }
         *seen_at = now;
         let is_narrow = now >= *started_at + MIN_EXCESS_DURATION || self.list_narrow_regions(now).contains(region);
-        if backlog.delay > if is_narrow { TARGET_DELAY } else { MAX_DELAY } {
+        // On a link that is mostly idle, a short backlog is one burst. Its pauses would keep the link narrow for good.
+        let is_busy = 2 * self.rates.total_bytes > backlog.capacity_bytes_per_second;
+        let max_delay = if !is_narrow {
+            MAX_DELAY
+        } else if is_busy {
+            TARGET_DELAY
+        } else {
+            MAX_PAUSE
+        };
+        if backlog.delay > max_delay {
             self.links.insert(region, NarrowLink { backlog, reported_at: now });
         } else if let Some(link) = self.links.get_mut(&region) {
             link.backlog = backlog;
@@ -97,6 +106,11 @@ impl Backpressure {
     pub fn list_narrow_regions(&self, now: Micros) -> RegionSet {
         let narrow = self.links.iter().filter(|(_, link)| now < link.reported_at + NARROW_DURATION);
         narrow.map(|(&region, _)| region).collect()
+    }
+
+    pub fn find_narrow_capacity(&self, now: Micros, region: RegionId) -> Option<u64> {
+        let link = self.links.get(&region).filter(|link| now < link.reported_at + NARROW_DURATION)?;
+        Some(link.backlog.capacity_bytes_per_second)
     }
 
     /// Returns for how long the link to `region` needs a pause of bulk updates. One that cannot carry the urgent updates

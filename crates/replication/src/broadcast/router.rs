@@ -264,10 +264,10 @@ impl SharedRouter {
         wide_area.drop_times.extend(membership.is_known(relay).then(|| (membership.get_region(relay), now)));
     }
 
-    /// Whether this region's link to that of `peer` cannot carry one copy of its frames.
-    pub fn is_link_narrow(&self, now: Micros, peer: ReplicaId) -> bool {
+    /// Returns the bytes a second of this region's link to that of `peer`, if it cannot carry one copy of the frames.
+    pub fn find_narrow_capacity(&self, now: Micros, peer: ReplicaId) -> Option<u64> {
         let Router { membership, wide_area, .. } = &*self.lock_router();
-        membership.is_known(peer) && wide_area.list_narrow_regions(now).contains(membership.get_region(peer))
+        membership.is_known(peer).then(|| wide_area.find_narrow_capacity(now, membership.get_region(peer)))?
     }
 
     /// Notes that `relay` acknowledges frames on a congested path.

@@ -14,7 +14,7 @@ use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::recent_frames::RecentFrames;
 use crate::broadcast::router::Multicast;
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::message::{Hop, Message};
+use crate::message::{Hop, Message, NarrowLinkReport};
 use crate::view::ClusterView;
 
 /// The interval of the reports of a narrow link that ask for no pause.
@@ -59,6 +59,8 @@ pub(crate) struct WideAreaLinks {
     recent_frames: RecentFrames,
     /// When a hub of this region has last reported each region's link as narrow.
     report_times: BTreeMap<RegionId, Micros>,
+    /// The capacity in the last of those reports.
+    reported_bytes_per_second: u64,
     /// When each third region has last reported that it has no room for a detour.
     transit_report_times: BTreeMap<RegionId, Micros>,
     /// When the link to each region has last dropped a second copy. A second hub passes a detour on as such a copy.
@@ -84,8 +86,14 @@ impl WideAreaLinks {
     }
 
     /// Returns the regions whose link this replica or a hub of its region has found narrow.
-    pub fn list_narrow_regions(&self, now: Micros) -> RegionSet {
+    fn list_narrow_regions(&self, now: Micros) -> RegionSet {
         self.backpressure.list_narrow_regions(now).union(select_recent(&self.report_times, now, REPORT_LIFETIME))
+    }
+
+    /// Returns the bytes a second of the link to `region`, if that is narrow.
+    pub fn find_narrow_capacity(&self, now: Micros, region: RegionId) -> Option<u64> {
+        let reported = self.list_narrow_regions(now).contains(region).then_some(self.reported_bytes_per_second);
+        self.backpressure.find_narrow_capacity(now, region).or(reported)
     }
 
     pub fn list_detours(&self, now: Micros, hub_index: usize) -> Vec<[ReplicaId; 2]> {
@@ -111,11 +119,17 @@ impl WideAreaLinks {
     }
 
     /// Handles a `Message::ReportNarrowLink` of a member of `source_region`, which is `None` for this replica's own.
-    pub fn handle_report(&mut self, now: Micros, source_region: Option<RegionId>, regions: RegionSet, pause: Micros) {
+    pub fn handle_report(
+        &mut self,
+        now: Micros,
+        source_region: Option<RegionId>,
+        NarrowLinkReport { regions, pause, bytes_per_second }: NarrowLinkReport,
+    ) {
         match source_region {
             Some(transit) => _ = self.transit_report_times.insert(transit, now),
             None => {
                 self.report_times.extend(regions.iter().map(|region| (region, now)));
+                self.reported_bytes_per_second = bytes_per_second;
                 self.bulk_paused_until = self.bulk_paused_until.max(now + pause.min(MAX_PAUSE));
             }
         }
@@ -156,7 +170,9 @@ impl WideAreaLinks {
         }
         (self.next_report_at, self.bulk_paused_until) =
             (now + REPORT_INTERVAL, self.bulk_paused_until.max(now + pause));
-        (!receivers.is_empty()).then(|| (receivers.clone(), Message::ReportNarrowLink { regions, pause }))
+        let bytes_per_second = regions.iter().filter_map(|region| self.find_narrow_capacity(now, region)).min()?;
+        let report = NarrowLinkReport { regions, pause, bytes_per_second };
+        (!receivers.is_empty()).then(|| (receivers.clone(), Message::ReportNarrowLink(report)))
     }
 
     /// Call it for each frame that `hub` has sent directly. Returns the messages that pass it on to `targets`.
@@ -186,7 +202,10 @@ impl WideAreaLinks {
         }));
         if !regions.is_empty() && hub_index == 0 && now >= self.next_transit_report_at {
             self.next_transit_report_at = now + REPORT_INTERVAL / 4;
-            messages.push((vec![hub], Message::ReportNarrowLink { regions, pause: 0 }));
+            messages.push((
+                vec![hub],
+                Message::ReportNarrowLink(NarrowLinkReport { regions, pause: 0, bytes_per_second: 0 }),
+            ));
         }
         messages
     }

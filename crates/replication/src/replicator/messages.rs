@@ -202,9 +202,9 @@ impl Replicator {
             Message::AnnounceMemoryLimit { probed_at, keyspaces } => {
                 self.memory_limits.handle_announcement(source, probed_at, keyspaces)
             }
-            Message::ReportNarrowLink { regions, pause } => {
+            Message::ReportNarrowLink(report) => {
                 let source_region = Some(view.membership.get_region(source)).filter(|&region| region != view.region);
-                self.get_router().lock_router().wide_area.handle_report(now, source_region, regions, pause);
+                self.get_router().lock_router().wide_area.handle_report(now, source_region, report);
             }
             Message::AnnounceRotation { incarnation } => self.handle_rotation_announcement(source, incarnation),
             Message::ReportRegion { survey_id, report, batches } => {

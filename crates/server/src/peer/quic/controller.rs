@@ -28,6 +28,10 @@ impl SharedController {
         self.control.lock().unwrap().set_priority(priority);
     }
 
+    pub fn assume_capacity(&self, now: Instant, bytes_per_second: f64) {
+        self.control.lock().unwrap().assume_capacity(now, bytes_per_second);
+    }
+
     pub fn record_feedback(&self, now: Instant, receiver_time: Duration) {
         self.control.lock().unwrap().record_feedback(now, receiver_time);
     }
@@ -38,12 +42,13 @@ impl SharedController {
 }
 
 impl Controller for SharedController {
-    fn on_ack(&mut self, now: Instant, sent_at: Instant, byte_count: u64, _: bool, _: &RttEstimator) {
-        self.control.lock().unwrap().record_acknowledgement(now, sent_at, byte_count);
+    fn on_ack(&mut self, _: Instant, sent_at: Instant, byte_count: u64, _: bool, _: &RttEstimator) {
+        // `quinn` reads its clock before the socket. One preemption between the two would lower the base round trip for good.
+        self.control.lock().unwrap().record_acknowledgement(Instant::now(), sent_at, byte_count);
     }
 
-    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
-        self.control.lock().unwrap().record_loss(lost_bytes);
+    fn on_congestion_event(&mut self, _: Instant, sent_at: Instant, _: bool, lost_bytes: u64) {
+        self.control.lock().unwrap().record_loss(Instant::now(), sent_at, lost_bytes);
     }
 
     fn on_mtu_update(&mut self, mtu: u16) {

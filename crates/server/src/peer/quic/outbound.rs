@@ -10,7 +10,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use latchdb_datagram::{CongestionControl, MIN_DATAGRAM_BYTES, PathStatistics, Priority, Sender};
+use latchdb_datagram::{CongestionControl, MIN_DATAGRAM_BYTES, Pacer, PathStatistics, Priority, Sender};
 use latchdb_replica::Lane;
 use quinn::congestion::Controller;
 use quinn::{Connection, SendDatagramError};
@@ -148,14 +148,14 @@ fn needs_quic(link: &Link, transport: &Transport, endpoint: &QuicEndpoint) -> bo
         || transport.has_data_link(link.destination)
 }
 
-fn is_link_narrow(link: &Link, transport: &Transport) -> bool {
+fn find_narrow_capacity(link: &Link, transport: &Transport) -> Option<u64> {
     let (router, now) = (transport.engine.get_frame_router(), transport.engine.convert_instant(Instant::now()));
-    router.get_router().is_link_narrow(now, link.destination)
+    router.get_router().find_narrow_capacity(now, link.destination)
 }
 
 /// While a hub limits the updates, it keeps the queue too short for the other replicas to notice.
 fn find_congestion(link: &Link, transport: &Transport, endpoint: &QuicEndpoint, site: &str) -> Option<CongestionLevel> {
-    is_link_narrow(link, transport).then_some(CongestionLevel::Overflow).or_else(|| endpoint.find_congestion(site))
+    find_narrow_capacity(link, transport).map(|_| CongestionLevel::Overflow).or_else(|| endpoint.find_congestion(site))
 }
 
 /// Under BBR, TCP carries a large repair with less CPU. But it does not yield.
@@ -199,8 +199,9 @@ struct BlockWriter<'a> {
     sent_frames: VecDeque<Vec<Frame>>,
     /// Whether TCP has every frame that is queued or undelivered.
     is_stalled: bool,
-    /// The earliest time of the next datagram, while the connection is suspended.
-    suspended_until: Option<Instant>,
+    pacer: Pacer,
+    /// Whether this is a second copy on a link that cannot carry the first.
+    is_suspended: bool,
 }
 
 impl Drop for BlockWriter<'_> {
@@ -227,7 +228,8 @@ impl<'a> BlockWriter<'a> {
             sender,
             sent_frames,
             is_stalled: false,
-            suspended_until: None,
+            pacer: Pacer::default(),
+            is_suspended: false,
         }
     }
 
@@ -238,17 +240,19 @@ impl<'a> BlockWriter<'a> {
         let (mut timer, mut is_closing) = (std::pin::pin!(sleep_until(Instant::now().into())), false);
         let (mut priority, mut refresh_at) = (Priority::Live, Instant::now());
         loop {
-            let (now, mut statistics) = (Instant::now(), self.controller.get_statistics());
-            // The other lanes keep their parity.
-            statistics.is_narrow &= self.link.lane == Lane::Broadcast;
+            let (now, mut statistics) = (Instant::now(), self.get_statistics());
             if now >= refresh_at {
                 (priority, refresh_at) = (
                     select_priority(self.link, transport, find_congestion(self.link, transport, endpoint, site)),
                     now + REFRESH_INTERVAL,
                 );
                 self.controller.set_priority(priority);
-                let is_suspended = priority == Priority::SecondCopy && is_link_narrow(self.link, transport);
-                self.suspended_until = is_suspended.then(|| self.suspended_until.unwrap_or(now));
+                let narrow_capacity = find_narrow_capacity(self.link, transport);
+                self.is_suspended = priority == Priority::SecondCopy && narrow_capacity.is_some();
+                if let Some(bytes_per_second) = narrow_capacity {
+                    self.controller.assume_capacity(now, bytes_per_second as f64);
+                    statistics = self.get_statistics();
+                }
                 // A busy CPU alone can cause the short delay at which the other priorities yield.
                 if statistics.is_congested && priority == Priority::Live {
                     endpoint.record_congestion(site);
@@ -296,18 +300,26 @@ impl<'a> BlockWriter<'a> {
         }
     }
 
+    fn get_statistics(&self) -> PathStatistics {
+        let statistics = self.controller.get_statistics();
+        // The other lanes keep their parity.
+        PathStatistics { is_narrow: statistics.is_narrow && self.link.lane == Lane::Broadcast, ..statistics }
+    }
+
     /// Returns when more datagrams can be due without a new frame.
     fn send_due_datagrams(&mut self, now: Instant, statistics: &PathStatistics) -> io::Result<Option<Instant>> {
         let max_bytes = self.connection.max_datagram_size().filter(|&byte_count| byte_count >= MIN_DATAGRAM_BYTES);
         let max_bytes =
             max_bytes.ok_or_else(|| build_error(format!("the peer takes no {MIN_DATAGRAM_BYTES}-byte datagram")))?;
         let buffer_bytes = (self.controller.window() as usize / 8).clamp(2 * max_bytes, SEND_BUFFER_BYTES);
+        let suspended_rate = self.is_suspended.then(|| max_bytes as f64 / SUSPENDED_SEND_INTERVAL.as_secs_f64());
+        let pacing_rate = suspended_rate.or(statistics.pacing_bytes_per_second);
         while self.connection.datagram_send_buffer_space() + buffer_bytes >= SEND_BUFFER_BYTES + max_bytes {
-            if let Some(time) = self.suspended_until.filter(|&time| now < time) {
+            if let Some(time) = self.pacer.get_deadline(now) {
                 return Ok(Some(time));
             }
             if let Some(datagram) = self.sender.take_datagram(now, max_bytes, statistics) {
-                self.suspended_until = self.suspended_until.map(|_| now + SUSPENDED_SEND_INTERVAL);
+                self.pacer.record_datagram(now, datagram.len(), pacing_rate);
                 match self.connection.send_datagram(datagram) {
                     // The MTU has just shrunk, and the datagram counts as lost.
                     Ok(()) | Err(SendDatagramError::TooLarge) => continue,
