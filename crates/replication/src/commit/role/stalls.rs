@@ -27,6 +27,8 @@ pub(crate) struct StallDetector {
     due_at: Option<Micros>,
     /// The median `PeerStatus::round_trip_us` of the other origins.
     median_delay: Option<Micros>,
+    /// Their lower quartile, which an origin is measured against. Most hosts of a region may be short of CPU.
+    quartile_delay: Option<Micros>,
     is_slow_carrier: bool,
 }
 
@@ -48,35 +50,35 @@ impl StallDetector {
     pub(super) fn observe_origins(&mut self, view: &ClusterView) {
         let origins = view.list_local_peers().filter(|&peer| is_working_origin(view, peer));
         let delays = Vec::from_iter(origins.filter_map(|origin| get_delay(view, origin)));
-        self.median_delay = (!delays.is_empty()).then(|| find_quantile(delays, 50));
+        [self.median_delay, self.quartile_delay] =
+            [50, 25].map(|percent| (!delays.is_empty()).then(|| find_quantile(delays.clone(), percent)));
         // Its roles are part of its load, so it takes them back only well below the delay at which it has left them.
         let divisor = if self.is_slow_carrier { 4 } else { 2 };
         self.is_slow_carrier = view.get_grid().has_forwarders()
             && self.mean_stall > MIN_MEAN_STALL / divisor
-            && self.exceeds_median(view.status.round_trip_us.into(), divisor);
+            && exceeds_delay(view.status.round_trip_us.into(), self.median_delay, divisor);
     }
 
     /// Whether others should be the hubs, relays and forwarders. Those roles move more cheaply than that of an origin, so
-    /// this holds earlier than `is_stalling`.
+    /// its limits are lower. It uses the median, because half of a region must stay routable.
     pub fn is_slow_carrier(&self) -> bool {
         self.is_slow_carrier
     }
 
-    /// Whether `delay` exceeds that of the median origin by more than a `divisor`th, and by `DELAY_MARGIN`.
-    fn exceeds_median(&self, delay: Micros, divisor: u64) -> bool {
-        self.median_delay.is_some_and(|median| delay > median + median / divisor + DELAY_MARGIN)
-    }
-
-    /// Whether this replica stalls, and has over twice the delay of the median origin. In a region in which most origins
-    /// stall, none does.
+    /// Whether this replica stalls, and has over twice `quartile_delay`. In a region in which nearly all origins stall, none does.
     pub fn is_stalling(&self, view: &ClusterView) -> bool {
-        self.mean_stall > MIN_MEAN_STALL && self.exceeds_median(view.status.round_trip_us.into(), 1)
+        self.mean_stall > MIN_MEAN_STALL && exceeds_delay(view.status.round_trip_us.into(), self.quartile_delay, 1)
     }
 
-    /// Whether `replica` is nearer to the median origin than one that `is_stalling`, so that it would keep the role.
+    /// Whether `replica` is nearer to `quartile_delay` than one that `is_stalling`, so that it would keep the role.
     pub(super) fn is_steady(&self, view: &ClusterView, replica: ReplicaId) -> bool {
-        get_delay(view, replica).is_none_or(|delay| !self.exceeds_median(delay, 2))
+        get_delay(view, replica).is_none_or(|delay| !exceeds_delay(delay, self.quartile_delay, 2))
     }
+}
+
+/// Whether `delay` exceeds `reference_delay` by more than a `divisor`th, and by `DELAY_MARGIN`.
+fn exceeds_delay(delay: Micros, reference_delay: Option<Micros>, divisor: u64) -> bool {
+    reference_delay.is_some_and(|reference| delay > reference + reference / divisor + DELAY_MARGIN)
 }
 
 fn get_delay(view: &ClusterView, replica: ReplicaId) -> Option<Micros> {

@@ -41,6 +41,14 @@ fn stalling_origin_is_replaced_once_and_by_a_learner_that_does_not_stall() {
 }
 
 #[test]
+fn stalling_origins_are_replaced_although_they_are_the_majority() {
+    run_settled_scripts(|script| {
+        repeat_pauses(script, &[0, 1, 3, 4], 150 * MILLISECOND, 830 * MILLISECOND, 50 * SECOND);
+        assert_eq!(list_stream_origins(script, 11), [2, 5, 6, 7, 9, 10]);
+    });
+}
+
+#[test]
 fn origin_whose_disk_stalls_every_second_is_replaced() {
     run_settled_scripts(|script| {
         let normal_latency = script.cluster.get_node(0).max_disk_latency;
