@@ -992,6 +992,7 @@ impl Replica {
         let deadlines = [
             Some(self.state.get_replicator().get_next_deadline(self.state.may_apply_entries())),
             self.updates.get_deadline(&self.state),
+            self.updates.forwarder.get_deadline(),
             self.queries.get_deadline(),
             self.rules.get_deadline(&self.state, &self.updates),
             self.checkpointer.get_deadline(),

@@ -18,6 +18,10 @@ use crate::truncation::shutdown_record::HeldShutdownRecords;
 const FRAME_INTERVAL: Micros = 1500;
 /// The mean interval between two frames that a hub of a large region receives. A tick is one per origin.
 const GATHER_INTERVAL: Micros = 300;
+/// The same for the messages with forwarded updates that a spanning member receives from a large region.
+const SPANNING_GATHER_INTERVAL: Micros = 700;
+/// The batch interval of a spanning member grows with the cluster up to this, which is small beside its round trips.
+const MAX_SPANNING_BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
 /// Bounds the queries per second in a large region.
 const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
@@ -232,12 +236,26 @@ impl ClusterView {
     /// Every replica handles every heartbeat, so in a very large cluster it is longer.
     pub fn get_heartbeat_tick(&self) -> Micros {
         let hub_interval = if self.get_grid().has_forwarders() { self.get_wide_area_tick() / 2 } else { 0 };
-        self.get_broadcast_tick().max(hub_interval).max(2 * self.get_batch_interval())
+        self.get_broadcast_tick().max(hub_interval).max(2 * self.scale_batch_interval(0))
+    }
+
+    /// Returns the minimum interval between two rounds of updates that this replica forwards to a spanning member.
+    pub fn get_spanning_forward_interval(&self) -> Micros {
+        let origin_count = if self.get_grid().has_forwarders() { self.local_stream_count as u64 } else { 0 };
+        (SPANNING_GATHER_INTERVAL * origin_count).min(MAX_SPANNING_BATCH_INTERVAL)
+    }
+
+    /// Each batch of a spanning member costs it a reply to every origin of its site, and it may mirror every other site.
+    /// See `journal/spanning-packets.md`.
+    pub fn get_batch_interval(&self) -> Micros {
+        let interval_per_member = if self.is_spanning() { 150 } else { 0 };
+        let interval = interval_per_member * self.membership.get_member_count() as u64;
+        self.scale_batch_interval(interval.min(MAX_SPANNING_BATCH_INTERVAL))
     }
 
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it
-    /// is at least what leaves the CPU for their frames. A spanning member may also mirror every other site.
-    pub fn get_batch_interval(&self) -> Micros {
+    /// is at least what leaves the CPU for their frames.
+    fn scale_batch_interval(&self, min_interval: Micros) -> Micros {
         let cluster_size = self.membership.get_member_count() as u64;
         let minimum = if self.is_spanning() {
             3000
@@ -248,7 +266,7 @@ impl ClusterView {
         };
         self.settings
             .batch_interval_us
-            .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
+            .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum.max(min_interval), 20_000)))
     }
 
     /// Returns the interval between the timer runs of an idle replica. In a large region, a learner wakes only to gossip.

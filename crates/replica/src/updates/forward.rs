@@ -135,6 +135,10 @@ impl Forwarder {
         self.sent_bytes
     }
 
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.windows.values().filter_map(Window::get_deadline).min()
+    }
+
     pub fn forward_sub_request(
         &mut self,
         state: &mut ReplicatedState,
@@ -170,6 +174,10 @@ impl Forwarder {
     }
 
     fn fill_window(&mut self, state: &ReplicatedState, outbox: &mut Outbox, open: &OpenRequests, target: ReplicaId) {
+        let interval = state.get_replicator().get_forward_interval(target);
+        if !self.windows.get_mut(&target).is_some_and(|window| window.check_pace(state.get_time(), interval)) {
+            return;
+        }
         while let Some((unsent, byte_count)) = self.windows.get_mut(&target).and_then(Window::pop_sendable_request) {
             self.send_message(state, outbox, open, unsent.sub_request, target, byte_count);
         }

@@ -1,7 +1,7 @@
 //! Decides whether this replica may accept updates, and appends their batches.
 
 use bytes::Bytes;
-use latchdb_command::{StreamId, Timestamp};
+use latchdb_command::{ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{Descriptor, Scope};
 
 use super::Replicator;
@@ -228,6 +228,11 @@ impl Replicator {
     /// catalog to the origin, before any update is validated. A barrier on the catalog relies on that.
     pub fn get_append_time(&self) -> Option<Micros> {
         self.origin.get_append_time(&self.view).filter(|_| self.origin.is_established() && self.get_window_bytes() > 0)
+    }
+
+    /// Returns the minimum interval between two turns that forward updates to `target`.
+    pub fn get_forward_interval(&self, target: ReplicaId) -> Micros {
+        if self.view.membership.is_spanning(target) { self.view.get_spanning_forward_interval() } else { 0 }
     }
 
     /// Returns the size beyond which the next batch takes no further request.

@@ -1,4 +1,5 @@
 //! Limits the forwarded bytes that a target may not have received yet, because the queue of its connection drops any excess.
+//! It can also pace the requests, so that several share a packet.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,11 +18,15 @@ pub(super) struct Window<T> {
     unreceived_bytes: usize,
     /// The small and the large requests that wait for room, each with its size.
     waiting: [VecDeque<(T, usize)>; 2],
+    sent_at: Option<Micros>,
+    /// When the requests that only the pace holds back are due.
+    paced_until: Option<Micros>,
 }
 
 impl<T> Default for Window<T> {
     fn default() -> Window<T> {
-        Window { unreceived_sizes: BTreeMap::new(), unreceived_bytes: 0, waiting: Default::default() }
+        let (unreceived_sizes, waiting) = Default::default();
+        Window { unreceived_sizes, unreceived_bytes: 0, waiting, sent_at: None, paced_until: None }
     }
 }
 
@@ -38,6 +43,17 @@ impl<T> Window<T> {
         self.waiting[usize::from(byte_count > MAX_SMALL_REQUEST_BYTES)].push_back((request, byte_count));
     }
 
+    /// Returns whether requests may be sent at `now`: together with the last one, or `interval` after it.
+    pub fn check_pace(&mut self, now: Micros, interval: Micros) -> bool {
+        let due_at = self.sent_at.filter(|&sent_at| sent_at != now).map(|sent_at| sent_at + interval);
+        self.paced_until = due_at.filter(|&due_at| due_at > now);
+        self.paced_until.is_none()
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.paced_until.filter(|_| self.has_waiting_requests())
+    }
+
     /// Removes a request that fits the window. The caller sends it, and calls `record_message`.
     pub fn pop_sendable_request(&mut self) -> Option<(T, usize)> {
         let used_bytes = self.unreceived_bytes;
@@ -48,6 +64,7 @@ impl<T> Window<T> {
     pub fn record_message(&mut self, id: u64, byte_count: usize, sent_at: Micros) {
         self.unreceived_sizes.insert(id, (byte_count, sent_at));
         self.unreceived_bytes += byte_count;
+        self.sent_at = Some(sent_at);
     }
 
     /// A connection keeps its order, so a reply also frees the earlier requests, which may wait for seals at the target.
@@ -115,6 +132,17 @@ mod tests {
         assert_eq!(send_requests(&mut window), [1, 2]);
         window.free_received_messages(|sent_at| sent_at < 2);
         assert_eq!(send_requests(&mut window), [3]);
+    }
+
+    #[test]
+    fn requests_after_the_turn_of_a_message_wait_for_the_interval() {
+        let mut window = Window::default();
+        window.push_request(100, 1);
+        assert!(window.check_pace(100, 10));
+        assert_eq!(send_requests(&mut window), [100]);
+        window.push_request(110, 1);
+        let results = [100, 101, 109, 110].map(|now| (window.check_pace(now, 10), window.get_deadline()));
+        assert_eq!(results, [(true, None), (false, Some(110)), (false, Some(110)), (true, None)]);
     }
 
     #[test]
