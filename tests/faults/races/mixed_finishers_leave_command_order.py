@@ -5,8 +5,8 @@ two races, and gets increments before and after each finisher. The requests use 
 to a keyspace that survives a region, to two shards, and to a cluster that is still at the wire version of `LATCHDB_0_5_0`.
 With CONTROL=1, one replica issues all writers.
 Promises: Q18, Q47. Expected: every update is acknowledged, and the positions are those of running the commands one at a time.
-G4 exempts a request that a library retries, as after a pause of 2 s. The replicas' counters reveal that. Its finishers must still win,
-and one of two further requests must then have no retry, and the exact order.
+G4 exempts the finishers that a library retries, as after a pause of a replica. A request is exempt only if the replicas' counters show a retry
+and such a pause. Its finishers must still get the positions of their request, and another request must have the exact order.
 
 Tags: wrong
 """
@@ -15,6 +15,7 @@ import itertools
 import json
 import os
 import random
+import time
 from collections import Counter
 
 from clients_support import RustClient
@@ -37,6 +38,9 @@ survives = "SURVIVES"
 )
 REGIONAL_SCHEMA = SCHEMA.replace("SURVIVES", "failure_group")
 KEY_COUNT, INCREMENT_COUNT, MAX_REQUEST_COUNT = 25, 120, 3
+# A pause that closes no stream causes a retry only if it approaches the 2 s of a provisional claim.
+MIN_PAUSE_SECONDS = 1.5
+ATTEMPT_COUNTERS = ("acknowledged_updates", "refused_updates", "unknown_updates")
 
 
 def send_increments(cluster, name, interface, increments):
@@ -61,11 +65,8 @@ def send_increments(cluster, name, interface, increments):
             )
 
 
-def count_attempts(cluster):
-    """Returns the number of update attempts that the replicas have answered."""
-    names = ("acknowledged_updates", "refused_updates", "unknown_updates")
-    statuses = map(cluster.get_status, cluster.replicas)
-    return sum(status["counters"][name] for status in statuses for name in names)
+def sum_counters(cluster, *names):
+    return sum(status["counters"][name] for status in map(cluster.get_status, cluster.replicas) for name in names)
 
 
 def list_finishers(increments, threshold):
@@ -78,9 +79,10 @@ def list_finishers(increments, threshold):
 
 
 def send_requests(cluster, name, writers):
-    """Returns the increments of all requests, and the keys of the retried ones. Each interface ends with one without a retry."""
+    """Returns the increments of all requests, and the keys of the exempt ones. Each interface ends with one that is not exempt."""
     sequences = {writer_id: itertools.count(2) for writer_id in writers}
     generator, all_increments, retried_keys = random.Random(1), [], set()
+    closed_stream_count = sum_counters(cluster, "closed_streams")
     for interface in ("resp", "http", "python", "rust"):
         for request_index in range(MAX_REQUEST_COUNT):
             increments = []
@@ -88,14 +90,17 @@ def send_requests(cluster, name, writers):
                 key = f"kills:{{cup}}{interface}{'+' * request_index}-{generator.randrange(KEY_COUNT)}"
                 amount, writer_id = generator.randint(1, 4), generator.choice(writers)
                 increments.append((key, amount, writer_id, next(sequences[writer_id])))
-            initial_count = count_attempts(cluster)
+            initial_count, started_at = sum_counters(cluster, *ATTEMPT_COUNTERS), time.monotonic()
             send_increments(cluster, name, interface, increments)
             all_increments += increments
-            attempt_count = count_attempts(cluster) - initial_count
-            if interface in ("resp", "http") or attempt_count <= INCREMENT_COUNT:
+            is_paused = time.monotonic() - started_at >= MIN_PAUSE_SECONDS
+            is_paused |= sum_counters(cluster, "closed_streams") > closed_stream_count
+            is_retried = sum_counters(cluster, *ATTEMPT_COUNTERS) - initial_count > INCREMENT_COUNT
+            is_exempt = interface in ("python", "rust") and is_paused and is_retried
+            if not is_exempt:
                 break
             retried_keys.update(key for key, *_ in increments)
-        require_equal(attempt_count, INCREMENT_COUNT, f"the attempt count of the last request of {interface}")
+        require_equal(is_exempt, False, f"the exemption of the last request of {interface}")
     return all_increments, retried_keys
 
 
@@ -115,10 +120,13 @@ def check_interfaces(cluster, name, issuers, feed_options=()):
         winners = list_winners()
         if missing_or_extra_keys := set(winners) ^ set(finishers):
             return Verdict(False, f"{trigger} has missing or extra winners: {sorted(missing_or_extra_keys)[:3]}")
-        actual, expected = ([key for key in keys if key not in retried_keys] for keys in (winners, finishers))
+        # An exempt key is compared by the name of its request.
+        actual, expected = (
+            [key.rpartition("-")[0] if key in retried_keys else key for key in keys] for keys in (winners, finishers)
+        )
         if pairs := [pair for pair in zip(actual, expected, strict=True) if pair[0] != pair[1]]:
             return Verdict(False, f"{len(pairs)} positions of {trigger} are wrong (actual, expected): {pairs[:3]}")
-        position_count += len(expected)
+        position_count += len(set(finishers) - retried_keys)
     return Verdict(True, f"{position_count} positions follow the command order; {len(retried_keys)} keys were retried")
 
 
