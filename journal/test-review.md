@@ -173,3 +173,13 @@ The verdicts are model-labelled, and come from reading the changes up to `59c6bb
 | `score_counts.rs` | As strict | The bound on chunks became the same bound in bytes, and it has two more corruptions. |
 | `expected_failures.txt` | As strict for old scripts | Both additions are new scripts, and known issues. |
 | `mutations.toml`, `grid.rs`, the tests of datagrams and of replays, the models `repetitions` and `batch_sections` | As strict or stricter | They only gained cases, or follow new signatures. One test of decimal digits moved unchanged. |
+
+### Repairs of three of those tests
+
+Another tester (a model) made these, and the verdicts are model-labelled.
+
+| Test | What it accepted | Now |
+|---|---|---|
+| `mixed_finishers_leave_command_order` | Any order in a request that a library had retried, for whatever reason | The exemption also needs evidence of a pause: a closed stream, or a request of 1.5 s. The exempt finishers must keep the positions of their request. A pause of 0.45 s at one origin suffices for a retry that changes the ranks, so a bound on the time alone failed three runs of three with injected pauses. |
+| The simulator's seal after a retirement | A seal after every retirement of a rule's source | No seal if the request was never sent, or if one event was pending at its replica from the request to the reply. Without the product's check of the consumers' events, 2 of 42 schedules fail. Without that of the rule's own, none of 206 did, so only `retired_source_drops_undecided_results` covers it. |
+| `streams_are_replaced_within_10_s_after_a_split` | Its seed no longer reached the bug. | The seed was traced on release 0.5.0, and [the cause is fixed](bugs/slow_repairs_in_schedules.md#idle-snapshots-blocked-the-scans-of-later-deltas). `idle_snapshots_delay_no_later_state_delta` replaces it, and fails without the fix. |

@@ -1,6 +1,6 @@
 # Some schedules miss a deadline by a few seconds (open)
 
-**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. Three waits have been removed, and the others remain.
+**Found by** the simulator, which reports them as `slow`: the condition holds later. The limit is 10 s after the heal unless another is given. Four waits have been removed, and the others remain.
 
 | Seeds | Commit | Time | What took that long |
 |---|---|---|---|
@@ -61,6 +61,10 @@ regions of a cluster without spanning members can still wait for it.
 | 1095000356, 1095000624 | Catalog versions 2.3 to 2.8 s apart, after the addition of a replica. The cause of those pauses was not traced. |
 | 95001961 | After a double loss, empty batches filled a log of 22 kB faster than the checkpoints truncated it. |
 
-**At 839a7069,** seed 98002268 took 10.8 s to replace its streams after a split, and was not traced. The test `streams_are_replaced_within_10_s_after_a_split` ran it, and was expected to fail.
+## Idle snapshots blocked the scans of later deltas
 
-**With wire version 8,** that seed gives another schedule, which passes. Nothing shows that the cause is gone, so the issue stays open without a failing test.
+Seed 98002268 at `02290438` took 10.8 s after a split. A source scans an assigned snapshot shard only while it holds fewer snapshots than its limit, and keeps each for 10 s after its last request.
+Five deltas had brought the secondary sources of one region to that limit. Each then let the next assignment expire after 1 s, and the receivers tried five of them in turn. Seed 95008225 looks the same.
+
+A source now releases its least recently used snapshot when an assignment needs the memory, if that has been idle for 0.5 s.
+In `idle_snapshots_delay_no_later_state_delta`, the sixth of eight heals took 1.6 to 1.8 s before, and takes 0.6 to 0.8 s like the others. That test replaces the one that ran the seed.

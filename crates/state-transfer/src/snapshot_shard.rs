@@ -86,6 +86,12 @@ impl SnapshotShardScan {
             && self.produced_count < self.get_first_unsent_index().saturating_add(buffer_length)
     }
 
+    /// Returns the assignment of a scan that may start, because this replica has applied everything that its source had.
+    fn find_startable_assignment(&self, host: &impl Host) -> Option<&ShardAssignment> {
+        let Phase::Waiting(Some(assignment)) = &self.phase else { return None };
+        (host.get_table().dominates(&assignment.required) && host.can_take_snapshot()).then_some(assignment)
+    }
+
     fn get_first_unsent_index(&self) -> u32 {
         self.unsent_indexes.first().copied().unwrap_or(self.produced_count)
     }
@@ -277,13 +283,20 @@ impl SnapshotShardServer {
         }
     }
 
-    /// Starts the scan of one assigned shard, if this replica has applied everything that its source had.
+    /// Returns for how long the least recently used snapshot without a waiting request has been idle, or 0.
+    pub fn find_longest_idle_time(&self, now: Micros) -> Micros {
+        let is_idle = |scan: &&SnapshotShardScan| scan.waiting.is_empty() && !matches!(scan.phase, Phase::Waiting(_));
+        self.snapshot_shards.values().filter(is_idle).map(|scan| now.saturating_sub(scan.used_at)).max().unwrap_or(0)
+    }
+
+    pub fn has_startable_assignment(&self, host: &impl Host) -> bool {
+        self.snapshot_shards.values().any(|snapshot_shard| snapshot_shard.find_startable_assignment(host).is_some())
+    }
+
+    /// Starts the scan of one assigned shard, if any may start.
     pub fn begin_assigned_scan(&mut self, host: &mut impl Host, history: &EpochHistory) {
         for snapshot_shard in self.snapshot_shards.values_mut() {
-            if let Phase::Waiting(Some(assignment)) = &snapshot_shard.phase
-                && host.get_table().dominates(&assignment.required)
-                && host.can_take_snapshot()
-            {
+            if let Some(assignment) = snapshot_shard.find_startable_assignment(host) {
                 let shard = Shard { index: assignment.shard_index, count: assignment.shard_count };
                 return snapshot_shard.begin_scan(
                     host,

@@ -18,6 +18,8 @@ use crate::timing::{EVENT_SPREAD, REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
+/// A snapshot that has had no request for this long is released if a new one would exceed the limit. An assignment waits longer.
+const REPLACED_IDLE_TIMEOUT: Micros = 2 * ROUND_TRIP;
 
 struct Snapshot {
     offer: DeltaOffer,
@@ -154,7 +156,7 @@ impl DeltaSource {
     /// Returns whether another snapshot is permitted, if necessary in place of an idle one.
     fn reserve_snapshot(&mut self, host: &mut impl Host) -> bool {
         if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
-            self.release_snapshots(host, 2 * ROUND_TRIP);
+            self.release_snapshots(host, REPLACED_IDLE_TIMEOUT);
         }
         self.snapshots.len() < MAX_SNAPSHOT_COUNT
     }
@@ -209,7 +211,13 @@ impl DeltaSource {
     }
 
     pub fn run_turn(&mut self, host: &mut impl Host, share: RepairShare) {
-        if self.snapshot_shards.count_snapshots() < MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count() {
+        let max_count = MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count();
+        if self.snapshot_shards.count_snapshots() >= max_count && self.snapshot_shards.has_startable_assignment(host) {
+            // The receiver of a more recent one may only be waiting for its installation.
+            let idle_time = self.snapshot_shards.find_longest_idle_time(host.get_time());
+            self.release_snapshots(host, idle_time.max(REPLACED_IDLE_TIMEOUT));
+        }
+        if self.snapshot_shards.count_snapshots() < max_count {
             self.snapshot_shards.begin_assigned_scan(host, &self.history);
         }
         self.snapshot_shards.produce_chunks(host, share);

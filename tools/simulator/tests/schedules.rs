@@ -150,12 +150,6 @@ fn cut_off_replica_does_not_reject_a_move_to_a_new_region() {
 
 /// This seed once showed `journal/bugs/slow_repairs_in_schedules.md`, which is open.
 #[test]
-fn streams_are_replaced_within_10_s_after_a_split() {
-    assert_eq!(run_schedule(98_002_268, false).violation, None);
-}
-
-/// This seed once showed the same issue.
-#[test]
 fn repair_after_the_destruction_of_a_site_is_reported_in_time() {
     assert_eq!(run_schedule(1_082_000_016, false).violation, None);
 }

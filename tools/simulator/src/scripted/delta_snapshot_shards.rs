@@ -387,3 +387,22 @@ fn pause_of_a_receiver_does_not_delay_the_repetition_of_its_lost_requests() {
         assert!(duration < 5 * SECOND, "{duration}");
     });
 }
+
+/// A source keeps each snapshot for 10 s, so the earlier deltas reach its limit. An assignment that expires costs a second.
+#[test]
+fn idle_snapshots_delay_no_later_state_delta() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| {
+        let mut durations = Vec::new();
+        // A fetch can overtake the request for a delta, so a partition may cause none.
+        while script.get_status(RECEIVERS[0]).counters.state_deltas < 8 {
+            assert!(durations.len() < 16, "over half of the partitions caused no state delta");
+            script.cut(&SOURCES, &RECEIVERS);
+            let id = script.submit_scores(0, 5000);
+            script.wait_for_acknowledgement(id);
+            script.run_for(SECOND);
+            script.heal(&SOURCES, &RECEIVERS);
+            durations.push(script.wait_for_keys());
+        }
+        assert!(durations.iter().all(|&duration| duration < 1200 * MILLISECOND), "the heals took {durations:?} us");
+    });
+}
