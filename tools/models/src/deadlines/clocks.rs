@@ -1,6 +1,7 @@
 //! When an origin logs the seal of `closes_at` or of `seal_after`. Its own clock and that of one peer must each show that it is due.
 //!
-//! One clock is wrong, and can show any time at each reading. Clock 0 is that of the origin.
+//! One clock is wrong, and can show any time at each reading. Clock 0 is that of the origin. The origin can store the start
+//! of a window, with a watermark that tells which rounds were full by then.
 
 use crate::explorer::{Model, Scenario, Search, Violation};
 
@@ -15,6 +16,15 @@ enum Variant {
     OwnClockDecides,
     PeerClockDecides,
     EarlierPollStartsWindow,
+    MarkCoversLaterRound,
+}
+
+#[derive(Clone, Copy, Default, Hash)]
+struct Mark {
+    /// Whether its watermark has reached the timestamp of the round, which implies that the round was full.
+    covers_round: bool,
+    /// The first reading of each clock that was requested after that watermark.
+    readings: [Option<u8>; CLOCK_COUNT],
 }
 
 #[derive(Clone, Default, Hash)]
@@ -25,6 +35,8 @@ struct State {
     readings: [Option<u8>; CLOCK_COUNT],
     /// The first reading of each clock that was requested after the origin had seen the round full.
     window_starts: [Option<u8>; CLOCK_COUNT],
+    /// The mark that this process is taking, and the one in the file.
+    marks: [Option<Mark>; 2],
 }
 
 #[derive(Debug)]
@@ -36,7 +48,9 @@ enum Action {
         clock: usize,
         time: u8,
     },
-    /// The origin loses its readings.
+    BeginMark,
+    StoreMark,
+    /// The origin loses all but the stored mark.
     Restart,
 }
 
@@ -59,8 +73,17 @@ impl Clocks {
         [self.is_confirmed(|clock| state.readings[clock] >= Some(CLOSES_AT)), self.is_confirmed(has_window_ended)]
     }
 
+    fn restart_origin(&self, state: &State) -> State {
+        let covers_later_round = self.variant == Variant::MarkCoversLaterRound && state.filled_at.is_some();
+        let mark = state.marks[1].filter(|mark| mark.covers_round || covers_later_round).unwrap_or_default();
+        State { readings: Default::default(), window_starts: mark.readings, marks: [None; 2], ..state.clone() }
+    }
+
     fn read_clock(&self, state: &State, clock: usize, time: u8) -> State {
         let mut next = state.clone();
+        if let Some(mark) = &mut next.marks[0] {
+            mark.readings[clock].get_or_insert(time);
+        }
         let earlier = next.readings[clock].replace(time).filter(|_| self.variant == Variant::EarlierPollStartsWindow);
         if state.filled_at.is_some() {
             next.window_starts[clock].get_or_insert(earlier.unwrap_or(time));
@@ -78,13 +101,13 @@ impl Model for Clocks {
     }
 
     fn list_transitions(&self, state: &State) -> Vec<(Action, State)> {
+        let new_mark = Mark { covers_round: state.filled_at.is_some(), ..Mark::default() };
         let mut transitions = vec![
             (Action::AdvanceTime, State { time: MAX_TIME.min(state.time + 1), ..state.clone() }),
             (Action::FillRound, State { filled_at: state.filled_at.or(Some(state.time)), ..state.clone() }),
-            (
-                Action::Restart,
-                State { readings: Default::default(), window_starts: Default::default(), ..state.clone() },
-            ),
+            (Action::BeginMark, State { marks: [state.marks[0].or(Some(new_mark)), state.marks[1]], ..state.clone() }),
+            (Action::StoreMark, State { marks: [None, state.marks[0]], ..state.clone() }),
+            (Action::Restart, self.restart_origin(state)),
         ];
         for clock in 0..CLOCK_COUNT {
             let times = if clock == self.wrong_clock { 0..=MAX_TIME + SEAL_AFTER } else { state.time..=state.time };
@@ -113,8 +136,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let safe = [("own_clock_is_wrong", 0), ("peer_clock_is_wrong", 1)].map(|(name, wrong_clock)| {
         Scenario::expect_safety(name, Clocks { variant: Variant::Correct, wrong_clock }, Search::Exhaustive)
     });
-    let mutants =
-        [(Variant::OwnClockDecides, 0), (Variant::PeerClockDecides, 1), (Variant::EarlierPollStartsWindow, 0)];
+    let mutants = [
+        (Variant::OwnClockDecides, 0),
+        (Variant::PeerClockDecides, 1),
+        (Variant::EarlierPollStartsWindow, 0),
+        (Variant::MarkCoversLaterRound, 0),
+    ];
     let mutants =
         mutants.map(|(variant, wrong_clock)| Scenario::expect_violation(variant, Clocks { variant, wrong_clock }));
     safe.into_iter().chain(mutants).collect()
