@@ -48,6 +48,16 @@ A race in a target needed one change. After a restore, the payer repeats its ack
 - **A repeated event found its value evicted again** on every pass. A page of events now waits for its cold keys.
 - **The search for disputes ran on a timer,** so the wins of 2 million results became final after 5.5 s. It now continues on each turn of the engine.
 
+## Moves
+
+A keyspace with a rule could not be moved, so a target whose home region was destroyed never got another win. `FinishMove` now rewrites the rules that name the keyspace.
+
+- **`RETIRED` counted as success,** since a target is retired only after its rules. Shards finish a move at different times, so the wins of a slower shard would have been dropped. A rule's update of a moved keyspace is refused instead.
+- **Reports name their targets.** A shard that had moved one found no rule for it in the report of a shard that had not, and would have sealed it early. Original names are compared instead.
+- **A moved source gets a new group, without acknowledgements.** Copying them is cheaper, but a rerun during the move would invalidate the copy. Each event therefore runs once more.
+
+The simulator's `rules::moves` has a test for each, and the first two have a mutation. The model has no moves.
+
 ## Measurements
 
 `benchmarks/measure_rules.py` sends 100,000 results a second for 15 s to three replicas of two cores each. In three runs, none was refused, and the totals were exact. A win was readable 2.8 to 4.2 ms after its

@@ -1,7 +1,7 @@
 //! Moves the keys of a keyspace to a new one, which has another home region or other parameters.
 //!
 //! `BeginMove` adds the destination with copies of the source's triggers and groups, and both keyspaces refuse
-//! updates. `FinishMove` gives the trigger names to the destination, and retires the source. `CancelMove` retires the
+//! updates. `FinishMove` gives the trigger names and the rules to the destination, and retires the source. `CancelMove` retires the
 //! destination instead.
 
 use crate::file::KeyspaceTable;
@@ -91,9 +91,6 @@ impl Schema {
         if let Some(reason) = find_incompatibility(source, &resolve_keyspace(0, destination_name, definition)?) {
             return Err(reject(reason));
         }
-        if let Some(reason) = self.find_rule_conflict(source) {
-            return Err(reject(reason));
-        }
         let mut changed = self.clone();
         changed.add_keyspace(destination_name, definition)?;
         if source.requires_seal {
@@ -101,6 +98,9 @@ impl Schema {
         }
         if let Some(progress_top) = source.progress_top.filter(|_| definition.progress_cap.is_some()) {
             changed.add_progress_top(destination_name, progress_top)?;
+        }
+        if source.is_derived {
+            changed.set_derived(destination_name)?;
         }
         if source.is_ranked {
             changed.set_ranked(destination_name)?;
@@ -113,8 +113,11 @@ impl Schema {
             changed.trigger_indexes.remove(&trigger.name);
             changed.add_trigger(destination_name, &trigger.name, &definition)?;
             changed.triggers.last_mut().expect("a trigger was added").winner_count = trigger.winner_count;
-            for group in self.iter_groups(trigger) {
+            for group in self.iter_groups(trigger).filter(|group| !group.is_built_in()) {
                 changed.add_group(&trigger.name, &group.name, None)?;
+            }
+            if trigger.rule.is_some() {
+                changed.add_group_of_moving_rule()?;
             }
             changed.trigger_indexes.insert(trigger.name.clone(), trigger.index);
         }
@@ -146,6 +149,7 @@ impl Schema {
         for &index in &destination.trigger_indexes {
             self.trigger_indexes.insert(self.triggers[index as usize].name.clone(), index);
         }
+        self.move_rules(source_index, destination_index);
         Ok(())
     }
 

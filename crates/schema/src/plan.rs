@@ -100,6 +100,11 @@ impl Schema {
         let changes = std::mem::take(&mut planner.changes);
         if planner.planned.find_move_destination(source).is_some() {
             planner.planned.finish_move(source, 0)?;
+            let planned = &planner.planned;
+            let [old, new] = [source, destination].map(|name| planned.find_keyspace(name.as_bytes()));
+            if let Some(Err(error)) = old.zip(new).map(|(old, new)| planned.check_moved_rules(old, new)) {
+                return reject(error.to_string());
+            }
         }
         // The table must agree with the result of the move.
         planner.plan_keyspace(destination, &table, regions)?;
@@ -107,9 +112,13 @@ impl Schema {
             planner.plan_trigger(destination, trigger, trigger_table)?;
             planner.plan_groups(destination, trigger, &trigger_table.groups, true, None)?;
         }
-        if !planner.changes.is_empty() || table.triggers.values().any(|trigger| trigger.updates.is_some()) {
+        let has_new_rule = table.triggers.iter().any(|(name, trigger_table)| {
+            let existing = planner.planned.find_trigger(name).and_then(|trigger| planner.planned.format_rule(trigger));
+            trigger_table.build_rule_definition().is_some_and(|definition| existing != Some(definition.to_string()))
+        });
+        if !planner.changes.is_empty() || has_new_rule {
             return reject(format!(
-                "{destination:?} has a new trigger or group, or a new ranked, progress_top or progress_above: add it after the move, with `schema apply`"
+                "{destination:?} has a new trigger or group, or new updates, ranked, progress_top or progress_above: add it after the move, with `schema apply`"
             ));
         }
         Ok(changes)

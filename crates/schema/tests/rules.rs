@@ -194,9 +194,6 @@ fn rule_on_an_existing_keyspace_requires_backfill() {
 fn target_is_protected_until_its_rules_finish_and_again_after_a_rerun() {
     let mut schema = Schema::parse(SEASON, &[]).unwrap();
     assert!(schema.check_no_rule_writes("wins").is_err() && schema.plan_retirement("wins").is_err());
-    for name in ["results", "wins"] {
-        assert!(schema.plan_move(name, "copy", "keyspaces.copy = { type = 'tally', sealable = true }", &[]).is_err());
-    }
     schema.apply_change(&SchemaChange::FinishRules { keyspace: "wins".into() }).unwrap();
     assert!(schema.find_keyspace(b"wins").unwrap().is_derived_seal_due() && schema.plan_retirement("wins").is_ok());
     let get_group_index =
@@ -252,4 +249,41 @@ keyspaces.medals.type = "min"
 keyspaces.best = { type = "max", ranked = true, progress_cap = 9, triggers.podium = { rank_at_most = 3, updates = [{ key = "medals:{name}", value = "{position}" }] } }
 "#;
     assert_eq!(check_operation(&Schema::parse(text, &[]).unwrap(), "best:ada", Operation::Max(1)), Ok(()));
+}
+
+#[test]
+fn rules_follow_the_move_of_their_source_and_of_their_target() {
+    let text = r#"
+        keyspaces.wins = { type = "tally", derived = true }
+        keyspaces.results.type = "slots(1)"
+        keyspaces.results.triggers.count = { outcome = "decided", updates = [{ key = "wins:{value}", event_id = "{name}" }] }
+    "#;
+    let (mut schema, mut text) = (Schema::parse(text, &[]).unwrap(), text.to_owned());
+    for invalid_settings in ["sealable = true", "derived = true, max_amount = 1", "derived = true, hash_tag = 'a'"] {
+        let text = format!("keyspaces.totals = {{ type = 'tally', {invalid_settings} }}");
+        assert!(schema.plan_move("wins", "totals", &text, &[]).is_err(), "{invalid_settings}");
+    }
+    let other_rule = text.replace("results", "matches").replace("{name}", "{event_id}");
+    assert!(schema.plan_move("results", "matches", &other_rule, &[]).is_err());
+    for (source, destination) in [("wins", "totals"), ("results", "matches")] {
+        text = text.replace(source, destination);
+        let changes = schema.plan_move(source, destination, &text, &[]).unwrap();
+        changes.iter().for_each(|change| schema.apply_change(change).unwrap());
+        schema.apply_change(&SchemaChange::FinishMove { source: source.into(), copy_timestamp: 1 }).unwrap();
+        assert!(schema.check_no_rule_writes("totals").is_err());
+        let unchanged = schema.clone();
+        assert_eq!(apply_text(&mut schema, &text, None), Ok(()));
+        assert_eq!(schema, unchanged);
+    }
+    let ([(trigger, rule)], mut keys) = (<[_; 1]>::try_from(Vec::from_iter(schema.iter_rules())).unwrap(), Vec::new());
+    assert_eq!(schema.get_keyspaces()[trigger.keyspace_index as usize].name, "matches");
+    assert!(schema.find_rule_group(trigger).is_some() && schema.find_keyspace(b"matches").unwrap().has_rules);
+    let input = RuleInput { name: b"m1", event_id: b"e", position: None, slot: Some((0, b"ada")) };
+    schema
+        .visit_rule_updates(rule, input, |update, _| {
+            keys.push(update.key.to_vec());
+            Ok(())
+        })
+        .unwrap();
+    assert_eq!(keys, [b"totals:ada"]);
 }

@@ -73,6 +73,7 @@ impl Completion {
         let mut targets = Vec::from_iter(schema.get_keyspaces().iter().filter(|target| {
             target.rule_writes == RuleWrites::Possible
                 && !target.is_retired
+                && target.moved_to.is_none()
                 && schema.iter_writing_triggers(target.index).all(is_finished)
         }));
         let rank = find_rank(state, &live_regions);
@@ -121,7 +122,8 @@ fn plan_step(state: &ReplicatedState, reports: &ShardReports, finished_targets: 
         let changes = finished_targets.iter().map(|target| SchemaChange::FinishRules { keyspace: target.name.clone() });
         return Some(DueStep::Propose(changes.collect()));
     }
-    let derived = schema.get_keyspaces().iter().filter(|keyspace| keyspace.is_derived_seal_due());
+    let derived =
+        schema.get_keyspaces().iter().filter(|keyspace| keyspace.is_derived_seal_due() && keyspace.moved_to.is_none());
     let names = Vec::from_iter(derived.map(|keyspace| keyspace.name.clone()));
     (!names.is_empty()).then_some(DueStep::SealKeyspaces(names))
 }

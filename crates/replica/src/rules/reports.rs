@@ -83,11 +83,14 @@ impl ShardReports {
 }
 
 fn find_blocker(state: &ReplicatedState, target: &Keyspace, report: &RuleReport) -> Option<String> {
-    let mut rules = report.rules.iter().filter(|rule| rule.targets.contains(&target.name));
+    let schema = state.get_store().get_schema();
+    // The report can precede a move of `target`.
+    let find_original_name = |name: &str| Some(schema.get_original_name(schema.find_keyspace(name.as_bytes())?));
+    let is_target = |name: &String| find_original_name(name) == find_original_name(&target.name);
+    let mut rules = report.rules.iter().filter(|rule| rule.targets.iter().any(is_target));
     if let Some(rule) = rules.find(|rule| rule.state != RuleState::Finished) {
         return Some(rule.description.clone());
     }
-    let schema = state.get_store().get_schema();
     let mut triggers = schema.iter_writing_triggers(target.index);
     if let Some(trigger) = triggers.find(|trigger| {
         !schema.get_keyspaces()[trigger.keyspace_index as usize].is_retired

@@ -12,6 +12,16 @@ use crate::{Keyspace, Schema, SchemaError, SealState, Trigger, TriggerCondition}
 /// The greatest number of updates that one slot can cause, through the rules of their targets too. Validation renders them all.
 const UPDATE_LIMIT: usize = 256;
 
+pub(super) fn check_survival(source: &Keyspace, target: &Keyspace) -> anyhow::Result<()> {
+    ensure!(
+        target.is_spanning() || !source.is_spanning(),
+        "keyspace {:?} survives less than {:?}: expected survives = \"region\"",
+        target.name,
+        source.name
+    );
+    Ok(())
+}
+
 impl Rule {
     /// Resolves the field names that the last template has added.
     fn resolve_fields(&mut self, source: &Keyspace, trigger: &Trigger) -> anyhow::Result<()> {
@@ -160,12 +170,7 @@ impl Schema {
         if let Some(path) = self.find_rule_path(target.index, source.index) {
             bail!("rules would form the cycle {} -> {}", source.name, path.join(" -> "));
         }
-        ensure!(
-            target.is_spanning() || !source.is_spanning(),
-            "keyspace {:?} survives less than {:?}: expected survives = \"region\"",
-            target.name,
-            source.name
-        );
+        check_survival(source, target)?;
         ensure!(
             target.closes_at.is_none(),
             "keyspace {:?} has closes_at, which would cut off these updates: set it on {:?}, and make the target derived",

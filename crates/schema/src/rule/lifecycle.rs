@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{GROUP_PREFIX, RuleWrites};
-use crate::{Keyspace, Schema, SchemaError, SealState, Trigger};
+use crate::{Keyspace, Schema, SchemaError, SealState};
 
 impl Keyspace {
     /// Whether the cluster has yet to seal this derived keyspace, which no rule can change any more.
@@ -32,16 +32,6 @@ impl Schema {
     /// Returns the losses and restores, of any shard, that the current group of each rule follows.
     pub fn get_rerun_loss_ids(&self) -> &BTreeSet<u64> {
         &self.rerun_loss_ids
-    }
-
-    /// Returns why `keyspace` cannot move, if a rule names it. The copy would have neither its rules nor their guarantees.
-    pub(crate) fn find_rule_conflict(&self, keyspace: &Keyspace) -> Option<String> {
-        let own_trigger = self.iter_triggers(keyspace).find(|trigger| trigger.rule.is_some());
-        let is_live = |trigger: &&Trigger| !self.keyspaces[trigger.keyspace_index as usize].is_retired;
-        match own_trigger.or_else(|| self.iter_writing_triggers(keyspace.index).find(is_live)) {
-            Some(trigger) => Some(format!("the updates of trigger {:?} read or write it", trigger.name)),
-            None => keyspace.is_derived.then(|| "it is derived: add a rule that fills a new keyspace".to_owned()),
-        }
     }
 
     pub(crate) fn set_derived(&mut self, name: &str) -> Result<(), SchemaError> {

@@ -6,6 +6,7 @@
 mod definition;
 mod format;
 mod lifecycle;
+mod moves;
 mod render;
 
 use latchdb_template::{Mapping, UpdateEntry};

@@ -215,6 +215,7 @@ impl Store {
         let (keyspace, destination) = (self.get_keyspace(source), self.get_keyspace(destination));
         let groups: Vec<_> = (self.schema.iter_triggers(source))
             .flat_map(|trigger| self.schema.iter_groups(trigger).map(move |group| (trigger, group)))
+            .filter(|(_, group)| !group.is_built_in())
             .collect();
         let (mut packer, mut payload) = (UpdatePacker::default(), Vec::new());
         let mut entry_count = 0;

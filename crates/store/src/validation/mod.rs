@@ -133,7 +133,7 @@ impl Store {
                 };
                 let result = match &target {
                     Some(target) => preparation.prepare_in_order(index, update, target),
-                    None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
+                    None => Err(preparation.reject_invalid_key(update.key)),
                 };
                 if let Err(exception) = result {
                     exceptions.push((index, exception));

@@ -1,10 +1,10 @@
 //! What clients may send to the sources and the targets of rules.
 
-use latchdb_command::{ErrorCode, Operation, Update};
+use latchdb_command::{ErrorCode, Operation, ReasonCode, Update, get_keyspace};
 use latchdb_schema::{RuleWrites, Trigger};
 
 use super::Preparation;
-use super::outcome::{ValidationOutcome, reject_update};
+use super::outcome::{ValidationOutcome, refuse_update, reject_update};
 use crate::feed::EventState;
 use crate::keyspace::{Keyspace, Target};
 use crate::query::RenderError;
@@ -51,6 +51,16 @@ impl<'a> Preparation<'a> {
             _ => return Ok(()),
         };
         Err(reject_update(code, update.key, problem))
+    }
+
+    /// A rule takes `RETIRED` for the end of its target. After a move, it must instead repeat the update at the destination.
+    #[cold]
+    pub(super) fn reject_invalid_key(&self, key: &[u8]) -> ValidationOutcome {
+        let keyspace = self.store.schema.find_keyspace(get_keyspace(key));
+        if self.context.is_rule && keyspace.is_some_and(|keyspace| keyspace.moved_to.is_some()) {
+            return refuse_update(ReasonCode::KeyspaceUnavailable, "key is in a keyspace that has moved");
+        }
+        self.store.keyspaces.reject_key(key, self.context.is_privileged).into()
     }
 
     /// Rejects a new update from which a rule could not render its own. Those of a rule were checked with its source.

@@ -1,5 +1,6 @@
 //! Rules and derived keyspaces, through restarts, partitions, losses and restores.
 
+mod moves;
 mod ranks;
 
 use std::ops::Range;
@@ -62,7 +63,8 @@ fn rule_match(script: &mut ShardedScript, index: usize) {
 }
 
 fn run_in_shard(script: &mut ShardedScript, shard: usize, request: AdminRequest) {
-    let request = AdminRequest::InShard { shard, inner: Box::new(request) };
+    let request =
+        if request.needs_shard_index() { AdminRequest::InShard { shard, inner: Box::new(request) } } else { request };
     script.wait_until(|script| script.shards[shard].run_admin_request(0, request.clone()).is_ok());
 }
 
