@@ -15,6 +15,7 @@ the systems, repeat them. Latencies are p50/p99 in ms, and CPU time is that of t
   r1 to rbatch     the same for threshold reads
   prize, prize20k  from a 100th win to a reader at another replica, at 500 or 20,000 wins a second
   top1 to rank48   1 or 48 readers of a leaderboard of a million, beside 50,000 updates a second
+  scores           pipelines that raise the scores of that leaderboard
 
 These choices favour the peers: Valkey receives a 64-bit hash of each ID, never rewrites its log, and can show an event
 before it is durable. Shards have equal loads. PostgreSQL takes no checkpoint, and its pipelines share no players.
@@ -70,6 +71,7 @@ BOARD_ROWS = {
     "top48": f"{BOARD_UPDATES} top:plain:48x1",
     "rank1": f"{BOARD_UPDATES} rank:plain:1x1",
     "rank48": f"{BOARD_UPDATES} rank:plain:48x1",
+    "scores": "scores:plain:12x1000",
 }
 # PostgreSQL reaches its highest rate with shorter pipelines, which also end within the measured time.
 POSTGRES_ROWS = {"pipe": "wins:plain:24x50", "batch": "wins:batch:24x500", "rpipe": "thresholds:plain:48x100"}

@@ -2,15 +2,20 @@
 """Measures the cost of `ranked = true` on three replicas with cores of their own.
 
 Each run starts a cluster, gives every player one score, and then sends further wins to random players as fast as the replicas
-acknowledge them. It prints the engine's time for a win and the memory of a key. A ranked run also times pages at several ranks.
+acknowledge them. It prints the engine's time for an acknowledged win, and the memory of a key. A ranked run also times pages.
 """
 
 import argparse
 import json
+import random
+import re
+import socket
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from emulated_network import compile_native
@@ -24,36 +29,37 @@ from pinned_cluster import (
 )
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/faults"))
-from lib.resp import Connection
+from lib.resp import parse_address
 
 SCHEMA = "keyspaces.wins = {{ type = 'tally', progress_cap = 1_000_000_000, ranked = {is_ranked} }}"
-SAMPLE_COUNT = 300
+SAMPLE_COUNT = 1000
+PAGE_WIN_RATE = 100_000
 # The generator is limited by its commands in flight, and not by this rate.
 UNLIMITED_RATE = 100_000_000
 
 
-def time_command(connection: Connection, *command: object) -> str:
+def time_commands(connection: socket.socket, commands: Iterable[str]) -> str:
+    """Times each inline command up to the reply to a following PING. Python needs longer to parse a page than the replica to build it."""
     durations = []
-    for _ in range(SAMPLE_COUNT):
-        started_at = time.perf_counter()
-        reply = connection.execute_command(*command)
+    for command in commands:
+        reply, started_at = b"", time.perf_counter()
+        connection.sendall(f"{command}\r\nPING\r\n".encode())
+        while not reply.endswith(b"+PONG\r\n"):
+            reply += connection.recv(1 << 16) or sys.exit("the replica has closed the connection")
         durations.append((time.perf_counter() - started_at) * 1000)
-        if not isinstance(reply, list | int):
-            sys.exit(f"{command} replies {reply}")
-    return f"{statistics.median(durations):.2f}/{sorted(durations)[SAMPLE_COUNT * 99 // 100]:.2f} ms"
+        if reply.startswith(b"-") or (command.endswith("COUNT 100") and not reply.startswith(b"*100\r")):
+            sys.exit(f"{command} replies {reply[:200]!r}")
+    return f"{statistics.median(durations):.2f}/{sorted(durations)[len(durations) * 99 // 100]:.2f} ms"
 
 
-def time_pages(address: str, max_score: int) -> None:
-    connection = Connection(address)
-    connection.execute_command("SESSION", "NEW")
-    print(
-        f"  top ten, p50/p99: {time_command(connection, 'STANDINGS', 'wins', 'REACHED', 1, 'DESCENDING', 'COUNT', 10)}"
-    )
-    for score in (1, max_score // 2 + 1, max_score):
-        rank = connection.execute_command("STANDINGS", "wins", "ABOVE", score) + 1
-        above = time_command(connection, "STANDINGS", "wins", "ABOVE", score)
-        page = time_command(connection, "STANDINGS", "wins", "REACHED", score, "COUNT", 100)
-        print(f"  at rank {rank}: ABOVE {above}, a page of 100 rows {page}")
+def time_pages(address: str, score_count: int) -> None:
+    connection = socket.create_connection(parse_address(address))
+    time_commands(connection, ["SESSION NEW"])
+    scores = [f"1{random.randrange(score_count)}" for _ in range(SAMPLE_COUNT)]
+    top = time_commands(connection, ["STANDINGS wins REACHED 1 DESCENDING COUNT 100"] * SAMPLE_COUNT)
+    above = time_commands(connection, [f"STANDINGS wins ABOVE {score}" for score in scores])
+    page = time_commands(connection, [f"STANDINGS wins REACHED {score} COUNT 100" for score in scores])
+    print(f"  p50/p99 of the top 100 {top}; at random scores, of ABOVE {above}, and of a page of 100 rows {page}")
 
 
 def measure_run(options: argparse.Namespace, is_ranked: bool) -> None:
@@ -75,6 +81,7 @@ def measure_run(options: argparse.Namespace, is_ranked: bool) -> None:
         def send_commands(count: int, template: str) -> None:
             start_ns, started_at = sum(read_thread_cpu_ns(pid)["engine"] for pid in pids), time.monotonic()
             summary = run_command(*generator, *map(str, [6, UNLIMITED_RATE, count, 5000]), template).strip()
+            count -= int(re.search(r"(\d+) errors", summary)[1])
             rate = count / (time.monotonic() - started_at)
             engine_ns = (sum(read_thread_cpu_ns(pid)["engine"] for pid in pids) - start_ns) / len(pids) / count
             key_bytes = min(read_process_field(pid, "status", "VmRSS") for pid in pids) * 1024 / options.player_count
@@ -86,7 +93,13 @@ def measure_run(options: argparse.Namespace, is_ranked: bool) -> None:
         send_commands(options.player_count, f"TALLY wins:p%d1 first 1%r{options.score_count}")
         send_commands(options.win_count, f"TALLY wins:p%r{options.player_count} m%d1")
         if is_ranked:
-            time_pages(addresses[0], int(f"1{options.score_count - 1}"))
+            time_pages(addresses[0], options.score_count)
+            arguments = map(str, [6, PAGE_WIN_RATE, 3 * PAGE_WIN_RATE, 5000])
+            template = f"TALLY wins:p%r{options.player_count} late%d1"
+            with subprocess.Popen([*generator, *arguments, template], stdout=subprocess.DEVNULL):
+                print(f"  beside {PAGE_WIN_RATE:,} wins a second:")
+                time.sleep(1)
+                time_pages(addresses[0], options.score_count)
 
 
 def main() -> None:

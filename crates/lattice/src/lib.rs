@@ -43,8 +43,11 @@
 
 mod checksum;
 mod decode;
+mod deferred_index;
 mod dynamic;
 mod lattice;
+mod leaders;
+mod map_index;
 mod member;
 mod pieces;
 mod score_counts;
@@ -55,6 +58,7 @@ mod types;
 
 pub use checksum::{combine_words, require_integrity};
 pub use decode::DecodeError;
+pub use deferred_index::{BatchedIndex, DeferredIndex};
 pub use dynamic::check::{Threshold, TypeError, Update};
 pub use dynamic::digest::{Digester, MapDigester};
 pub use dynamic::lattice_type::{Field, LatticeType};

@@ -10,13 +10,18 @@ use triomphe::Arc;
 
 use crate::checksum::{require_integrity, sum_words};
 use crate::lattice::{get_address_range, get_arc_size, preload_words};
+use crate::leaders::Leaders;
 use crate::member::hash_member;
 use crate::pieces::Position;
 use crate::score_counts::ScoreCounts;
-use crate::{Member, StandingsLimits};
+use crate::{BatchedIndex, Member, StandingsLimits};
 
 const NODE_CAPACITY: usize = 32;
 const SCORES_PER_CACHE_LINE: usize = 8;
+const MEMBERS_PER_CACHE_LINE: usize = 2;
+const PRELOAD_COUNT: usize = 32;
+/// The mean length of a node after insertions in random order.
+const TYPICAL_NODE_LENGTH: usize = 21;
 
 #[derive(Clone, Debug, Default)]
 struct Node {
@@ -171,33 +176,20 @@ impl IndexDescent<'_> {
     }
 }
 
-/// Scores that are each stored twice. A read compares the copies.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct TopScores(Vec<[i64; 2]>);
-
-impl TopScores {
-    pub fn iter(&self) -> impl Iterator<Item = &i64> {
-        self.0.iter().map(verify_score)
-    }
-
-    /// Returns the number of leading scores that satisfy `is_higher`.
-    fn count_scores(&self, is_higher: impl Fn(i64) -> bool) -> usize {
-        self.0.partition_point(|copies| is_higher(*verify_score(copies)))
-    }
-}
-
-fn verify_score([score, copy]: &[i64; 2]) -> &i64 {
-    require_integrity(score == copy);
-    score
+/// The arguments of `ScoreIndex::raise_score`.
+pub(crate) struct ScoreChange {
+    pub member: Member,
+    pub map_score: Option<i64>,
+    pub score: i64,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct ScoreIndex {
     root: Arc<Node>,
     node_count: usize,
-    /// The highest `top_count` scores, descending.
-    top_scores: TopScores,
-    /// Every score, if `top_scores` has too few to count up to `above_count`.
+    /// The first `top_count` members.
+    leaders: Leaders,
+    /// Every score, if `leaders` has too few to count up to `above_count`.
     all_scores: Option<ScoreCounts>,
     pub limits: StandingsLimits,
     /// The members of the map from this position on may be missing, unless they have changed since the index was created.
@@ -211,7 +203,7 @@ impl ScoreIndex {
         ScoreIndex {
             root: Arc::default(),
             node_count: 1,
-            top_scores: TopScores::default(),
+            leaders: Leaders::default(),
             all_scores,
             limits,
             backfill_position,
@@ -233,30 +225,36 @@ impl ScoreIndex {
         if let Some(all_scores) = &mut self.all_scores {
             all_scores.replace_score(old_score, score);
         }
-        if old_score.is_none() && self.top_scores.0.len() < self.limits.top_count as usize {
-            self.top_scores.0.push([i64::MIN; 2]);
-        }
-        // Scores have no names, so a member that was not among them replaces the lowest one.
-        if let Some(replaced) =
-            self.top_scores.0.last().map(verify_score).map(|&lowest| lowest.max(old_score.unwrap_or(lowest)))
-            && score > replaced
-        {
-            let old_index = self.top_scores.count_scores(|other| other > replaced);
-            let new_index = self.top_scores.count_scores(|other| other >= score);
-            self.top_scores.0.copy_within(new_index..old_index, new_index + 1);
-            self.top_scores.0[new_index] = [score; 2];
+        self.leaders.raise_score(member, old_score, score, self.limits.top_count as usize);
+    }
+
+    /// Loads the nodes that `changes` will read, one level of all at a time, so that their cache misses overlap.
+    fn preload_nodes(&self, changes: &[ScoreChange]) {
+        let mut nodes = ArrayVec::<&Node, PRELOAD_COUNT>::from_iter(changes.iter().map(|_| &*self.root));
+        while !nodes[0].children.is_empty() {
+            let children =
+                nodes.iter().zip(changes).map(|(node, change)| &node.children[node.find_child_index(&change.member)]);
+            let children = ArrayVec::<_, PRELOAD_COUNT>::from_iter(children);
+            nodes = children.into_iter().map(|child| &**child).collect();
+            preload_words(&nodes, |node| node.members.len() ^ node.scores.len() ^ node.children.len());
+            for index in (0..NODE_CAPACITY).step_by(MEMBERS_PER_CACHE_LINE) {
+                preload_words(&nodes, |node| node.members[index.min(node.members.len() - 1)].get_heap_size());
+            }
+            for index in (0..NODE_CAPACITY).step_by(SCORES_PER_CACHE_LINE) {
+                preload_words(&nodes, |node| node.scores[index.min(node.scores.len() - 1)] as usize);
+            }
         }
     }
 
     pub fn count_members_above(&self, score: i64) -> usize {
         match &self.all_scores {
             Some(all_scores) => all_scores.count_scores_above(score).min(self.limits.above_count as usize),
-            None => self.top_scores.count_scores(|other| other > score),
+            None => self.leaders.count_scores_above(score),
         }
     }
 
-    pub fn get_top_scores(&self) -> &TopScores {
-        &self.top_scores
+    pub fn get_leaders(&self) -> &Leaders {
+        &self.leaders
     }
 
     /// Visits the members from `start` on that have at least `minimum_score`, in byte order.
@@ -285,8 +283,25 @@ impl ScoreIndex {
     pub fn get_heap_size(&self) -> usize {
         size_of::<ScoreIndex>()
             + self.node_count * (get_arc_size::<Node>() + size_of::<Arc<Node>>())
-            + size_of_val(self.top_scores.0.as_slice())
+            + self.leaders.get_heap_size()
             + self.all_scores.as_ref().map_or(0, ScoreCounts::get_heap_size)
+    }
+
+    pub fn estimate_member_bytes(limits: StandingsLimits) -> usize {
+        let count_bytes = if limits.above_count > limits.top_count { 2 * size_of::<i64>() } else { 0 };
+        get_arc_size::<Node>() / TYPICAL_NODE_LENGTH + count_bytes
+    }
+}
+
+impl BatchedIndex for ScoreIndex {
+    type Change = ScoreChange;
+    const BATCH_LENGTH: usize = 128;
+
+    fn apply_changes(&mut self, changes: &[ScoreChange]) {
+        for group in changes.chunks(PRELOAD_COUNT) {
+            self.preload_nodes(group);
+            group.iter().for_each(|change| self.raise_score(&change.member, change.map_score, change.score));
+        }
     }
 }
 
@@ -300,10 +315,10 @@ mod tests {
         let (mut index, member) =
             (ScoreIndex::new(StandingsLimits { top_count: 3, above_count: 0 }), b"ada"[..].into());
         index.raise_score(&member, None, 7);
-        index.top_scores.0[0][0] ^= 1;
-        assert!(is_corruption_reported(|| index.get_top_scores().iter().sum::<i64>()));
+        index.leaders.corrupt_first_score();
+        assert!(is_corruption_reported(|| index.get_leaders().iter_scores().sum::<i64>()));
         assert!(is_corruption_reported(|| index.count_members_above(6)));
-        index.top_scores.0[0][0] ^= 1;
+        index.leaders.corrupt_first_score();
         Arc::make_mut(&mut index.root).scores[0] ^= 1;
         assert!(is_corruption_reported(|| index.visit_members(7, b"", |_, _| ControlFlow::Continue(()))));
         assert!(is_corruption_reported(|| index.raise_score(&member, Some(7), 8)));

@@ -1,6 +1,6 @@
 //! Finality, and the work that is deferred so that no call stalls: freezing, backfilling, ranking and freeing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::BitOr;
 
 use latchdb_command::Timestamp;
@@ -53,6 +53,8 @@ pub struct Maintenance {
     retired_keyspaces: Vec<usize>,
     /// The indexes of the keyspaces with a `ScoreIndex`.
     pub ranked_keyspaces: Vec<usize>,
+    /// The indexes of the keyspaces that accept no new key. See `Store::limit_ranked_memory`.
+    pub full_keyspaces: BTreeSet<usize>,
     garbage: Vec<Garbage>,
     releaser: Releaser,
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::Value;
 use crate::lattice::get_address_range;
+use crate::map_index::MapIndex;
 use crate::score_index::IndexDescent;
 use crate::trie::Descent;
 use crate::types::map::MapEntry;
@@ -45,7 +46,7 @@ impl Value {
     #[inline]
     pub fn plan_member_update<'a>(&'a self, member: &'a [u8]) -> Option<AccessPlan<'a>> {
         if let Value::Map(map) = self
-            && let Some(index) = map.get_score_index()
+            && let Some(MapIndex::Inline(index)) = map.get_score_index()
         {
             return Some(AccessPlan(Stage::IndexedMap(Some(map.begin_descent(member)), index.begin_descent(member))));
         }

@@ -1,9 +1,9 @@
 //! Monotone queries on the scores of a map of `max`, `counter` or `tally`, in time independent of its size.
 
-use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use crate::Value;
+use crate::map_index::IndexReference;
 use crate::score_index::ScoreIndex;
 
 /// A map up to this size keeps no index: each query builds one.
@@ -23,28 +23,29 @@ pub struct StandingsLimits {
 /// The scores of a map, each clamped to a cap. Every answer only grows with the map.
 #[derive(Debug)]
 pub struct Standings<'a> {
-    index: Cow<'a, ScoreIndex>,
+    index: IndexReference<'a>,
     cap: i64,
 }
 
 impl Value {
     /// Returns the standings of a map, or of bottom. A large map gives `None` until
     /// [`update_standings`](Value::update_standings) or [`backfill_standings`](Value::backfill_standings) has indexed it.
-    /// From then on, every change updates the index. Other `limits` need another backfill.
+    /// From then on, every change updates the index. Other `limits` need another backfill. The result can hold a lock, so drop
+    /// it before the next call.
     pub fn get_standings(&self, limits: StandingsLimits, cap: i64) -> Option<Standings<'_>> {
         let mut index = match self {
             Value::Map(map) if map.len() > UNINDEXED_MEMBER_COUNT => {
                 return map
                     .get_score_index()
-                    .filter(|index| index.limits == limits)
-                    .map(|index| Standings { index: Cow::Borrowed(index), cap });
+                    .filter(|index| index.get_limits() == limits)
+                    .map(|index| Standings { index: index.read_index(), cap });
             }
             _ => ScoreIndex::new(limits),
         };
         if let Value::Map(map) = self {
             map.copy_scores(&mut index, map.len());
         }
-        Some(Standings { index: Cow::Owned(index), cap })
+        Some(Standings { index: IndexReference::Owned(index), cap })
     }
 
     /// Indexes a map that a change has made large, in time proportional to that change. Before the change, it had
@@ -69,7 +70,25 @@ impl Value {
 impl Standings<'_> {
     /// Yields up to `top_count` scores, from the highest.
     pub fn iter_top_scores(&self) -> impl Iterator<Item = i64> {
-        self.index.get_top_scores().iter().map(|&score| score.min(self.cap))
+        self.index.get_leaders().iter_scores().map(|score| score.min(self.cap))
+    }
+
+    /// Returns up to `count` of the `top_count` highest members with at least `minimum_score`. Equal scores are in byte order.
+    pub fn list_leaders(&self, minimum_score: i64, count: usize) -> Vec<(Vec<u8>, i64)> {
+        let (leaders, mut members) = (self.index.get_leaders(), Vec::new());
+        let capped_count = leaders.iter_scores().take(count).take_while(|&score| score >= self.cap).count();
+        // The cap makes these scores equal, and any number of members can have it.
+        if capped_count > 0 {
+            self.visit_members(self.cap.max(minimum_score), &[], |member, score| {
+                members.push((member.to_vec(), score));
+                if members.len() < capped_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+        }
+        let others = leaders.iter_members().take(count).skip(capped_count);
+        members.extend(
+            others.take_while(|&(_, score)| score >= minimum_score).map(|(member, score)| (member.to_vec(), score)),
+        );
+        members
     }
 
     /// Returns the number of members with more than `score`, up to the greater of the two limits.
@@ -106,6 +125,12 @@ mod tests {
         scores.sort_unstable_by(|left, right| right.cmp(left));
         scores.truncate(limits.top_count.max(limits.above_count) as usize);
         assert_eq!(Vec::from_iter(standings.iter_top_scores()), scores[..scores.len().min(limits.top_count as usize)]);
+        let mut leaders = Vec::from_iter(model.iter().map(|(member, &score)| (member.clone(), score.min(CAP))));
+        leaders.sort_by_key(|&(_, score)| std::cmp::Reverse(score));
+        for (bound, count) in [(i64::MIN, limits.top_count as usize), (85, limits.top_count.div_ceil(2) as usize)] {
+            let expected = leaders.iter().take(count).filter(|&&(_, score)| score >= bound);
+            assert_eq!(standings.list_leaders(bound, count), Vec::from_iter(expected.cloned()));
+        }
         for (bound, start) in [(i64::MIN, ""), (0, "5"), (70, "123"), (CAP - 1, ""), (CAP, "77"), (CAP + 1, "")] {
             assert_eq!(standings.count_members_above(bound), scores.iter().filter(|&&score| score > bound).count());
             let mut members = Vec::new();
@@ -115,6 +140,31 @@ mod tests {
             });
             let clamped = model.range(Vec::from(start)..).map(|(member, &score)| (member.clone(), score.min(CAP)));
             assert_eq!(members, Vec::from_iter(clamped.filter(|&(_, score)| score >= bound)));
+        }
+    }
+
+    #[test]
+    fn deferred_index_matches_model_in_the_map_and_in_its_clones() {
+        let (limits, lattice_type) =
+            (StandingsLimits { top_count: 50, above_count: 30_000 }, "map(max)".parse().unwrap());
+        let (mut value, mut model, mut clones) = (Value::default(), BTreeMap::new(), Vec::new());
+        for step in 0..100_000_u64 {
+            let random = crate::combine_words([step]);
+            let (member, score) =
+                ((random % 25_000).to_string().into_bytes(), (random >> 40) as i64 % (1 + step as i64 / 1050));
+            let old_member_count = value.count_members();
+            value.apply_update(&lattice_type, [&member[..]], &Update::Max(score)).unwrap();
+            value.update_standings(limits, old_member_count);
+            model.entry(member).and_modify(|old: &mut i64| *old = score.max(*old)).or_insert(score);
+            clones.extend((step % 30_011 == 30_000).then(|| (value.clone(), model.clone())));
+        }
+        for (clone, expected) in clones.into_iter().chain([(value, model)]) {
+            let standings = clone.get_standings(limits, CAP).unwrap();
+            assert!(matches!(standings.index, IndexReference::Locked(_)));
+            assert_standings(&standings, &expected, limits);
+            let Value::Map(map) = &clone else { panic!("expected a map") };
+            let size_percent = map.get_score_index().unwrap().get_heap_size() * 100 / standings.index.get_heap_size();
+            assert!((90..150).contains(&size_percent), "the estimate is {size_percent}% of the size");
         }
     }
 

@@ -5,6 +5,7 @@ use triomphe::Arc;
 
 use crate::checksum::combine_words;
 use crate::lattice::{Stamp, get_arc_size};
+use crate::map_index::MapIndex;
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::score_index::ScoreIndex;
@@ -21,7 +22,7 @@ pub struct Map<V: Lattice> {
 struct Contents<V: Lattice> {
     entries: Trie<MapEntry<V>>,
     /// Follows every change to `entries`, once `index_scores` has created it.
-    score_index: Option<Box<ScoreIndex>>,
+    score_index: Option<Box<MapIndex>>,
 }
 
 impl<V: Lattice> PartialEq for Contents<V> {
@@ -166,15 +167,17 @@ impl<V: Lattice> Map<V> {
     }
 
     /// Returns the index of the scores, if it has every member.
-    pub(crate) fn get_score_index(&self) -> Option<&ScoreIndex> {
-        self.contents.score_index.as_deref().filter(|index| index.backfill_position.is_none())
+    pub(crate) fn get_score_index(&self) -> Option<&MapIndex> {
+        self.contents.score_index.as_deref().filter(|index| index.has_every_member())
     }
 
     /// Creates the index of the scores unless it exists with `limits`, and adds up to `member_count` missing members to it.
     pub(crate) fn index_scores(&mut self, limits: StandingsLimits, member_count: usize) {
-        let index = Arc::make_mut(&mut self.contents).score_index.take().filter(|index| index.limits == limits);
-        let mut index = index.unwrap_or_else(|| Box::new(ScoreIndex::new(limits)));
-        self.copy_scores(&mut index, member_count);
+        let index = Arc::make_mut(&mut self.contents).score_index.take().filter(|index| index.get_limits() == limits);
+        let mut index = index.unwrap_or_else(|| Box::new(MapIndex::Inline(ScoreIndex::new(limits))));
+        if let MapIndex::Inline(index) = &mut *index {
+            self.copy_scores(index, member_count);
+        }
         Arc::make_mut(&mut self.contents).score_index = Some(index);
     }
 

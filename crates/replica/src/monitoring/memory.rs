@@ -37,6 +37,7 @@ pub(crate) fn check_memory(
     state.set_log_memory_budget(MIN_LOG_BYTES.max(limit / 100 * log_percent));
     let percent = compute_percent(data_bytes.saturating_sub(state.get_store().get_read_cache_bytes()));
     state.update_memory_reserve(percent, limit);
+    let are_ranked_keyspaces_full = state.limit_ranked_memory(limit);
     state.set_full_keyspaces(match percent {
         100.. if !state.get_store().can_urgent_keyspaces_grow() => Some(FullKeyspaces::All),
         RESERVE_PERCENT.. => Some(FullKeyspaces::Bulk),
@@ -52,6 +53,12 @@ pub(crate) fn check_memory(
             format!(
                 "the store has reached {RESERVE_PERCENT}% of memory_limit_bytes {limit}: keyspaces without triggers \
                  or seals cannot grow"
+            ),
+        ),
+        _ if are_ranked_keyspaces_full => (
+            MemoryPressure::Normal,
+            format!(
+                "ranked keyspaces have their whole share of memory_limit_bytes {limit}: they and the sources of their rules refuse new keys"
             ),
         ),
         WARNING_PERCENT.. => {

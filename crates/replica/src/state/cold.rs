@@ -183,6 +183,10 @@ impl ReplicatedState {
         self.store.update_memory_reserve(percent, limit_bytes);
     }
 
+    pub fn limit_ranked_memory(&mut self, limit_bytes: u64) -> bool {
+        self.store.limit_ranked_memory(limit_bytes)
+    }
+
     pub fn set_log_memory_budget(&mut self, byte_count: u64) {
         self.replicator.set_log_memory_budget(byte_count as usize);
     }

@@ -353,9 +353,8 @@ impl Keyspace {
         growth: Growth,
         raise_cell: impl FnMut(&mut Cell, &Definition) -> bool,
     ) {
-        self.track_score(
+        self.track_cell_score(
             target,
-            ScoreChange::Possible,
             #[inline(always)]
             |keyspace| keyspace.modify_unranked_cell(target, observers, growth, raise_cell),
         );

@@ -44,25 +44,6 @@ pub(super) fn reject_score(score: i64, cap: i64) -> CommandError {
     ))
 }
 
-/// Returns the `count` highest members with at least `minimum_score`. Equal scores are in byte order.
-fn list_leaders(standings: &Standings<'_>, minimum_score: i64, count: usize) -> Vec<(Vec<u8>, i64)> {
-    let scores = Vec::from_iter(standings.iter_top_scores().take(count).take_while(|&score| score >= minimum_score));
-    let (Some(&last_score), mut members) = (scores.last(), Vec::new()) else { return Vec::new() };
-    let mut add_members = |lowest_score: i64, highest_score: i64| {
-        standings.visit_members(lowest_score, &[], |member, score| {
-            members.extend((score <= highest_score).then(|| (member.to_vec(), score)));
-            if members.len() < scores.len() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })
-    };
-    // Fewer than `count` members are above the last score, but any number can have it.
-    if scores[0] > last_score {
-        add_members(last_score + 1, i64::MAX);
-    }
-    add_members(last_score, last_score);
-    members.sort_by_key(|&(_, score)| std::cmp::Reverse(score));
-    members
-}
-
 impl Evaluation<'_> {
     pub(super) fn evaluate_standings(
         &mut self,
@@ -112,7 +93,7 @@ impl Evaluation<'_> {
             StandingsQuery::Leaders { score, count } => {
                 let standings = require_standings()?;
                 self.check_reply_size()?;
-                let members = list_leaders(&standings, score, count as usize);
+                let members = standings.list_leaders(score, count as usize);
                 self.reply_bytes += members.iter().map(|(member, _)| member.len() + ELEMENT_BYTES).sum::<usize>();
                 Ok(Answer::Reached { members, next_cursor: None })
             }

@@ -51,7 +51,7 @@ impl Keyspace {
                 return KEY_COST;
             };
             let item = score.map(|score| Item::new(score, get_order_hash(hasher.hash_name(entry.name)), id));
-            index.tree.get_mut().replace_item(None, item);
+            index.replace_item(None, item);
             KEY_COST
         });
         index.backfill.cursor = (!is_finished).then_some(cursor);

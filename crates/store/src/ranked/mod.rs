@@ -5,20 +5,24 @@
 //! table entries, so in a ranked keyspace every key keeps its entry, and the table is never compacted.
 
 mod backfill;
+mod memory_limit;
+mod segment;
 mod tree;
 
-use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
+use std::sync::MutexGuard;
 
-use latchdb_lattice::LatticeType;
+use latchdb_lattice::{DeferredIndex, LatticeType};
 use latchdb_schema::{SealState, Trigger};
 
 use self::backfill::Backfill;
+pub use self::memory_limit::RANKED_MEMORY_FULL;
+use self::tree::ItemChange;
 pub use self::tree::{Item, ScoreTree};
 use crate::Store;
 use crate::cold::LoadPriority;
 use crate::keyspace::cell::Cell;
-use crate::keyspace::{Keyspace, Keyspaces, Residency, Summary, Target};
+use crate::keyspace::{Keyspace, Keyspaces, Residency, Summary, Target, get_cell_index};
 use crate::table::{Candidate, Entry, EntryId, HashedName};
 
 /// About the memory of an element of `ScoreIndex::held_scores`.
@@ -26,19 +30,28 @@ const HELD_SCORE_BYTES: usize = 24;
 
 #[derive(Default)]
 pub struct ScoreIndex {
-    /// A read applies its pending changes.
-    tree: RefCell<ScoreTree>,
+    tree: DeferredIndex<ScoreTree>,
+    item_count: usize,
     held_scores: BTreeMap<EntryId, i64>,
     backfill: Backfill,
 }
 
 impl ScoreIndex {
-    pub fn get_tree(&self) -> RefMut<'_, ScoreTree> {
-        self.tree.borrow_mut()
+    /// Drop the result before the next call.
+    pub fn get_tree(&self) -> MutexGuard<'_, ScoreTree> {
+        self.tree.lock_index()
+    }
+
+    /// `old_item` must be in the tree, and `item` must not.
+    #[inline(always)]
+    fn replace_item(&mut self, old_item: Option<Item>, item: Option<Item>) {
+        self.item_count = self.item_count + usize::from(item.is_some()) - usize::from(old_item.is_some());
+        old_item.inspect(|&item| self.tree.push_change(ItemChange::new(item, false)));
+        item.inspect(|&item| self.tree.push_change(ItemChange::new(item, true)));
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.tree.borrow().get_memory_bytes() + self.held_scores.len() * HELD_SCORE_BYTES
+        ScoreTree::estimate_memory_bytes(self.item_count) + self.held_scores.len() * HELD_SCORE_BYTES
     }
 }
 
@@ -112,6 +125,43 @@ impl Keyspace {
         result
     }
 
+    /// Does what `track_score` does, for a `modify_cell` that verifies and changes only the cell of `target`. That is faster if the
+    /// whole value is in memory.
+    #[inline(always)]
+    pub fn track_cell_score(&mut self, target: &Target<'_>, modify_cell: impl FnOnce(&mut Keyspace)) {
+        let previous = self.scores.is_some().then(|| {
+            self.find_resident_cell(target).map_or_else(
+                || Err(self.read_indexed_score(target)),
+                |(id, cell_index)| Ok((id, cell_index, get_score(self.get_type(), &self.cells[cell_index]))),
+            )
+        });
+        modify_cell(self);
+        match previous {
+            None => {}
+            Some(Ok((id, cell_index, old_score))) => self.update_cell_score(target, id, cell_index, old_score),
+            Some(Err(previous)) => self.update_score(target, previous, ScoreChange::Possible),
+        }
+    }
+
+    /// Returns the entry and the cell of `target`, if that cell has the indexed score.
+    #[inline(never)]
+    fn find_resident_cell(&self, target: &Target<'_>) -> Option<(EntryId, u32)> {
+        let ((id, entry), index) = (self.find_entry(target)?, self.scores.as_ref()?);
+        (self.get_residency(entry).is_complete()
+            && index.backfill.has_passed(id)
+            && !index.held_scores.contains_key(&id))
+        .then(|| (id, get_cell_index(entry)))
+    }
+
+    #[inline(never)]
+    fn update_cell_score(&mut self, target: &Target<'_>, id: EntryId, cell_index: u32, old_score: Option<i64>) {
+        let score = get_score(self.get_type(), &self.cells[cell_index]);
+        if let Some(index) = self.scores.as_mut().filter(|_| score != old_score) {
+            let build_item = |score| Item::new(score, get_order_hash(target.key), id);
+            index.replace_item(old_score.map(build_item), score.map(build_item));
+        }
+    }
+
     #[inline(never)]
     fn update_score(&mut self, target: &Target<'_>, IndexedScore(previous): IndexedScore, change: ScoreChange) {
         let found = self.find_entry(target).map(|(id, entry)| (id, self.find_exact_score(entry)));
@@ -128,7 +178,7 @@ impl Keyspace {
         });
         if current != previous {
             let build_item = |(id, score)| Item::new(score, get_order_hash(target.key), id);
-            index.tree.get_mut().replace_item(previous.map(build_item), current.map(build_item));
+            index.replace_item(previous.map(build_item), current.map(build_item));
         }
     }
 

@@ -1,25 +1,18 @@
-//! A sorted, counted set of the scores of a keyspace, with 12 bytes for each. `journal/ranked-keyspaces.md` has the alternatives.
+//! A counted, ordered set of the scores of a keyspace, with 12 bytes for each. `journal/ranked-keyspaces.md` has the alternatives.
 //!
-//! The root is a list of segments, each a sorted array in blocks. A segment buffers its changes until it has many or is read, so a change
-//! costs a few sequential cache lines instead of a descent. A segment omits the highest bits of its items, which are those of its bound.
+//! The root is a list of segments with disjoint ranges. A change is one search in the root, and one append. A segment omits the
+//! highest bits of its items, which are those of its bound.
 
 use std::ops::ControlFlow;
 
-use arrayvec::ArrayVec;
-use latchdb_lattice::require_integrity;
+use latchdb_lattice::{BatchedIndex, require_integrity};
 
+use super::segment::{SUFFIX_BITS, Segment, Suffix};
 use crate::table::{EntryId, PrefetchQueue};
 
-const MAX_SEGMENT_LENGTH: usize = 8192;
-const BLOCK_LENGTH: usize = 256;
-/// A segment buffers between one and two times this fraction of its length, and at least `MIN_BUFFER_LENGTH` changes.
-const BUFFER_DIVISOR: usize = 10;
-const MIN_BUFFER_LENGTH: usize = 16;
+const MAX_SEGMENT_LENGTH: u32 = 4096;
 /// The number of changes whose searches in the root overlap.
-const MAX_PENDING_COUNT: usize = 64;
-/// A merge skips this many suffixes with one comparison.
-const SKIP_LENGTH: usize = 8;
-const SUFFIX_BITS: u32 = 96;
+const GROUP_LENGTH: usize = 64;
 const SCORE_SHIFT: u32 = u16::BITS + EntryId::BITS;
 
 /// A score, 16 bits of the hash of a key's name, and the key's entry. Items are ordered by these fields.
@@ -55,132 +48,28 @@ impl Item {
 
     #[inline(always)]
     fn get_suffix(self) -> Suffix {
-        Suffix { high: (self.0 >> EntryId::BITS) as u64, id: self.get_id() }
+        Suffix::from_bits(self.0)
     }
 }
 
-/// The low `SUFFIX_BITS` of an item.
+/// An insertion of an item that the tree lacks, or a removal of one that it has. The highest bit, which no item uses, tells which.
 #[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct Suffix {
-    high: u64,
-    id: EntryId,
-}
+pub struct ItemChange(u128);
 
-impl Suffix {
+impl ItemChange {
     #[inline(always)]
-    fn get_bits(self) -> u128 {
-        u128::from(self.high) << EntryId::BITS | u128::from(self.id)
+    pub fn new(item: Item, is_insertion: bool) -> ItemChange {
+        ItemChange(item.0 | u128::from(is_insertion) << (u128::BITS - 1))
     }
 
     #[inline(always)]
-    fn compute_checksum(self) -> u64 {
-        self.high.wrapping_add(self.id.into())
-    }
-}
-
-/// Returns the number of `suffixes` below `bound`, in time proportional to that number.
-#[inline(always)]
-fn count_lower_suffixes(suffixes: &[Suffix], bound: u128) -> usize {
-    let skipped_count = suffixes
-        .as_chunks::<SKIP_LENGTH>()
-        .0
-        .iter()
-        .take_while(|chunk| chunk[SKIP_LENGTH - 1].get_bits() < bound)
-        .count()
-        * SKIP_LENGTH;
-    skipped_count
-        + suffixes[skipped_count..].iter().take(SKIP_LENGTH).filter(|suffix| suffix.get_bits() < bound).count()
-}
-
-/// Adds the sorted `insertions` to the sorted `suffixes`, and moves each of those once.
-fn insert_suffixes(suffixes: &mut Vec<Suffix>, insertions: &[Suffix]) {
-    let mut index = 0;
-    let indexes = Vec::from_iter(insertions.iter().map(|suffix| {
-        index += count_lower_suffixes(&suffixes[index..], suffix.get_bits());
-        index
-    }));
-    let mut end = suffixes.len();
-    suffixes.extend_from_slice(insertions);
-    for (shift, (&suffix, index)) in insertions.iter().zip(indexes).enumerate().rev() {
-        suffixes.copy_within(index..end, index + shift + 1);
-        (suffixes[index + shift], end) = (suffix, index);
-    }
-}
-
-/// Removes one occurrence of each of the sorted `removals` from the sorted `suffixes`, which must have it.
-fn remove_suffixes(suffixes: &mut Vec<Suffix>, removals: &[Suffix]) {
-    let mut start = 0;
-    for (shift, suffix) in removals.iter().enumerate() {
-        let index = start + count_lower_suffixes(&suffixes[start..], suffix.get_bits());
-        require_integrity(suffixes.get(index).is_some_and(|found| found.get_bits() == suffix.get_bits()));
-        if shift > 0 {
-            suffixes.copy_within(start..index, start - shift);
-        }
-        start = index + 1;
-    }
-    suffixes.drain(start - removals.len()..start);
-}
-
-fn sum_checksums(suffixes: &[Suffix]) -> u64 {
-    suffixes.iter().fold(0, |sum, suffix| sum.wrapping_add(suffix.compute_checksum()))
-}
-
-#[derive(Default)]
-#[repr(align(64))]
-struct Segment {
-    insertions: Vec<Suffix>,
-    removals: Vec<Suffix>,
-    /// The sum of the checksums of the items.
-    checksum: u64,
-    item_count: u32,
-    /// The number of buffered changes that a merge follows. It varies, so that the segments do not all merge at one time.
-    buffer_limit: u32,
-    /// In ascending order. The items are these and `insertions`, without `removals`. All blocks but the last have `BLOCK_LENGTH`,
-    /// because arrays of many growing sizes fragment the heap.
-    blocks: Vec<Vec<Suffix>>,
-}
-
-impl Segment {
-    fn from_suffixes(suffixes: &[Suffix]) -> Segment {
-        let blocks = suffixes.chunks(BLOCK_LENGTH).map(<[Suffix]>::to_vec).collect();
-        Segment { checksum: sum_checksums(suffixes), item_count: suffixes.len() as u32, blocks, ..Segment::default() }
+    fn get_item(self) -> Item {
+        Item(self.0 & u128::MAX >> 1)
     }
 
-    /// Merges the buffered changes, and verifies the result.
-    fn read_verified_blocks(&mut self) -> &[Vec<Suffix>] {
-        self.merge_changes();
-        let checksum = self.blocks.iter().fold(0_u64, |sum, block| sum.wrapping_add(sum_checksums(block)));
-        require_integrity(checksum == self.checksum);
-        &self.blocks
-    }
-
-    /// Returns the number of items that precede the first one for which `is_earlier` fails. No change may be buffered.
-    fn count_earlier_items(&self, is_earlier: impl Fn(&Suffix) -> bool) -> usize {
-        let index = self.blocks.partition_point(|block| is_earlier(&block[0])).saturating_sub(1);
-        index * BLOCK_LENGTH + self.blocks.get(index).map_or(0, |block| block.partition_point(is_earlier))
-    }
-
-    fn merge_changes(&mut self) {
-        let Segment { blocks, insertions, removals, .. } = self;
-        insertions.sort_unstable_by_key(|suffix| suffix.get_bits());
-        removals.sort_unstable_by_key(|suffix| suffix.get_bits());
-        let Some(lowest) = [&insertions, &removals].iter().filter_map(|buffer| Some(buffer.first()?.get_bits())).min()
-        else {
-            return;
-        };
-        let first_index = blocks.partition_point(|block| block[0].get_bits() < lowest).saturating_sub(1);
-        let mut suffixes = Vec::with_capacity((blocks.len() - first_index) * BLOCK_LENGTH + insertions.len());
-        blocks[first_index..].iter().for_each(|block| suffixes.extend_from_slice(block));
-        // An item can be in both buffers, so the insertions come first.
-        insert_suffixes(&mut suffixes, &std::mem::take(insertions));
-        remove_suffixes(&mut suffixes, &std::mem::take(removals));
-        blocks.resize_with(first_index + suffixes.len().div_ceil(BLOCK_LENGTH), Vec::new);
-        for (block, chunk) in blocks[first_index..].iter_mut().zip(suffixes.chunks(BLOCK_LENGTH)) {
-            block.clear();
-            block.reserve_exact(chunk.len().next_power_of_two());
-            block.extend_from_slice(chunk);
-        }
+    #[inline(always)]
+    fn is_insertion(self) -> bool {
+        self.0 > u128::MAX >> 1
     }
 }
 
@@ -188,144 +77,149 @@ pub struct ScoreTree {
     /// The lower bound of each segment. The first is `Item::MIN`.
     bounds: Vec<Item>,
     segments: Vec<Segment>,
-    item_count: u64,
-    /// The changes that the segments lack, each with whether it is an insertion.
-    pending: ArrayVec<(Item, bool), MAX_PENDING_COUNT>,
+    /// The number of items of each segment.
+    item_counts: Vec<u32>,
+    item_count: u32,
 }
 
 impl Default for ScoreTree {
     fn default() -> ScoreTree {
-        ScoreTree {
-            bounds: vec![Item::MIN],
-            segments: vec![Segment::default()],
-            item_count: 0,
-            pending: ArrayVec::new(),
-        }
+        ScoreTree { bounds: vec![Item::MIN], segments: vec![Segment::default()], item_counts: vec![0], item_count: 0 }
+    }
+}
+
+impl BatchedIndex for ScoreTree {
+    type Change = ItemChange;
+    const BATCH_LENGTH: usize = 1024;
+
+    fn apply_changes(&mut self, changes: &[ItemChange]) {
+        changes.chunks(GROUP_LENGTH).for_each(|group| self.apply_group(group));
     }
 }
 
 impl ScoreTree {
-    /// `old_item` must be in the tree, and `item` must not.
-    #[inline]
-    pub fn replace_item(&mut self, old_item: Option<Item>, item: Option<Item>) {
-        if self.pending.remaining_capacity() < 2 {
-            self.apply_pending_changes();
-        }
-        self.pending.extend(old_item.map(|item| (item, false)));
-        self.pending.extend(item.map(|item| (item, true)));
-    }
-
     fn find_segment(&self, item: Item) -> usize {
         self.bounds.partition_point(|&bound| bound <= item) - 1
     }
 
-    /// Does what `find_segment` does for each pending change, one step of all searches at a time, and prefetches the buffers.
-    fn locate_pending_changes(&self) -> [usize; MAX_PENDING_COUNT] {
-        let (mut indexes, mut length, mut queue) =
-            ([0; MAX_PENDING_COUNT], self.bounds.len(), PrefetchQueue::default());
+    /// Does what `find_segment` does for each of `changes`, one step of all searches at a time, and prefetches the buffers.
+    fn locate_changes(&self, changes: &[ItemChange]) -> [usize; GROUP_LENGTH] {
+        let (mut indexes, mut length, mut queue) = ([0; GROUP_LENGTH], self.bounds.len(), PrefetchQueue::default());
         while length > 1 {
             let step = length / 2;
-            for (index, (item, _)) in indexes.iter_mut().zip(&self.pending) {
-                *index = std::hint::select_unpredictable(self.bounds[*index + step] <= *item, *index + step, *index);
+            for (index, change) in indexes.iter_mut().zip(changes) {
+                *index = std::hint::select_unpredictable(
+                    self.bounds[*index + step] <= change.get_item(),
+                    *index + step,
+                    *index,
+                );
             }
             length -= step;
         }
-        indexes[..self.pending.len()]
+        indexes[..changes.len()]
             .iter()
             .for_each(|&index| queue.push_address(std::ptr::from_ref(&self.segments[index]).cast()));
         queue.issue_prefetches();
-        for (&index, &(_, is_insertion)) in indexes.iter().zip(&self.pending) {
-            let Segment { insertions, removals, .. } = &self.segments[index];
-            queue.push_address(
-                std::hint::select_unpredictable(is_insertion, insertions, removals).as_ptr_range().end.cast(),
-            );
+        for (&index, change) in indexes.iter().zip(changes) {
+            queue.push_address(self.segments[index].get_change_address(change.is_insertion()));
         }
         queue.issue_prefetches();
         indexes
     }
 
     #[inline(never)]
-    fn apply_pending_changes(&mut self) {
-        let (indexes, mut are_indexes_valid) = (self.locate_pending_changes(), true);
-        for ((item, is_insertion), index) in self.pending.take().into_iter().zip(indexes) {
-            let (mut index, suffix) =
-                (if are_indexes_valid { index } else { self.find_segment(item) }, item.get_suffix());
+    fn apply_group(&mut self, changes: &[ItemChange]) {
+        let (indexes, mut are_indexes_valid) = (self.locate_changes(changes), true);
+        for (change, index) in changes.iter().zip(indexes) {
+            let item = change.get_item();
+            let mut index = if are_indexes_valid { index } else { self.find_segment(item) };
             if self.bounds[index].get_prefix() != item.get_prefix() {
                 (index, are_indexes_valid) = (index + 1, false);
-                self.bounds.insert(index, item.get_prefix());
-                self.segments.insert(index, Segment::default());
+                self.insert_segment(index, item.get_prefix(), &[]);
             }
-            let (segment, sign) = (&mut self.segments[index], if is_insertion { 1 } else { u64::MAX });
-            let buffer = std::hint::select_unpredictable(is_insertion, &mut segment.insertions, &mut segment.removals);
-            if buffer.len() == buffer.capacity() {
-                buffer.reserve_exact(segment.buffer_limit as usize / 4 + 1);
-            }
-            buffer.push(suffix);
-            segment.checksum = segment.checksum.wrapping_add(suffix.compute_checksum().wrapping_mul(sign));
-            (segment.item_count, self.item_count) =
-                (segment.item_count.wrapping_add(sign as u32), self.item_count.wrapping_add(sign));
-            if segment.insertions.len() + segment.removals.len() > segment.buffer_limit as usize {
-                are_indexes_valid &= !self.rebalance_segment(index);
+            if change.is_insertion() {
+                self.segments[index].insert_suffix(item.get_suffix());
+                (self.item_counts[index], self.item_count) = (self.item_counts[index] + 1, self.item_count + 1);
+                if self.item_counts[index] > MAX_SEGMENT_LENGTH {
+                    self.split_segment(index);
+                    are_indexes_valid = false;
+                }
+            } else {
+                require_integrity(self.item_counts[index] > 0);
+                (self.item_counts[index], self.item_count) = (self.item_counts[index] - 1, self.item_count - 1);
+                if self.segments[index].remove_suffix(item.get_suffix()) || self.item_counts[index] == 0 {
+                    self.segments[index].apply_removals();
+                    are_indexes_valid &= !self.join_small_segment(index);
+                }
             }
         }
     }
 
-    /// Merges the changes of the segment at `index`. Returns whether it has then split it, or joined it to its predecessor.
+    fn insert_segment(&mut self, index: usize, bound: Item, suffixes: &[Suffix]) {
+        self.bounds.insert(index, bound);
+        self.segments.insert(index, Segment::from_suffixes(suffixes));
+        self.item_counts.insert(index, suffixes.len() as u32);
+    }
+
+    fn collect_suffixes(&self, index: usize) -> Vec<Suffix> {
+        let suffixes = self.segments[index].collect_verified_suffixes();
+        require_integrity(suffixes.len() == self.item_counts[index] as usize);
+        suffixes
+    }
+
     #[inline(never)]
-    fn rebalance_segment(&mut self, index: usize) -> bool {
-        let segment = &mut self.segments[index];
-        segment.merge_changes();
-        let length = segment.item_count as usize;
-        let buffer_length = (length / BUFFER_DIVISOR).max(MIN_BUFFER_LENGTH);
-        segment.buffer_limit = (buffer_length + segment.checksum as usize % buffer_length) as u32;
-        if length > MAX_SEGMENT_LENGTH {
-            let suffixes = segment.read_verified_blocks().concat();
-            let (lower, upper) = suffixes.split_at(length / 2);
-            self.bounds.insert(index + 1, Item(self.bounds[index].get_prefix().0 | upper[0].get_bits()));
-            self.segments.splice(index..=index, [lower, upper].map(Segment::from_suffixes));
-            return true;
-        }
+    fn split_segment(&mut self, index: usize) {
+        let mut suffixes = self.collect_suffixes(index);
+        let lower_count = suffixes.len() / 2;
+        suffixes.select_nth_unstable_by_key(lower_count, |suffix| suffix.get_bits());
+        let (lower, upper) = suffixes.split_at(lower_count);
+        (self.segments[index], self.item_counts[index]) = (Segment::from_suffixes(lower), lower_count as u32);
+        self.insert_segment(index + 1, Item(self.bounds[index].get_prefix().0 | upper[0].get_bits()), upper);
+    }
+
+    /// Joins the segment at `index` to its predecessor if it is empty, or if both are small. Returns whether it did.
+    #[inline(never)]
+    fn join_small_segment(&mut self, index: usize) -> bool {
         let is_joined = index > 0
-            && (length == 0
-                || self.segments[index - 1].item_count as usize + length <= MAX_SEGMENT_LENGTH / 2
+            && (self.item_counts[index] == 0
+                || self.item_counts[index - 1] + self.item_counts[index] <= MAX_SEGMENT_LENGTH * 3 / 4
                     && self.bounds[index - 1].get_prefix() == self.bounds[index].get_prefix());
         if is_joined {
-            let (mut segment, previous) = (self.segments.remove(index), &mut self.segments[index - 1]);
-            *previous = Segment::from_suffixes(
-                &[previous.read_verified_blocks(), segment.read_verified_blocks()].concat().concat(),
-            );
+            let suffixes = self.collect_suffixes(index);
+            suffixes.iter().for_each(|&suffix| self.segments[index - 1].insert_suffix(suffix));
+            self.item_counts[index - 1] += self.item_counts.remove(index);
+            self.segments.remove(index);
             self.bounds.remove(index);
         }
         is_joined
     }
 
-    pub fn count_scores_above(&mut self, score: i64) -> u64 {
-        self.apply_pending_changes();
+    pub fn count_scores_above(&self, score: i64) -> u64 {
         let limit = Item::new(score, u16::MAX, EntryId::MAX);
         let index = self.find_segment(limit);
-        let [earlier_count, later_count] = [&self.segments[..index], &self.segments[index..]]
-            .map(|segments| segments.iter().map(|segment| u64::from(segment.item_count)).sum::<u64>());
-        require_integrity(earlier_count + later_count == self.item_count);
-        let (prefix, segment) = (self.bounds[index].get_prefix(), &mut self.segments[index]);
-        segment.read_verified_blocks();
-        later_count - segment.count_earlier_items(|suffix| Item(prefix.0 | suffix.get_bits()) <= limit) as u64
+        let (earlier, later) = self.item_counts.split_at(index + 1);
+        let [earlier_count, later_count] =
+            [earlier, later].map(|counts| counts.iter().copied().fold(0, u32::wrapping_add));
+        require_integrity(earlier_count.wrapping_add(later_count) == self.item_count);
+        let has_prefix = self.bounds[index].get_prefix() == limit.get_prefix();
+        let limit = if has_prefix { limit } else { Item::MAX }.get_suffix();
+        u64::from(later_count) + self.segments[index].count_items_above(limit, self.item_counts[index]) as u64
     }
 
     /// Visits the items that are at least `start` in ascending order, or those that are at most `start` in descending order.
     pub fn visit_items(&mut self, start: Item, is_descending: bool, mut visit: impl FnMut(Item) -> ControlFlow<()>) {
-        self.apply_pending_changes();
         let (first_index, segment_count) = (self.find_segment(start), self.segments.len());
         let visit_segment = |index: usize| {
             let (segment, prefix) = (&mut self.segments[index], self.bounds[index].get_prefix());
-            segment.merge_changes();
+            segment.sort_items();
             let build_item = |suffix: &Suffix| Item(prefix.0 | suffix.get_bits());
-            let get_item = |index: usize| build_item(&segment.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH]);
+            let get_item = |index: usize| build_item(&segment.get_suffix(index));
             if is_descending {
                 let end = segment.count_earlier_items(|suffix| build_item(suffix) <= start);
                 (0..end).rev().map(get_item).try_for_each(&mut visit)
             } else {
                 let skipped_count = segment.count_earlier_items(|suffix| build_item(suffix) < start);
-                (skipped_count..segment.item_count as usize).map(get_item).try_for_each(&mut visit)
+                (skipped_count..self.item_counts[index] as usize).map(get_item).try_for_each(&mut visit)
             }
         };
         let _ = match is_descending {
@@ -348,15 +242,15 @@ impl ScoreTree {
         if let Some((score, count)) = counts.last_mut() {
             let reached_count = score.checked_sub(1).map(|lower_score| self.count_scores_above(lower_score));
             let first_index = self.find_segment(Item::new(*score, u16::MAX, EntryId::MAX));
-            self.segments[first_index..].iter_mut().for_each(|segment| _ = segment.read_verified_blocks());
-            *count += reached_count.unwrap_or(self.item_count) - total_count;
+            (first_index..self.segments.len()).for_each(|index| _ = self.collect_suffixes(index));
+            *count += reached_count.unwrap_or(self.item_count.into()) - total_count;
         }
         counts
     }
 
-    /// Returns an estimate. The unused capacity and the buffers add about a sixth to the items.
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<ScoreTree>() + self.item_count as usize * (size_of::<Suffix>() * 7 / 6)
+    /// Returns about the memory of `item_count` items. The unused capacity and the removals add about a sixth.
+    pub fn estimate_memory_bytes(item_count: usize) -> usize {
+        item_count * (size_of::<Suffix>() * 7 / 6)
     }
 
     /// Frees one segment, and returns whether there was one. The tree may only be dropped afterwards.
@@ -384,12 +278,7 @@ mod tests {
     }
 
     fn measure_heap_bytes(tree: &ScoreTree) -> usize {
-        let vectors = tree
-            .segments
-            .iter()
-            .flat_map(|segment| segment.blocks.iter().chain([&segment.insertions, &segment.removals]));
-        vectors.map(|suffixes| suffixes.capacity() * size_of::<Suffix>()).sum::<usize>()
-            + size_of_val(&tree.segments[..])
+        tree.segments.iter().map(Segment::measure_heap_bytes).sum()
     }
 
     #[test]
@@ -397,16 +286,19 @@ mod tests {
         const KEY_COUNT: u64 = 30_000;
         for (first_score, max_increment) in [(0, 1), (-5000, 3000), (i64::MIN, 1 << 59)] {
             let (mut tree, mut items) = (ScoreTree::default(), vec![None::<Item>; KEY_COUNT as usize]);
+            let mut changes = Vec::new();
             for step in 1..=8 * KEY_COUNT {
                 let random = xxh3_64(&step.to_le_bytes());
                 let id = (random % KEY_COUNT) as EntryId;
                 let old_score = items[id as usize].map_or(first_score, Item::get_score);
                 let score = old_score.saturating_add(1 + (random >> 4) as i64 % max_increment);
                 let item = Item::new(score, xxh3_64(&id.to_le_bytes()) as u16, id);
-                tree.replace_item(items[id as usize].replace(item), Some(item));
+                let removal = items[id as usize].replace(item).map(|item| ItemChange::new(item, false));
+                changes.extend(removal.into_iter().chain([ItemChange::new(item, true)]));
                 if step % 39_999 != 0 {
                     continue;
                 }
+                tree.apply_changes(&std::mem::take(&mut changes));
                 let expected = BTreeSet::from_iter(items.iter().flatten().copied());
                 for start in [Item::MIN, item, Item::new(score, 0, 0), Item::MAX] {
                     assert!(list_items(&mut tree, start, false).iter().eq(expected.range(start..)));
@@ -422,12 +314,13 @@ mod tests {
 
     #[test]
     fn change_that_could_alter_a_count_is_detected() {
-        let corruptions: [fn(&mut Segment); 2] =
-            [|segment| segment.blocks[0][3].high ^= 1 << 30, |segment| segment.item_count ^= 1];
-        for corrupt_segment in corruptions {
+        let corruptions: [fn(&mut ScoreTree); 2] =
+            [|tree| tree.segments[0].corrupt_suffix(), |tree| tree.item_counts[0] ^= 1];
+        for corrupt_tree in corruptions {
             let mut tree = ScoreTree::default();
-            (1..2000).for_each(|id| tree.replace_item(None, Some(Item::new(i64::MIN + i64::from(id), 0, id))));
-            corrupt_segment(&mut tree.segments[0]);
+            let items = (1..2000).map(|id| Item::new(i64::MIN + i64::from(id), 0, id));
+            tree.apply_changes(&Vec::from_iter(items.map(|item| ItemChange::new(item, true))));
+            corrupt_tree(&mut tree);
             assert!(catch_unwind(AssertUnwindSafe(|| tree.count_scores_above(i64::MIN))).is_err());
         }
     }

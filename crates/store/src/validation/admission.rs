@@ -9,6 +9,7 @@ use super::{MemoryPressure, Preparation};
 use crate::Store;
 use crate::keyspace::cell::Cell;
 use crate::keyspace::{Keyspace, Target};
+use crate::ranked::RANKED_MEMORY_FULL;
 
 impl Store {
     /// Whether `key` is closed and not final. A new update of it waits for finality at any origin, and finishes no race.
@@ -59,6 +60,7 @@ impl Preparation<'_> {
             || keyspace.is_seal_requested
             || keyspace.definition.seal_state != SealState::Open
             || self.context.memory_pressure != MemoryPressure::Normal
+            || self.store.is_refusing_new_keys(keyspace)
     }
 
     /// Admits an update that the state does not contain. Reads its key only if `has_admission_rules`.
@@ -111,6 +113,9 @@ impl Preparation<'_> {
         }
         if self.is_growth_refused(keyspace) && is_allocating(update, keyspace.get_type(), cell) {
             return Err(self.reject_growth());
+        }
+        if self.store.is_refusing_new_keys(keyspace) && cell.is_bottom() && !context.is_rule && !context.is_privileged {
+            return Err(RANKED_MEMORY_FULL.into());
         }
         if keyspace.definition.is_sealable {
             self.builder.mark_sealable();
