@@ -36,8 +36,19 @@ With only two failure groups left, a clock that is behind delays `closes_at`. No
 Every origin closes the keyspace, so a region that is cut off stops on time. The first origin seals the rounds, and the others do so 0.6 s
 later. The clocks are polled only while a window starts or a seal is due.
 
-The start of a window is in memory. A logged start would be a third write for each round, and the slots' timestamps are hybrid. So a
-window starts again if every origin restarts during it. A small file of each replica's clock against its watermark could close that gap.
+The start of a window was at first only in memory, so it never ended if every replica restarted more often than it lasts.
+
+| Option | Outcome |
+|---|---|
+| Log the start | Rejected: a third write for each round. |
+| The slots' timestamps as the start | Rejected: they are hybrid, so one wrong clock moves them. |
+| Ask a peer for the ages of its rounds | Rejected: it fails if all restart together, and one clock would decide the age. |
+| A file of marks, each a watermark with later readings of the own clock and of the peers' | Chosen. A round whose slots are below the watermark was full by then, whatever the clocks were. It needs no message. |
+
+A replica takes 16 marks in a window, and at most one a second, and only while rounds fill. It uses only those of earlier processes. I expected to need heartbeats for the
+watermark of an idle cluster, but origins already send them until it has passed the newest update. A start loads the rounds in hash order, so each due mark costs two passes over their queue.
+
+Across a restart, the own clock is the wall clock. A window can thus end early if one clock was behind at its start, and another is ahead at its end.
 
 The simulator at first reported `answers_persist` for a round that was pending after convergence. The answer was right: every replica had
 just restarted, and the round had no `SEAL` yet. Convergence now waits for those seals.

@@ -23,8 +23,8 @@ Each was reproduced on a running cluster before its fix. The scripts are in `tes
 | After a restore, `LatchdbRuleUpdatesRejected` fired although nothing was lost. | The rerun sent its updates to a retired target. | Those do not count. | `rerun_alerts_on_retired_target` |
 | A webhook that always replied 429 with `Retry-After: 0` got 30,002 calls in 5 s, for one prize. | Each reply reset the next call to the present. | A pause lasts at least 1 s. | Rust: `retry_after_of_zero_still_pauses` |
 | Imported results in an appeal window still count as new after `--no-backfill`. | They cannot be told from live ones, and a window can last for days. | Only the manual changed: seal them first. | None |
-| An appeal window never ends if every replica restarts more often than it lasts. The manual said "up to twice as long". | Its start is only in memory. | **Open.** Replicas would have to store or exchange the ages of rounds. | `restarts_extend_appeal_window_without_limit` |
-| A target whose home region is destroyed gets no more wins, and never seals. | The runbook's remedy is a move, which a rule forbids. | **Open.** A move would have to redirect the rule. | `target_without_home_cannot_be_moved` |
+| An appeal window never ends if every replica restarts more often than it lasts. The manual said "up to twice as long". | Its start is only in memory. | A [file](deadlines.md#the-clocks) has the starts. | `restarts_extend_appeal_window_without_limit` |
+| A target whose home region is destroyed gets no more wins, and never seals. | The runbook's remedy is a move, which a rule forbids. | A [move](rules.md#moves) redirects the rule. | `target_without_home_cannot_be_moved` |
 | After a restore, a group without backfill cannot be added at its original point of the replay. It got old prizes, and is now refused. | Replayed results count only after `accept-loss`. | **Open** for the events that fired after the original command, and were not delivered. | The third check of `group_without_backfill_gets_wins_of_pending_rule` |
 
 For the retirement, a search for undecided rounds would have avoided the seal. It would have to run twice, before and after updates stop, and to read

@@ -21,6 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::backup::{BackupOptions, BackupSource};
 use crate::catalog::genesis::StartError;
 use crate::catalog::join_catalog::JoinCatalog;
+use crate::catalog::operations::window_marks::WindowMarks;
 use crate::catalog::operations::{Operations, describe_join, has_open_appeal_window};
 use crate::catalog::shard_requests::unwrap_shard_request;
 use crate::interface::{Input, Output, RequestId};
@@ -139,7 +140,11 @@ impl Replica {
             queries: QueryPipeline::new(options.settings.max_waiting_requests),
             unknown_explanations: UnknownExplanations::default(),
             schema_confirmations: SchemaConfirmations::default(),
-            operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
+            operations: Operations::new(
+                options.settings.memory_limit_bytes,
+                WindowMarks::load(directory.clone())?,
+                ChaCha8Rng::from_rng(&mut random),
+            ),
             removals: Removals::new(
                 DiskLossTracker::load(directory.clone(), &mut state)?,
                 Fences::load(directory.clone(), &mut state)?,
@@ -983,6 +988,7 @@ impl Replica {
             self.removals.fences.take_job(),
             self.tie_pledges.take_job(),
             self.minority_baseline.take_job(),
+            self.operations.take_job(),
         ];
         self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten())
     }

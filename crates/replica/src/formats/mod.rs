@@ -72,6 +72,7 @@ fn stored_types_keep_their_encoding() {
         format_values::<PeerLogsVersion>("peer_logs_version"),
         format_values::<crate::membership::fences::StoredFences>("fences"),
         format_values::<Option<crate::membership::tie_pledges::TiePledge>>("tie_pledge"),
+        format_values::<crate::catalog::operations::window_marks::StoredMarks>("appeal_windows"),
         format_values::<crate::persistence::remote_log::RemoteRecord>("remote"),
         format_values::<crate::persistence::delta_log::ChunkRecord>("delta_chunk"),
         format_values::<crate::persistence::delta_log::DeltaCommit>("delta_commit"),

@@ -303,3 +303,44 @@ fn group_that_is_being_activated_gets_the_events_of_a_later_deadline() {
         assert_eq!(list_event_keys(script, "ended", "payer").unwrap(), ["season:ada"]);
     });
 }
+
+/// Returns a script whose round `appeals:old` has been full for 20 s, and `appeals:new` for 8 s, with the time of the first fill.
+fn start_long_windows() -> (Script, Micros) {
+    let mut script = Script::new(0, define_members(&[3]), APPEALS.replace("5s", "48s"), &Settings::default());
+    script.start_processes();
+    let filled_at = script.cluster.get_time();
+    for (key, duration) in [("appeals:old", 12 * SECOND), ("appeals:new", 8 * SECOND)] {
+        (0..2).for_each(|index| assert_eq!(fill_slot(&mut script, 1, key, index, b"ada"), None));
+        script.run_for(duration);
+    }
+    (script, filled_at)
+}
+
+#[test]
+fn each_appeal_window_keeps_its_start_across_a_crash_of_all_replicas() {
+    let (script, filled_at) = &mut start_long_windows();
+    FIRST_REGION.into_iter().for_each(|node| script.cluster.stop_process(node, StopKind::Kill).unwrap());
+    script.run_for(10 * SECOND);
+    script.start_processes();
+    for (key, due_at) in [("appeals:old", *filled_at + 48 * SECOND), ("appeals:new", *filled_at + 60 * SECOND)] {
+        run_until(script, due_at - 200 * MILLISECOND);
+        assert!(is_pending(script, 2, key));
+        // One interval between marks, and the seal itself.
+        run_until(script, due_at + 5 * SECOND);
+        assert!(matches!(query_final_value(script, 2, key), Ok(Answer::Final(_))));
+    }
+}
+
+#[test]
+fn one_wrong_clock_after_a_restart_neither_shortens_nor_prolongs_an_appeal_window() {
+    for (wrong_node, clock_error) in [(0, DAY), (0, -DAY), (1, DAY)] {
+        let (script, filled_at) = &mut start_long_windows();
+        for node in FIRST_REGION {
+            restart_with_clock_error(script, node, if node == wrong_node { clock_error } else { 0 });
+        }
+        run_until(script, *filled_at + 47 * SECOND);
+        assert!(is_pending(script, 2, "appeals:old"));
+        run_until(script, *filled_at + 54 * SECOND);
+        assert!(!is_pending(script, 2, "appeals:old"));
+    }
+}

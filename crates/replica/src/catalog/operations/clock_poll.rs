@@ -108,6 +108,18 @@ impl ClockPoll {
             && self.peers.iter().all(|peer| find_last(peer).is_some_and(|last| last.requested_at >= instant))
     }
 
+    /// Returns the last reading of each peer, if it was requested at `instant` or later.
+    pub fn list_readings_since(&self, instant: Micros) -> Vec<(ReplicaId, Timestamp)> {
+        let readings = self.readings.iter().filter_map(|(&peer, readings)| Some((peer, readings.back()?)));
+        readings.filter(|(_, last)| last.requested_at >= instant).map(|(peer, last)| (peer, last.wall_clock)).collect()
+    }
+
+    /// Whether a recent reading of `peer` has reached `time`.
+    pub fn has_peer_reached(&self, now: Micros, peer: ReplicaId, time: Timestamp) -> bool {
+        let readings = self.list_readings_since(now.saturating_sub(READING_LIFETIME));
+        readings.into_iter().any(|(other, wall_clock)| other == peer && wall_clock >= time)
+    }
+
     /// Yields the readings of each peer that has a recent one, with the time that this shows.
     fn iter_clocks(&self, now: Micros) -> impl Iterator<Item = (&VecDeque<Reading>, Timestamp)> {
         self.readings.values().filter_map(move |readings| {

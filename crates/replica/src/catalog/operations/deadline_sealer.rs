@@ -16,6 +16,7 @@ use super::clock_poll::ClockPoll;
 use super::keyspace_close::{can_close_by_timestamp, find_home_region};
 use super::seal_requests::find_unfilled_request_key;
 use super::task::Task;
+use super::window_marks::WindowMarks;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
@@ -36,6 +37,7 @@ struct Window {
 pub(super) struct DeadlineSealer {
     pub task: Task,
     pub clocks: ClockPoll,
+    pub marks: WindowMarks,
     /// By schema index, oldest first.
     windows: BTreeMap<u32, VecDeque<Window>>,
 }
@@ -92,9 +94,9 @@ fn find_closing_fill<'a>(state: &ReplicatedState, keyspace: &'a Keyspace) -> Opt
 
 impl DeadlineSealer {
     /// The other tasks draw from stream 0 of `random`.
-    pub fn new(mut random: ChaCha8Rng) -> DeadlineSealer {
+    pub fn new(marks: WindowMarks, mut random: ChaCha8Rng) -> DeadlineSealer {
         random.set_stream(1);
-        DeadlineSealer { task: Task::new(&mut random), clocks: ClockPoll::default(), windows: BTreeMap::new() }
+        DeadlineSealer { task: Task::new(&mut random), clocks: ClockPoll::default(), marks, windows: BTreeMap::new() }
     }
 
     pub fn run_step(
@@ -105,6 +107,7 @@ impl DeadlineSealer {
     ) -> Result<(), CommandError> {
         let indexes = Vec::from_iter(state.get_store().iter_timed_keyspaces().map(|keyspace| keyspace.index));
         self.windows.retain(|index, _| indexes.contains(index));
+        self.marks.store_marks(state);
         if indexes.is_empty() {
             return Ok(());
         }
@@ -134,10 +137,12 @@ impl DeadlineSealer {
             if range.end > windows.back().map_or(range.start, |window| window.end_sequence) {
                 windows.push_back(Window { end_sequence: range.end, observed_at: now });
             }
-            is_needed |= windows.back().is_some_and(|window| !self.clocks.has_readings_since(window.observed_at))
-                || windows.front().is_some_and(|window| window.observed_at + seal_after <= now)
-                    && is_open(state, keyspace)
-                    && can_log_update(state, keyspace);
+            let has_ended_window = windows.front().is_some_and(|window| window.observed_at + seal_after <= now)
+                || !range.is_empty()
+                    && self.marks.iter_elapsed_marks(state, (keyspace.index, seal_after)).next().is_some();
+            is_needed |= self.marks.update_marks(state, &self.clocks, (keyspace.index, seal_after))
+                || windows.back().is_some_and(|window| !self.clocks.has_readings_since(window.observed_at))
+                || has_ended_window && is_open(state, keyspace) && can_log_update(state, keyspace);
         }
         let oldest_windows = self.windows.values().filter_map(VecDeque::front);
         self.clocks.forget_readings(oldest_windows.map(|window| window.observed_at).min().unwrap_or(now));
@@ -152,7 +157,7 @@ impl DeadlineSealer {
     }
 
     /// Deadlines have a request of their own, which thus waits behind at most one with rounds.
-    fn pack_due_seals(&self, state: &ReplicatedState) -> Result<UpdatePacker, CommandError> {
+    fn pack_due_seals(&mut self, state: &ReplicatedState) -> Result<UpdatePacker, CommandError> {
         let (store, now, mut packer) = (state.get_store(), state.get_time(), UpdatePacker::default());
         for keyspace in store.iter_timed_keyspaces() {
             if keyspace.closes_at.is_some_and(|time| self.clocks.is_time_confirmed(now, time))
@@ -177,6 +182,8 @@ impl DeadlineSealer {
             });
             if let Some(window) = windows.range(..due_count).next_back() {
                 store.pack_round_seals(index, window.end_sequence, &mut packer);
+            } else {
+                self.marks.pack_due_seals(state, &self.clocks, (index, seal_after, delay), &mut packer);
             }
         }
         Ok(packer)

@@ -23,6 +23,7 @@ mod task;
 mod timeout_causes;
 mod undecided_requests;
 mod upgrade;
+pub(crate) mod window_marks;
 
 use std::collections::BTreeMap;
 
@@ -125,19 +126,27 @@ pub(crate) struct Operations {
 }
 
 impl Operations {
-    pub fn new(memory_limit_bytes: Option<u64>, mut random: ChaCha8Rng) -> Operations {
+    pub fn new(
+        memory_limit_bytes: Option<u64>,
+        window_marks: window_marks::WindowMarks,
+        mut random: ChaCha8Rng,
+    ) -> Operations {
         Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
             rule_task: None,
             key_mover: KeyMover::new(&mut random),
-            deadline_sealer: DeadlineSealer::new(random.clone()),
+            deadline_sealer: DeadlineSealer::new(window_marks, random.clone()),
             seal_requests: SealRequestReader::default(),
             saved_dispute_cursors: None,
             relay: RequestRelay::default(),
             memory_limit_bytes,
             random,
         }
+    }
+
+    pub fn take_job(&mut self) -> Option<latchdb_store::ColdJob> {
+        self.deadline_sealer.marks.take_job()
     }
 
     pub fn submit_request(
