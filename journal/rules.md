@@ -70,3 +70,13 @@ result's seal at the median, and 12 to 17 ms at p99. Each engine thread used abo
 - Each result causes a second commit for its updates, and a third for its acknowledgement.
 - The origin parses a value once to validate it, and once more to render it.
 - Updates to other shards use a connection of their own, in JSON with base64. That is a third more bytes, within a region.
+
+## A group without backfill after a restore
+
+A replayed result counts only after `accept-loss`, so a group without backfill cannot be added to a target at its original point of the replay. Added at the end, it missed the prizes that had fired since.
+
+Two restores solve that without new protocol: replay the earlier results, accept the loss, add the group, back up, restore again, and replay the rest.
+`second_restore_keeps_prizes_of_group_without_backfill` checks it. It fails if the source's `closes_at` has passed, because the first acceptance then seals it.
+
+The complete fix is an acceptance in stages, which raises the watermarks of the backup at `--earlier-updates-replayed` and keeps deadlines suspended. A [dispute that is replayed too late](bugs/replayed_dispute_loses_decided_event.md) would then get `SEALED`
+instead of losing its event. It changes the rules of `loss_hold`, and of replayed race positions, and is not built.
