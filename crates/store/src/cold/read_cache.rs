@@ -15,7 +15,7 @@ use crate::table::HashedName;
 /// Cached and pinned keys may take these fractions of the install ceiling.
 const CACHE_DIVISOR: u64 = 4;
 const PIN_DIVISOR: u64 = 8;
-/// Until the cache is full, a key stays in it for this long, so that its request finds it.
+/// A key stays in the cache for this long, so that its request finds it. In a full cache, only the last one does.
 const MIN_CACHE_DURATION: Timestamp = 1_000_000;
 const MIN_PINNED_BYTES: usize = 4 << 20;
 const MAX_PIN_COUNT: usize = 16;
@@ -48,9 +48,13 @@ struct Pin {
     created_at: Timestamp,
 }
 
-/// Oldest first.
 #[derive(Default)]
-pub struct Pins(VecDeque<Pin>);
+pub struct Pins {
+    /// Oldest first.
+    large_keys: VecDeque<Pin>,
+    /// It may fill the cache alone, and would then be evicted before each retry of its request.
+    last_cached_key: Option<(u32, u64)>,
+}
 
 impl Store {
     fn sum_cached_bytes(&self) -> u64 {
@@ -78,6 +82,7 @@ impl Store {
     /// Call it after a load for a request has added a value of `heap_bytes` to `key`.
     pub(super) fn cache_key(&mut self, keyspace_index: usize, key: HashedName<'_>, heap_bytes: usize) {
         if self.cold.is_over_threshold() {
+            self.cold.pins.last_cached_key = Some((self.keyspaces[keyspace_index].index, key.hash));
             self.keyspaces[keyspace_index].cold.cached_keys.insert_key(
                 key,
                 heap_bytes + ENTRY_BYTES + key.name.len(),
@@ -95,7 +100,7 @@ impl Store {
         let cell = keyspace.table.find_entry(key).map(|(_, entry)| keyspace.read_entry(entry));
         let cell = cell.filter(|cell| cell.get_close_timestamp().is_some() || keyspace.is_final(cell));
         let Some(size @ MIN_PINNED_BYTES..) = cell.map(|cell| cell.value.get_heap_size()) else { return };
-        let (pins, key) = (&mut self.cold.pins.0, (keyspace.index, key.hash));
+        let (pins, key) = (&mut self.cold.pins.large_keys, (keyspace.index, key.hash));
         pins.retain(|pin| pin.key != key);
         pins.push_back(Pin { key, size, created_at: self.wall_clock });
         let max_bytes = (self.cold.pacing.get_max_install_bytes() / PIN_DIVISOR) as usize;
@@ -111,8 +116,9 @@ impl Store {
             pin.key == (keyspace.index, key.hash) && self.wall_clock.abs_diff(pin.created_at) < PIN_DURATION
         };
         let is_recent = |&(_, loaded_at): &_| self.wall_clock.abs_diff(loaded_at) < MIN_CACHE_DURATION;
-        keyspace.cold.cached_keys.loads.get(&key.hash).is_some_and(is_recent) && !self.is_read_cache_full()
-            || self.cold.pins.0.iter().any(is_merge_dependency)
+        keyspace.cold.cached_keys.loads.get(&key.hash).is_some_and(is_recent)
+            && (self.cold.pins.last_cached_key == Some((keyspace.index, key.hash)) || !self.is_read_cache_full())
+            || self.cold.pins.large_keys.iter().any(is_merge_dependency)
             || self.cold.late_increments.is_key_pinned(keyspace, key)
             || self.rankings.is_building_key(keyspace.index, key.name)
             || !self.unindexed_keys.is_empty() && self.unindexed_keys.contains(&(keyspace.index, key.name.to_vec()))

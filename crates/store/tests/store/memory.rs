@@ -352,6 +352,27 @@ fn loads_for_queries_wait_for_eviction_and_cause_no_memory_pressure() {
     assert_eq!(replica.get_load_count() - load_count, cold_count);
 }
 
+/// Each request is retried only after the eviction has had its turns, as an update is.
+#[test]
+fn keys_that_each_fill_the_read_cache_stay_until_their_retry() {
+    let (mut replica, _) = create_replica(0);
+    replica.set_max_install_bytes(64 << 10);
+    fill_rounds(&mut replica, 0..2, "v".repeat(30_000).leak());
+    replica.finalize_keys(1);
+    update_keys(&mut replica, "rounds", 0..2, &[ACKNOWLEDGEMENT]);
+    replica.finish_eviction();
+    let mut queries = vec![Query::Filled { key: b"rounds:0" }, Query::Filled { key: b"rounds:1" }];
+    let remaining_counts = [(); 3].map(|()| {
+        let mut results = evaluate_queries(&mut replica, &queries).into_iter();
+        queries.retain(|_| results.next().unwrap().is_err());
+        (0..100).for_each(|_| run_turn(&mut replica));
+        queries.len()
+    });
+    assert_eq!(remaining_counts, [2, 1, 0]);
+    replica.finish_eviction();
+    assert_eq!(replica.get_key_count(), 0);
+}
+
 #[test]
 fn background_load_finishes_while_eviction_stays_urgent() {
     let (mut replica, _) = create_replica(0);
