@@ -106,6 +106,20 @@ fn schedule_has_the_default_mix_with_redeliveries_and_remote_players() {
 }
 
 #[test]
+fn burst_adds_only_statistics_and_only_in_its_period() {
+    let updates = list_updates(&create_schedule("--burst-rate 300000 --burst-start-s 1 --burst-duration-s 2"));
+    let (added, others): (Vec<_>, Vec<_>) = updates.into_iter().partition(|item| item.1.source == Source::Burst);
+    assert!(others == list_updates(&create_schedule("")));
+    assert!(added.len().abs_diff(400_000) < 10, "the burst has {} updates", added.len());
+    assert!(added.iter().all(|item| (1_000_000..3_000_000).contains(&item.1.time_us)));
+    let count_family = |family| {
+        added.iter().filter(|item| matches!(item.1.write, Write::Number { cell, .. } if cell.family == family)).count()
+    };
+    assert_eq!(count_family(Family::Wins), 0);
+    assert_share(count_family(Family::Shots), added.len(), 74.5);
+}
+
+#[test]
 fn schedule_depends_on_the_seed_and_survives_serialization() {
     let schedule = create_schedule("--region-weights eu=7 --new-key-percent 30");
     let copy = Schedule::new(serde_json::from_str(&serde_json::to_string(&schedule.plan).unwrap()).unwrap());

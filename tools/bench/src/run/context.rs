@@ -87,7 +87,9 @@ impl Context {
 
     /// Adds every generator's updates to the bounds shortly before they are due. Blocks until the run ends.
     pub fn advance_model(&self) {
-        let thread_count = 1 + self.schedule.plan.workload.family_rates.iter().sum::<u64>() / MODEL_THREAD_RATE;
+        let workload = &self.schedule.plan.workload;
+        let thread_count =
+            1 + (workload.family_rates.iter().sum::<u64>() + workload.burst.get_rate()) / MODEL_THREAD_RATE;
         for start_us in (0..self.get_end_us()).step_by(MODEL_STEP_US as usize) {
             std::thread::sleep(self.get_duration_until(start_us, MODEL_LEAD_US));
             let get_boundary_us = |part: u64| start_us + MODEL_STEP_US * part / thread_count;

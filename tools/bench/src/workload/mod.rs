@@ -1,6 +1,7 @@
 //! What a run sends: a pure function of its parameters, which every generator and the report compute alike.
 
 mod arrivals;
+mod burst;
 mod keys;
 mod options;
 mod popularity;
@@ -10,6 +11,7 @@ mod schema;
 mod series;
 
 pub use arrivals::Arrivals;
+pub use burst::{Burst, BurstOptions};
 pub use keys::{Cell, Family, KeyNamer, ParsedKey, UpdateBuffer, format_slot_value};
 pub use options::{Dataset, Distribution, NameStyle, Region, Workload, WorkloadOptions};
 pub use popularity::Popularity;

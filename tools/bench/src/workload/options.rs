@@ -6,12 +6,12 @@ use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 
-use super::{Family, TALLY_CAP};
+use super::{Burst, BurstOptions, Family, TALLY_CAP};
 
 /// Numeric names have 8 digits.
 pub(super) const MAX_PLAYER_COUNT: u64 = 100_000_000;
-const MAX_RATE: u64 = 1_000_000_000;
-const MAX_DURATION_S: u64 = 86_400;
+pub(super) const MAX_RATE: u64 = 1_000_000_000;
+pub(super) const MAX_DURATION_S: u64 = 86_400;
 /// Bounds the observations of each series, and thereby the size of a result file.
 const MAX_DEFAULT_PROBE_COUNT: f64 = 15_000.0;
 const DEFAULT_MIX: [(&str, f64); 5] =
@@ -126,6 +126,8 @@ pub struct WorkloadOptions {
     /// Consumers of each feed in each shard
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(..=256))]
     pub feed_consumers: u32,
+    #[command(flatten)]
+    pub burst: BurstOptions,
 }
 
 fn parse_weight(text: &str) -> anyhow::Result<(String, f64)> {
@@ -161,6 +163,8 @@ pub struct Workload {
     pub query_rate: u64,
     pub new_key_percent: u8,
     pub feed_consumers: u32,
+    #[serde(default)]
+    pub burst: Burst,
 }
 
 impl Workload {
@@ -198,6 +202,7 @@ impl WorkloadOptions {
             index.with_context(|| format!("--home-region {home:?} is not a region of the cluster"))
         });
         let default_probe_rate = (MAX_DEFAULT_PROBE_COUNT / (self.warmup_s + self.duration_s) as f64).clamp(1.0, 100.0);
+        let measured_s = self.warmup_s..self.warmup_s + self.duration_s;
         Ok(Workload {
             dataset: dataset.clone(),
             regions: (regions.iter().zip(region_shares))
@@ -225,6 +230,7 @@ impl WorkloadOptions {
             query_rate: self.query_rate.unwrap_or(self.rate / 4),
             new_key_percent: self.new_key_percent,
             feed_consumers: self.feed_consumers,
+            burst: self.burst.resolve_burst(self.rate, [shares[1], shares[2], shares[3]], measured_s)?,
         })
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::random::mix_bits;
-use super::{Arrivals, Cell, Family, Popularity, SLOT_COUNT, Series, SeriesKind, SplitMix, Workload};
+use super::{Arrivals, Cell, Family, Popularity, Region, SLOT_COUNT, Series, SeriesKind, SplitMix, Workload};
 
 const REMOTE_PLAYER_PERCENT: f64 = 10.0;
 const REDELIVERY_PERCENT: f64 = 2.0;
@@ -14,6 +14,8 @@ const MAX_REDELIVERY_SEARCH: u64 = 1_000;
 const MAX_INCREMENT: u64 = 4;
 /// A score is the elapsed time in milliseconds plus a random part below this, so most scores raise their key.
 const SCORE_SPREAD: u64 = 1_000;
+/// Added to the index of a burst's arrival, so that its random numbers and its new key differ from those of all others.
+const BURST_INDEX_OFFSET: u64 = 1 << 44;
 
 /// The updates and queries that are submitted to one replica of each shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,6 +54,7 @@ impl Plan {
 #[serde(rename_all = "snake_case")]
 pub enum Source {
     Players,
+    Burst,
     Series(SeriesKind),
 }
 
@@ -88,21 +91,40 @@ pub struct Schedule {
     player_arrivals: Vec<Arrivals>,
     /// In the order of [`Family::ALL`].
     popularities: [Popularity; Family::ALL.len()],
-    cumulative_rates: [u64; Family::ALL.len()],
+    cumulative_rates: CumulativeRates,
+    /// They span the whole run, and only those within the burst are used.
+    burst_arrivals: Vec<Arrivals>,
+    burst_rates: CumulativeRates,
+}
+
+/// For each of [`Family::ALL`], the sum of its rate and the earlier ones.
+struct CumulativeRates([u64; Family::ALL.len()]);
+
+impl CumulativeRates {
+    fn new(family_rates: [u64; Family::ALL.len()]) -> CumulativeRates {
+        CumulativeRates(std::array::from_fn(|index| family_rates[..=index].iter().sum()))
+    }
+
+    /// Returns the arrivals of each region.
+    fn create_arrivals(&self, workload: &Workload, seed: u64) -> Vec<Arrivals> {
+        let get_rate = |region: &Region| self.0[4] as f64 * region.load_share as f64 / 1e6;
+        workload.regions.iter().map(|region| Arrivals::new(get_rate(region), region.replica_count, seed)).collect()
+    }
+
+    #[inline(always)]
+    fn draw_family(&self, random: &mut SplitMix) -> Family {
+        let position = random.draw_below(self.0[4]);
+        Family::ALL[self.0[..4].iter().filter(|&&rate| rate <= position).count()]
+    }
 }
 
 impl Schedule {
     pub fn new(plan: Plan) -> Schedule {
         let workload = &plan.workload;
         let seed = SplitMix::new(workload.seed, plan.run_number).draw_bits();
-        let mut total_rate = 0;
-        let cumulative_rates = workload.family_rates.map(|rate| {
-            total_rate += rate;
-            total_rate
-        });
-        let player_arrivals = (workload.regions.iter()).map(|region| {
-            Arrivals::new(total_rate as f64 * region.load_share as f64 / 1e6, region.replica_count, seed)
-        });
+        let rates = [workload.family_rates, workload.burst.family_rates].map(CumulativeRates::new);
+        let [player_arrivals, burst_arrivals] = rates.each_ref().map(|rates| rates.create_arrivals(workload, seed));
+        let [cumulative_rates, burst_rates] = rates;
         let region_count = workload.regions.len() as u64;
         let popularities = Family::ALL.map(|family| {
             Popularity::new(workload.distribution, workload.dataset.count_players(family) / region_count)
@@ -117,7 +139,7 @@ impl Schedule {
             let lanes = list_lanes(workload).into_iter().filter(is_member).collect();
             Series::new(kind, key_rate, workload.probe_rate, lanes, mix_bits(seed) ^ kind as u64)
         });
-        Schedule { series, seed, player_arrivals: player_arrivals.collect(), popularities, cumulative_rates, plan }
+        Schedule { series, seed, player_arrivals, popularities, cumulative_rates, burst_arrivals, burst_rates, plan }
     }
 
     pub fn list_lanes(&self) -> Vec<Lane> {
@@ -133,9 +155,10 @@ impl Schedule {
         matches!(write, Write::Step { kind, number, step: 0 | 1 } if self.get_series(kind).is_disputed(number))
     }
 
-    /// Returns the players' updates per second at `lane`.
+    /// Returns the players' highest rate of updates per second at `lane`.
     pub fn get_lane_rate(&self, lane: Lane) -> u64 {
-        self.player_arrivals[lane.region].count_lane_arrivals(0..1_000_000)
+        let arrivals = [self.player_arrivals[lane.region], self.burst_arrivals[lane.region]];
+        arrivals.iter().map(|arrivals| arrivals.count_lane_arrivals(0..1_000_000)).sum()
     }
 
     /// Appends the updates of `lane` during `window_us` to `updates`.
@@ -148,6 +171,15 @@ impl Schedule {
             let time_us = arrivals.get_time_us(index);
             updates.push(ScheduledUpdate { time_us, source: Source::Players, block, write });
         }
+        let (arrivals, burst) = (self.burst_arrivals[lane.region], &self.plan.workload.burst);
+        updates.extend(arrivals.list_arrivals(lane.index, burst.clamp_window(&window_us)).map(|(block, index)| {
+            let (time_us, arrival_id) =
+                (arrivals.get_time_us(index), self.identify_arrival(lane.region, BURST_INDEX_OFFSET + index));
+            let mut random = SplitMix::new(self.seed, arrival_id);
+            let family = self.burst_rates.draw_family(&mut random);
+            let write = self.draw_write(family, lane.region, (arrival_id, time_us), false, &mut random);
+            ScheduledUpdate { time_us, source: Source::Burst, block, write }
+        }));
         for series in &self.series {
             let Ok(lane_index) = series.lanes.binary_search(&lane) else { continue };
             updates.extend(series.arrivals.list_arrivals(lane_index, window_us.clone()).filter_map(
@@ -195,19 +227,21 @@ impl Schedule {
     #[inline(always)]
     fn compute_player_write(&self, region: usize, index: u64) -> Write {
         let (family, is_redelivery, mut random) = self.classify_arrival(region, index);
+        let describe_arrival = |region: usize, index| {
+            (self.identify_arrival(region, index), self.player_arrivals[region].get_time_us(index))
+        };
         if is_redelivery && let Some((region, index)) = self.find_earlier_win(region, index, random.clone()) {
             let (family, _, mut random) = self.classify_arrival(region, index);
-            return self.draw_write(family, region, index, true, &mut random);
+            return self.draw_write(family, region, describe_arrival(region, index), true, &mut random);
         }
-        self.draw_write(family, region, index, false, &mut random)
+        self.draw_write(family, region, describe_arrival(region, index), false, &mut random)
     }
 
     /// Returns the family of an arrival, whether it is meant to be a redelivery, and the rest of its random sequence.
     #[inline(always)]
     fn classify_arrival(&self, region: usize, index: u64) -> (Family, bool, SplitMix) {
         let mut random = SplitMix::new(self.seed, self.identify_arrival(region, index));
-        let position = random.draw_below(self.cumulative_rates[4]);
-        let family = Family::ALL[self.cumulative_rates[..4].iter().filter(|&&rate| rate <= position).count()];
+        let family = self.cumulative_rates.draw_family(&mut random);
         (family, family == Family::Wins && random.draw_percent() < REDELIVERY_PERCENT, random)
     }
 
@@ -229,11 +263,10 @@ impl Schedule {
         &self,
         family: Family,
         region: usize,
-        index: u64,
+        (arrival_id, time_us): (u64, u64),
         is_redelivery: bool,
         random: &mut SplitMix,
     ) -> Write {
-        let arrival_id = self.identify_arrival(region, index);
         let new_key_percent = f64::from(self.plan.workload.new_key_percent);
         let cell = match family {
             Family::HotCounter => Cell { family, player: 0 },
@@ -246,8 +279,7 @@ impl Schedule {
             Family::Wins => 1,
             Family::Shots | Family::HotCounter => 1 + random.draw_below(MAX_INCREMENT) as u32,
             Family::Best | Family::Board => {
-                let elapsed_ms = self.player_arrivals[region].get_time_us(index) / 1_000;
-                self.plan.score_base.saturating_add((elapsed_ms + random.draw_below(SCORE_SPREAD)) as u32)
+                self.plan.score_base.saturating_add((time_us / 1_000 + random.draw_below(SCORE_SPREAD)) as u32)
             }
         };
         Write::Number {
