@@ -42,6 +42,11 @@ impl ItemStatus {
         matches!(self, ItemStatus::Failed(error) if error.is_awaiting_finality())
     }
 
+    fn is_overloaded(&self) -> bool {
+        matches!(self, ItemStatus::Failed(error) if error.code == ErrorCode::Overloaded
+            || error.reason == Some(ReasonCode::MinorityBacklog))
+    }
+
     /// A permanent error can leave the outcome unknown. After `EXPIRED`, the caller may repeat the increment with another dot.
     fn blocks_seal(&self, may_have_effect: bool) -> bool {
         let is_unsettled = |code| code == ErrorCode::Expired || may_have_effect && code != ErrorCode::Sealed;
@@ -73,6 +78,8 @@ struct Submission {
     finality_region: Option<String>,
     /// Whether another wait for seals would end within `request_timeout`. A replica that is cut short looks stalled.
     can_await_finality: bool,
+    /// The ascending indexes of the items that get no further attempt, because `OverloadBudget` is spent.
+    shed_indexes: Vec<usize>,
     token: Option<Arc<SessionToken>>,
     /// See `BatchOutcome::item_tokens`. It is empty unless `is_merged`.
     item_tokens: Vec<Option<Arc<SessionToken>>>,
@@ -91,6 +98,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         session_tokens: batch.session_tokens,
         held_indexes: order.list_held_indexes(|_| true),
         late_fills: Vec::new(),
+        shed_indexes: Vec::new(),
         finality_region: None,
         can_await_finality: true,
         order,
@@ -108,9 +116,12 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
             submission.record_unsent_items(0..submission.statuses.len(), error);
         }
         submission.can_await_finality = Instant::now() + REPLY_TIMEOUT <= schedule.deadline;
-        let is_within_budget = shared.pool.overload_budget.record_attempt(submission.is_refused_as_overloaded());
-        if !is_within_budget
-            || !(0..submission.statuses.len()).any(|index| submission.needs_attempt(index))
+        if !shared.pool.overload_budget.record_attempt(submission.is_refused_as_overloaded())
+            && !submission.abandon_overloaded_keyspaces()
+        {
+            break;
+        }
+        if !(0..submission.statuses.len()).any(|index| submission.needs_attempt(index))
             || !schedule.wait_for_retry().await
         {
             break;
@@ -122,19 +133,31 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
 impl Submission {
     /// Whether some item was shed, and giving up would leave no outcome unknown that a retry could settle.
     fn is_refused_as_overloaded(&self) -> bool {
-        let is_overloaded = |status: &ItemStatus| {
-            matches!(status, ItemStatus::Failed(error) if error.code == ErrorCode::Overloaded
-                || error.reason == Some(ReasonCode::MinorityBacklog))
-        };
         let is_unsettled =
             |(status, history): (&ItemStatus, &ItemHistory)| history.may_have_effect && status.is_retryable();
-        self.statuses.iter().any(is_overloaded) && !self.statuses.iter().zip(&self.histories).any(is_unsettled)
+        let is_newly_shed =
+            |index: usize| self.statuses[index].is_overloaded() && self.shed_indexes.binary_search(&index).is_err();
+        (0..self.statuses.len()).any(is_newly_shed) && !self.statuses.iter().zip(&self.histories).any(is_unsettled)
+    }
+
+    /// Ends the attempts of each keyspace that has a shed item, so that no update overtakes an earlier one. Returns whether
+    /// other items remain, such as a result that one slow replica has refused beside shed statistics.
+    fn abandon_overloaded_keyspaces(&mut self) -> bool {
+        if self.statuses.iter().all(|status| status.is_overloaded() || !status.is_retryable()) {
+            return false;
+        }
+        let keyspaces = Vec::from_iter(self.updates.iter().map(|update| get_keyspace(update.key)));
+        let shed_items = keyspaces.iter().zip(&self.statuses).filter(|item| item.1.is_overloaded());
+        let shed_keyspaces = HashSet::<&[u8]>::from_iter(shed_items.map(|item| *item.0));
+        self.shed_indexes = (0..keyspaces.len()).filter(|&index| shed_keyspaces.contains(keyspaces[index])).collect();
+        true
     }
 
     fn needs_attempt(&self, index: usize) -> bool {
         self.statuses[index].is_retryable()
             && self.held_indexes.binary_search(&index).is_err()
             && self.late_fills.binary_search(&index).is_err()
+            && self.shed_indexes.binary_search(&index).is_err()
             && (self.can_await_finality || !self.statuses[index].is_awaiting_finality())
     }
 

@@ -593,3 +593,27 @@ async fn each_update_of_a_shared_request_has_the_token_of_its_session_in_every_a
     let frontier = Some(build_frontier([(1, 7)]));
     assert_eq!(sent_frontiers, [vec![None], vec![None, frontier.clone()], vec![frontier]]);
 }
+
+#[tokio::test]
+async fn win_is_retried_after_shed_statistics_have_spent_the_retry_budget() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    let client = connect_client(&replicas, |options| options.max_retry_count = 1).await;
+    replicas.iter().for_each(|replica| replica.set_reaction(fail_with(ErrorCode::Overloaded)));
+    let mut submissions = JoinSet::new();
+    for _ in 0..300 {
+        let client = client.clone();
+        submissions.spawn(async move { client.submit_updates(build_increments(&["shots:a"])).await });
+    }
+    submissions.join_all().await;
+
+    let react_to_request = |request: &BatchRequest| match request {
+        BatchRequest::Updates(updates, _) if updates.get_count() == 1 => Reaction::Succeed,
+        _ => fail_items(&[(0, ErrorCode::Overloaded), (1, ErrorCode::Refused), (2, ErrorCode::Refused)]),
+    };
+    replicas.iter().for_each(|replica| replica.set_script(react_to_request));
+    let mut batch = build_increments(&["shots:a", "shots:a"]);
+    let operation = Operation::Tally { event_id: b"match-1", amount: 1 };
+    batch.push(&Update { key: b"wins:a", path: Path::ROOT, operation }).unwrap();
+    let outcome = client.submit_updates(batch).await;
+    assert_eq!([0, 1, 2].map(|index| outcome.get_outcome(index).is_acknowledged()), [false, false, true]);
+}
