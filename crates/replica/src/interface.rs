@@ -16,6 +16,8 @@ pub type RequestId = u64;
 /// What a client's connection knows about a request of updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UpdateContext {
+    /// Under overload, each ID gets an equal share of the statistics. Requests without a connection of their own have 0.
+    pub connection_id: u64,
     /// Whether they have spent a timeout behind earlier commands of their connection, which waited for seals. Those to a
     /// closed key get `NOT_FINAL` at once if its seals are stalled, so
     /// that the timeouts of a pipeline do not add up.

@@ -249,6 +249,7 @@ impl ReplicatedState {
     pub fn append_batch(&mut self, fill_batch: impl FnOnce(&mut OpenBatch<'_>)) -> Option<(StreamId, u64)> {
         let has_claims = self.add_due_claims();
         let copied_keys = self.add_due_ruling_copies();
+        let has_congestion_mark = self.find_due_congestion_mark().is_some();
         let table = self.replicator.get_table();
         let is_decided = |stream, sequence| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
         self.payload.get_unapplied_dots().remove_decided_batches(is_decided);
@@ -294,7 +295,7 @@ impl ReplicatedState {
             store: &mut self.store,
             payload: &mut self.payload,
             context,
-            is_needed: has_claims || !copied_keys.is_empty(),
+            is_needed: has_claims || has_congestion_mark || !copied_keys.is_empty(),
         };
         fill_batch(&mut batch);
         let position = batch.is_needed.then(|| self.append_payload());
@@ -312,7 +313,9 @@ impl ReplicatedState {
         {
             self.payload.pack_bulk_numbers();
         }
-        let payload = Bytes::from(self.payload.take_payload());
+        let mut payload = self.payload.take_payload();
+        self.add_due_congestion_mark(&mut payload);
+        let payload = Bytes::from(payload);
         self.bulk.record_append(&payload);
         let (stream, sequence) = self.replicator.append_batch(payload, has_sealable_update);
         self.payload.get_unapplied_dots().record_append(stream, sequence);

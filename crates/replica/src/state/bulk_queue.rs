@@ -52,6 +52,8 @@ pub(super) struct BulkQueue {
     byte_count: usize,
     /// The total size of the bulk sections that this replica has appended to its own streams.
     appended_bytes: u64,
+    /// The total size of the sections that have left the queue.
+    popped_bytes: u64,
     version: u64,
 }
 
@@ -66,6 +68,21 @@ impl BulkQueue {
 
     pub fn record_append(&mut self, payload: &[u8]) {
         self.appended_bytes += Sections::split_payload(payload).bulk.len() as u64;
+    }
+
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.appended_bytes
+    }
+
+    /// It includes the sections of this replica's own streams, which are not queued.
+    pub fn get_joined_bytes(&self) -> u64 {
+        self.popped_bytes + self.appended_bytes
+    }
+
+    /// Returns the greatest difference between the timestamps of two queued sections of one stream.
+    pub fn get_longest_duration(&self) -> u64 {
+        let get_duration = |batches: &VecDeque<Batch>| batches[batches.len() - 1].timestamp - batches[0].timestamp;
+        self.queues.values().map(|queue| get_duration(&queue.batches)).max().unwrap_or(0)
     }
 
     /// Returns the size of the bulk sections that this replica has appended since the oldest one of `regions` was queued.
@@ -211,6 +228,7 @@ impl BulkQueue {
             }
         }
         self.byte_count -= sections.bulk.len() + size_of::<Batch>();
+        self.popped_bytes += sections.bulk.len() as u64;
         self.version += 1;
         Some((region, batch))
     }

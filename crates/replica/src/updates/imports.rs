@@ -9,6 +9,7 @@ use latchdb_schema::Schema;
 use latchdb_store::ConnectionSchema;
 
 use super::UpdatePipeline;
+use super::bulk_limiter::Sender;
 use super::open_requests::{RequestKind, Requester, SubRequest};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -47,7 +48,7 @@ impl UpdatePipeline {
         sub_request.connection_schema =
             Some(ConnectionSchema { import_group_count: Some(group_count), ..ConnectionSchema::default() });
         sub_request.memory_pressure = self.memory_pressure;
-        self.admit_sub_request(state, outbox, sub_request, &[]);
+        self.admit_sub_request(state, outbox, Sender::Connection(0), sub_request, &[]);
     }
 
     /// Call it directly before the queue is validated.

@@ -8,14 +8,16 @@
 //! | Queue size | From `BULK_QUEUE_PERCENT` of its limit | At its limit |
 //! | Queue time | After `overload_timeout`, under sustained overload | After `QUEUE_TIMEOUT`, or sooner if they alone overload it |
 //! | Joins | By their time in the queue, or while the backlog grows | While that of urgent sections grows |
+//! | Joins of a large region | Above the rate of `BulkLimiter`, those of the heaviest senders | Never |
 //! | Log | Gradually, as `Replicator::get_bulk_log_percent` falls | At its limit, by `Refusal::LogFull` |
 //! | A minority's backlog | From 80% of its limit | At its limit, by `Refusal::MinorityBacklog` |
 //! | A link between regions | While its backlog waits at the hub | Never: a narrower link is a partition |
 //! | Memory | By validation, with `MemoryPressure::High` | With `MemoryPressure::Exhausted` |
 
-use latchdb_command::{BACKLOGGED, CommandError, LINK_FULL, LOG_NEARLY_FULL, QUEUE_FULL};
+use latchdb_command::{BACKLOGGED, CommandError, LINK_FULL, LOG_NEARLY_FULL, QUEUE_FULL, ReasonCode};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 
+use super::bulk_limiter::{BulkLimiter, Sender};
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 
@@ -26,6 +28,9 @@ const RECOVERY_DURATION: Micros = SECOND;
 /// An update that has waited this long for a batch is shed, even without sustained overload.
 const QUEUE_TIMEOUT: Micros = SECOND;
 const BULK_QUEUE_PERCENT: usize = 75;
+/// It is no `OVERLOADED`, because another origin would accept the urgent updates.
+const TRAILING_REGION: CommandError =
+    CommandError::new_refused(ReasonCode::Backlogged, "this replica applies updates more slowly than its peers");
 
 /// The updates of a request that are refused, with their error.
 pub(super) enum Shedding {
@@ -67,7 +72,11 @@ fn check_joins(state: &ReplicatedState) -> Option<Shedding> {
     replicator.is_region_backlogged().then(|| {
         // The other replicas have capacity, and the libraries limit only their retries after `OVERLOADED`.
         let error = if replicator.is_lagging_after_absence() { Refusal::CatchingUp.to_error() } else { BACKLOGGED };
-        if replicator.is_urgent_backlog_growing() { Shedding::All(error) } else { Shedding::Bulk(error) }
+        match replicator.is_urgent_backlog_growing() {
+            true if replicator.has_learners() && replicator.trails_region() => Shedding::All(TRAILING_REGION),
+            true => Shedding::All(error),
+            false => Shedding::Bulk(error),
+        }
     })
 }
 
@@ -75,6 +84,7 @@ pub(super) struct LoadShedder {
     queue_overload: OverloadDetector<BURST_DURATION>,
     /// Sees only the urgent updates that have outlasted the bulk ones of their time.
     urgent_overload: OverloadDetector<QUEUE_TIMEOUT>,
+    bulk_limiter: BulkLimiter,
     /// Each request adds `get_bulk_log_percent`, and one whose bulk updates are accepted takes 100.
     log_credit_percent: usize,
     max_queue_bytes: usize,
@@ -87,6 +97,7 @@ impl LoadShedder {
         LoadShedder {
             queue_overload: OverloadDetector::default(),
             urgent_overload: OverloadDetector::default(),
+            bulk_limiter: BulkLimiter::default(),
             log_credit_percent: 0,
             max_queue_bytes: settings.update_queue_bytes,
             overload_timeout: settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT),
@@ -101,6 +112,7 @@ impl LoadShedder {
     pub fn check_request(
         &mut self,
         state: &ReplicatedState,
+        sender: Sender,
         queue_bytes: usize,
         request_bytes: usize,
     ) -> Option<Shedding> {
@@ -112,6 +124,19 @@ impl LoadShedder {
         (check_joins(state).or(is_in_reserve.then_some(Shedding::Bulk(QUEUE_FULL))))
             .or_else(|| self.check_log(state))
             .or_else(|| state.get_replicator().is_bulk_paused().then_some(Shedding::Bulk(LINK_FULL)))
+            .or_else(|| {
+                let (now, appended_bytes) = (state.get_time(), state.get_appended_bulk_bytes());
+                let is_admitted = self.bulk_limiter.admit_request(now, appended_bytes, sender, request_bytes);
+                (!is_admitted).then_some(Shedding::Bulk(BACKLOGGED))
+            })
+    }
+
+    /// Call it with the timers.
+    pub fn update_bulk_limit(&mut self, state: &mut ReplicatedState) {
+        if self.bulk_limiter.is_step_due(state.get_time()) {
+            let (rate_limit, stream_bytes) = (state.find_cluster_rate_limit(), state.take_stream_bytes());
+            self.bulk_limiter.run_step(state.get_time(), rate_limit, stream_bytes, state.get_appended_bulk_bytes());
+        }
     }
 
     fn check_log(&mut self, state: &ReplicatedState) -> Option<Shedding> {

@@ -83,6 +83,16 @@ impl Replicator {
         self.view.detector.is_confirmed_since(peer, time)
     }
 
+    /// Whether this replica's region is large enough for some members to own no stream.
+    pub fn has_learners(&self) -> bool {
+        crate::commit::role::has_learners(&self.view)
+    }
+
+    /// Whether this replica has joined less than two thirds of its peers in the region have reported.
+    pub fn trails_region(&self) -> bool {
+        self.lag.get_lag() > 0
+    }
+
     /// Reports a limit that this replica has reached outside replication.
     pub fn set_reached_limit(&mut self, limit: Option<Impairment>) {
         self.reached_limit = limit;

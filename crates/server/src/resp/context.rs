@@ -16,6 +16,7 @@ use crate::security::Identity;
 
 pub(super) struct Context<'a> {
     pub gateway: &'a Gateway,
+    pub connection_id: u64,
     pub sender: ReplySender,
     /// The error says why the connection is not authenticated.
     pub identity: Result<Identity, CommandError>,
@@ -53,7 +54,8 @@ impl Context<'_> {
         ReplyWriter::new(&mut self.output, self.version)
     }
 
-    pub fn submit_request(&self, request: Request, delivery: Delivery) -> Result<Submission, CommandError> {
+    pub fn submit_request(&self, request: Request, mut delivery: Delivery) -> Result<Submission, CommandError> {
+        delivery.update_context.connection_id = self.connection_id;
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
         let update_token_bytes = delivery.update_context.tokens.get_heap_size();
         let after = match &request {

@@ -64,7 +64,6 @@ enum AdminFormat {
 
 pub(super) struct Handler<'a> {
     pub context: Context<'a>,
-    connection_id: u64,
     name: Option<Vec<u8>>,
     pipeline: Pipeline,
     batches: Batches,
@@ -85,6 +84,7 @@ impl<'a> Handler<'a> {
         Handler {
             context: Context {
                 gateway,
+                connection_id,
                 sender,
                 identity,
                 session,
@@ -92,7 +92,6 @@ impl<'a> Handler<'a> {
                 arrivals: ArrivalTimes::default(),
                 output: Vec::new(),
             },
-            connection_id,
             name: None,
             pipeline: Pipeline::default(),
             batches: Batches::default(),
@@ -370,7 +369,7 @@ impl<'a> Handler<'a> {
     }
 
     fn execute_connection_command(&mut self, command: ConnectionCommand<'_>) -> Result<Option<Stop>, CommandError> {
-        let (gateway, connection_id) = (self.context.gateway, self.connection_id);
+        let (gateway, connection_id) = (self.context.gateway, self.context.connection_id);
         match command {
             ConnectionCommand::Hello { version, token, name } => {
                 token.map_or(Ok(()), |token| self.authenticate_client(token))?;

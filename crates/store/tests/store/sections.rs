@@ -73,3 +73,20 @@ fn number_block_has_the_effect_and_the_dots_of_its_records() {
     let (retry, exceptions) = successor.prepare_batch(&updates, 3);
     assert_eq!((retry.payload.len(), exceptions.len()), (0, 0));
 }
+
+#[test]
+fn congestion_mark_does_not_change_the_effect_of_a_payload() {
+    let (score, win) = (create_update("best:a", Operation::Max(1)), create_update("wins:a", create_tally("match")));
+    for updates in [vec![], vec![win.clone()], vec![score, win]] {
+        let (mut origin, mut receiver) = (create_replica(0), create_replica(1));
+        let mut batch = origin.commit_updates(&updates, 2);
+        assert_eq!(Sections::split_payload(&batch.payload).congestion_mark, None);
+        Sections::add_congestion_mark(&mut batch.payload, 1 << 20);
+        assert_eq!(Sections::split_payload(&batch.payload).congestion_mark, Some(1 << 20));
+        receiver.apply_batches([&batch]);
+        assert_eq!(
+            (receiver.get_key_count() as usize, receiver.compute_digest()),
+            (updates.len(), origin.compute_digest())
+        );
+    }
+}

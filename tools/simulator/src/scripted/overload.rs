@@ -1,5 +1,6 @@
 //! Overload, under which bulk updates are refused before urgent ones.
 
+mod bursts;
 mod narrow_links;
 
 use latchdb_command::admin::AdminRequest;
