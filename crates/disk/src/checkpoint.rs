@@ -261,7 +261,7 @@ impl CheckpointReader {
         })
     }
 
-    pub(crate) fn get_salt(&self) -> u64 {
+    pub fn get_salt(&self) -> u64 {
         self.salt
     }
 
@@ -270,7 +270,7 @@ impl CheckpointReader {
         self.offset
     }
 
-    pub(crate) fn get_size(&self) -> u64 {
+    pub fn get_size(&self) -> u64 {
         self.size
     }
 

@@ -24,6 +24,7 @@ mod segment;
 mod segment_pool;
 mod small_file;
 mod spool;
+mod staging;
 
 pub use backup::{create_backup_file, open_backup_file};
 pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, quarantine_checkpoint};
@@ -44,3 +45,4 @@ pub use quarantine::{LOG_ID_FILE, invalidate_log_id, list_quarantined_files, qua
 pub use segment::{LogRecord, MAX_PAYLOAD_BYTES};
 pub use small_file::{read_small_file, write_small_file};
 pub use spool::SpoolFile;
+pub use staging::{FileIdentity, MAX_STAGED_APPEND_BYTES, StagingArea, activate_staged_files};

@@ -2,11 +2,12 @@
 
 use std::io::IsTerminal;
 use std::num::NonZeroU64;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
 use latchdb_replica::StartError;
-use latchdb_server::{Config, ServeOptions, ServerError, Signals, run_server};
+use latchdb_server::{Config, NextStep, ServeOptions, ServerError, Signals, run_server};
 use latchdb_trace::TraceOptions;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
@@ -57,6 +58,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     install_logger(arguments.log_format, log.clone());
     install_panic_hook(log.clone());
     let result = Config::load(&arguments.config).and_then(|config| run_server(&config, options, signals));
+    let result = result.and_then(|next_step| match next_step {
+        NextStep::Exit => Ok(()),
+        NextStep::Restart => {
+            log.wait_until_written();
+            let operation = "restart itself, so the next start loads the copied files";
+            Err(ServerError::System { operation, reason: Box::new(replace_process()) })
+        }
+    });
     let exit_code = match &result {
         Ok(()) => ExitCode::SUCCESS,
         Err(ServerError::Replica(StartError::Removed(_) | StartError::Outdated { .. })) => {
@@ -69,6 +78,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     log.wait_until_written();
     Ok(exit_code)
+}
+
+/// Runs this executable again with the same arguments. The process ID stays, so a supervisor notices no exit.
+fn replace_process() -> std::io::Error {
+    let mut arguments = std::env::args_os();
+    match std::env::current_exe() {
+        Ok(path) => Command::new(path).arg0(arguments.next().unwrap_or_default()).args(arguments).exec(),
+        Err(error) => error,
+    }
 }
 
 fn install_logger(format: LogFormat, log: LogQueue) {

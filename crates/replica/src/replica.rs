@@ -50,6 +50,7 @@ use crate::recovery::cold_monitor::ColdMonitor;
 use crate::recovery::digest_check::DigestChecker;
 use crate::recovery::disk_losses::{DiskLossTracker, build_copy_report};
 use crate::recovery::divergence::DivergenceMonitor;
+use crate::recovery::file_copy::FileExchange;
 use crate::recovery::loss_alarm::{LossReporter, check_lost_logs, check_restore_suspension, check_rollback};
 use crate::recovery::partial_digest_check::PartialDigestChecker;
 use crate::recovery::quarantine_cleaner::QuarantineCleaner;
@@ -102,6 +103,7 @@ pub struct Replica {
     genesis_confirmation: GenesisConfirmation,
     reserved_tag: ReservedTagWriter,
     deltas: DeltaExchange,
+    files: FileExchange,
     digest_checker: DigestChecker,
     sample_checker: SampleChecker,
     partial_digest_checker: PartialDigestChecker,
@@ -159,6 +161,7 @@ impl Replica {
             genesis_confirmation: GenesisConfirmation::load(directory.clone())?,
             reserved_tag: ReservedTagWriter::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
+            files: FileExchange::load(directory.clone(), &options.settings)?,
             sample_checker: SampleChecker::new(ChaCha8Rng::seed_from_u64(state.get_issuer())),
             partial_digest_checker: PartialDigestChecker::new(ChaCha8Rng::seed_from_u64(!state.get_issuer())),
             digest_checker: DigestChecker::new(
@@ -641,11 +644,13 @@ impl Replica {
             PeerMessage::Delta(_) | PeerMessage::Forward(_) | PeerMessage::ForwardWithTokens { .. } => {}
             PeerMessage::DeltaWithTimestamp { message, max_timestamp } => {
                 state.observe_delta_timestamp(max_timestamp);
-                self.deltas.handle_message(
-                    &mut RepairHost { state, outbox, remote_log: &mut self.remote_log },
-                    source,
-                    message,
-                )
+                let host = &mut RepairHost { state, outbox, remote_log: &mut self.remote_log };
+                self.files.inspect_delta_message(host, source, &message);
+                self.deltas.handle_message(host, source, message)
+            }
+            PeerMessage::FileCopy(message) => {
+                let host = &mut RepairHost { state, outbox, remote_log: &mut self.remote_log };
+                self.files.handle_message(host, (&mut self.deltas, &mut self.checkpointer), source, message)
             }
             PeerMessage::ForwardWithTimeouts {
                 request,
@@ -859,7 +864,9 @@ impl Replica {
             self.run_timers();
         }
         let Replica { state, outbox, .. } = self;
-        self.deltas.run_turn(&mut RepairHost { state, outbox, remote_log: &mut self.remote_log });
+        let host = &mut RepairHost { state, outbox, remote_log: &mut self.remote_log };
+        self.files.run_turn(host, &mut self.deltas, &mut self.alarms);
+        self.deltas.run_turn(host);
         self.has_store_maintenance = state.run_maintenance();
         self.rules.run_turn(state, outbox, &mut self.updates, !self.is_shutting_down);
         self.updates.run_turn(state, outbox);
@@ -970,6 +977,11 @@ impl Replica {
         self.settings.wire_versions.check_activation(self.state.get_catalog().get_activated_wire_version())
     }
 
+    /// Whether this replica has copied the files of a peer. It applies nothing any more, and the driver must start a new process.
+    pub fn is_restart_due(&self) -> bool {
+        self.files.is_committed()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.check_wire_version().ok()?;
         self.outbox.poll_output()
@@ -990,7 +1002,7 @@ impl Replica {
             self.minority_baseline.take_job(),
             self.operations.take_job(),
         ];
-        self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten())
+        self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten()).chain(self.files.take_jobs())
     }
 
     /// Returns when `run_turn` is next due. It is not in the future while work remains.

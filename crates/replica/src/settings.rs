@@ -14,6 +14,9 @@ pub struct Settings {
     /// At this size of the store, cold data moves to disk. The default and the maximum are 70% of `memory_limit_bytes`.
     /// Unless it is set, idle data moves earlier.
     pub eviction_threshold_bytes: Option<u64>,
+    /// With more bytes of cold files, a replica lets an empty one copy them, which is faster than a state delta but takes a
+    /// second start.
+    pub file_copy_threshold_bytes: u64,
     /// A changed state is checkpointed after between one and two times this interval, which is longer by
     /// its own length for every 6 million keys in memory.
     pub checkpoint_interval_ms: u64,
@@ -77,6 +80,7 @@ impl Default for Settings {
         Settings {
             memory_limit_bytes: None,
             eviction_threshold_bytes: None,
+            file_copy_threshold_bytes: 256 << 20,
             checkpoint_interval_ms: 60_000,
             checkpoint_log_bytes: 256 << 20,
             log_segment_bytes: latchdb_disk::LogOptions::default().segment_bytes,

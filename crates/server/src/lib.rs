@@ -33,7 +33,7 @@ pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig
 pub use error::ServerError;
 pub use memory::UsableMemory;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
-pub use server::{ServeOptions, run_server};
+pub use server::{NextStep, ServeOptions, run_server};
 pub use setup::{
     Backup, BackupManifest, BackupSnapshot, BackupWriter, ChainLink, ClusterDirectory, InitOptions, JoinOptions,
     NEWEST_BACKUP_VERSION, Permit, ShardChain, Topology, TopologyReplica, initialize_cluster,

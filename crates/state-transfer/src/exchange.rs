@@ -59,6 +59,17 @@ impl DeltaExchange {
         self.receiver.is_active()
     }
 
+    /// Whether no state delta is past the point at which it could be abandoned.
+    pub fn can_suspend(&self) -> bool {
+        self.receiver.can_suspend()
+    }
+
+    /// A suspension pauses every region, abandons the state deltas that are being received, and begins no other. It requires
+    /// `can_suspend`.
+    pub fn set_suspended(&mut self, host: &mut impl Host, is_suspended: bool) {
+        self.receiver.set_suspended(host, is_suspended);
+    }
+
     /// Whether a download, an installation or a scan for another region needs all of this replica's spare time.
     pub fn has_priority(&self, now: Micros) -> bool {
         self.receiver.has_offer() || self.has_urgent_scan(now)

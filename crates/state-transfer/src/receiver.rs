@@ -123,6 +123,8 @@ pub(crate) struct DeltaReceiver {
     failed_sources: BTreeSet<ReplicaId>,
     /// When an offer with a wasteful base was first rejected. They are accepted `EVENT_SPREAD` later, since all may be so.
     first_rejected_at: Option<Micros>,
+    /// See `DeltaExchange::set_suspended`.
+    is_suspended: bool,
     counters: DeltaCounters,
     random: ChaCha8Rng,
 }
@@ -138,6 +140,7 @@ impl DeltaReceiver {
             failed_download_count: 0,
             failed_sources: BTreeSet::new(),
             first_rejected_at: None,
+            is_suspended: false,
             counters: DeltaCounters::default(),
             random,
         }
@@ -148,7 +151,19 @@ impl DeltaReceiver {
     }
 
     pub fn is_active(&self) -> bool {
-        !self.transfers.is_empty()
+        !self.transfers.is_empty() || self.is_suspended
+    }
+
+    pub fn can_suspend(&self) -> bool {
+        !self.transfers.iter().any(Transfer::is_downloaded)
+    }
+
+    pub fn set_suspended(&mut self, host: &mut impl Host, is_suspended: bool) {
+        if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
+            self.abort_transfers(host, |_| Some("files are copied instead"));
+            let regions = if is_suspended { RegionSet::ALL } else { RegionSet::EMPTY };
+            host.set_pause(Pause { regions, awaiting_snapshot: regions, ..Pause::default() });
+        }
     }
 
     pub fn has_offer(&self) -> bool {
@@ -218,7 +233,7 @@ impl DeltaReceiver {
             Phase::Downloading(download) => download.get_failure_reason(),
             Phase::Downloaded(_) => None,
         });
-        if !self.may_add_transfer(host) {
+        if self.is_suspended || !self.may_add_transfer(host) {
             return;
         }
         let is_delayed = |region: &RegionId| now < self.attempts[usize::from(region.0)].next_request_at;
@@ -331,7 +346,7 @@ impl DeltaReceiver {
     /// The offer may answer a peer's request, an earlier request, or one of an earlier process.
     pub fn handle_offer(&mut self, host: &mut impl Host, addressee: ReplicaId, offer: DeltaOffer) {
         let is_known = |transfer: &Transfer| transfer.get_offer().is_some_and(|known| known.id == offer.id);
-        if !host.has_base(&offer.base) || self.transfers.iter().any(is_known) {
+        if self.is_suspended || !host.has_base(&offer.base) || self.transfers.iter().any(is_known) {
             return;
         }
         let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());

@@ -34,8 +34,8 @@ pub use codec::packing::{pack_chunks, unpack_chunk};
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
 pub use cold::{
-    ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, DeferredIncrements, InstallPreview, Spool, SpoolRange,
-    Task,
+    ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, DeferredIncrements, InstallPreview, Jobs, Spool,
+    SpoolRange, Task,
 };
 pub use deduplication::writers::{StreamSuccession, UnappliedDots, WriterOwner};
 pub use feed::{Shard, find_redelivery_time};

@@ -28,7 +28,7 @@ const MAGIC: &Magic = b"LTCHCOLD";
 pub const COLD_FILE_PREFIX: &str = "cold-";
 
 /// What a checkpoint records of a cold file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ColdFileId {
     pub number: u64,
     /// Distinguishes the file from any other that has had its number.
@@ -48,7 +48,7 @@ fn build_damage_error(number: u64, reason: impl ToString) -> ColdError {
     ColdError::Damaged { file_name: format_file_name(number), reason: reason.to_string() }
 }
 
-fn format_file_name(number: u64) -> String {
+pub(crate) fn format_file_name(number: u64) -> String {
     format!("{COLD_FILE_PREFIX}{number:016x}")
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Mutex, RwLock};
 use super::filter::{FilterBlock, get_filter_block_index, may_have_hash};
 use super::index::{BlockList, Index, Partitions, decode_rows};
 use super::{ColdBlock, ColdError, ColdFileId, MAGIC, build_damage_error, format_file_name};
-use crate::{CheckpointError, CheckpointReader, FileSystem};
+use crate::{CheckpointError, CheckpointReader, File, FileSystem};
 
 /// The number of reads of a block while its whole file is unreadable. On a real disk they take about a minute.
 const OUTAGE_ATTEMPT_COUNT: usize = 15;
@@ -41,9 +41,12 @@ fn convert_error(id: ColdFileId, error: CheckpointError) -> ColdError {
     }
 }
 
-pub(super) fn open_reader(file_system: &dyn FileSystem, id: ColdFileId) -> Result<CheckpointReader, ColdError> {
+pub(super) fn open_file(file_system: &dyn FileSystem, id: ColdFileId) -> Result<Box<dyn File>, ColdError> {
     let file = file_system.open_file(&format_file_name(id.number))?;
-    let file = file.ok_or_else(|| build_damage_error(id.number, "the file is missing"))?;
+    file.ok_or_else(|| build_damage_error(id.number, "the file is missing"))
+}
+
+pub(super) fn create_reader(file: Box<dyn File>, id: ColdFileId) -> Result<CheckpointReader, ColdError> {
     let reader = CheckpointReader::read_header(file, MAGIC, "file").map_err(|error| convert_error(id, error))?;
     if reader.get_salt() != id.salt {
         return Err(build_damage_error(id.number, "it is not the file that the checkpoint names"));
@@ -64,7 +67,11 @@ impl ColdFile {
 
     /// Reads only the index. The filter of a paged file is not loaded.
     pub fn open(file_system: &dyn FileSystem, id: ColdFileId) -> Result<ColdFile, ColdError> {
-        let (reader, mut offset, mut bytes) = (open_reader(file_system, id)?, id.index_offset, Vec::new());
+        ColdFile::read_index(open_file(file_system, id)?, id)
+    }
+
+    pub(crate) fn read_index(file: Box<dyn File>, id: ColdFileId) -> Result<ColdFile, ColdError> {
+        let (reader, mut offset, mut bytes) = (create_reader(file, id)?, id.index_offset, Vec::new());
         let name = format_file_name(id.number);
         while let Some(chunk) =
             reader.read_or_repair_chunk(&name, &mut offset).map_err(|error| convert_error(id, error))?

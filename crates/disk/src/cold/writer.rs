@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::filter::{FilterBlock, PAGE_BLOCK_COUNT, count_filter_blocks, get_filter_block_index, insert_hash};
 use super::index::{Index, Partitions, encode_words};
-use super::reader::open_reader;
+use super::reader::{create_reader, open_file};
 use super::{ColdError, ColdFile, ColdFileId, ColdRecord, MAGIC, format_file_name};
 use crate::{CheckpointWriter, FileSystem};
 
@@ -159,7 +159,7 @@ impl ColdWriter {
         self.chunks.finish_contents()?;
         let id = ColdFileId { number: self.number, salt, index_offset };
         let filter = self.layout.keeps_filter().then_some(self.filter);
-        Ok(ColdFile::new(id, open_reader(&*self.file_system, id)?, self.index, filter))
+        Ok(ColdFile::new(id, create_reader(open_file(&*self.file_system, id)?, id)?, self.index, filter))
     }
 }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use latchdb_command::{RegionSet, ReplicaId};
 use latchdb_disk::{
     CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Log,
-    LogOptions, Migration, Owner, invalidate_log_id, list_quarantined_files, quarantine_checkpoint, quarantine_files,
-    relabel_files, remove_other_cold_files, write_small_file,
+    LogOptions, Migration, Owner, activate_staged_files, invalidate_log_id, list_quarantined_files,
+    quarantine_checkpoint, quarantine_files, relabel_files, remove_other_cold_files, write_small_file,
 };
 use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_state_transfer::SavedHistory;
@@ -220,6 +220,7 @@ pub(crate) fn load_state(
     if let Some(informant) = read_removal_marker(&*directory)? {
         return Err(StartError::Removed(describe_removal(&options.name, &informant)));
     }
+    activate_staged_files(&*directory)?;
     let supported = options.settings.wire_versions;
     check_encoded_changes(&options.join_catalog, supported)?;
     let JoinCatalog { changes: mut catalog, removed } = JoinCatalog::decode(&options.join_catalog)?;

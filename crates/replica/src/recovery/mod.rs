@@ -4,6 +4,7 @@ pub(crate) mod cold_monitor;
 pub(crate) mod digest_check;
 pub(crate) mod disk_losses;
 pub(crate) mod divergence;
+pub(crate) mod file_copy;
 pub(crate) mod loss_alarm;
 pub(crate) mod loss_ids;
 pub(crate) mod partial_digest_check;

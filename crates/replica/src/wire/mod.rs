@@ -19,6 +19,7 @@ use crate::membership::fences::Fence;
 use crate::membership::leaver_poll::LeaverReport;
 use crate::membership::tie_pledges::{HeldTiePledge, TiePledgeRequest};
 use crate::recovery::disk_losses::{PeerLog, UnverifiedLoss};
+use crate::recovery::file_copy::FileMessage;
 use crate::recovery::partial_digest_check::{PartialDigestQuery, PartialDigestReport};
 use crate::recovery::sample_check::SampleQuery;
 use crate::updates::deadlines::Timeouts;
@@ -289,6 +290,7 @@ pub(crate) enum PeerMessage {
     ConfirmAudit {
         id: u64,
     },
+    FileCopy(FileMessage),
 }
 
 /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases
@@ -391,6 +393,7 @@ impl PeerMessage {
             PeerMessage::Replication(message) => message.get_lane(),
             PeerMessage::DeltaWithTimestamp { message, .. } if message.is_bulk() => Lane::Repair,
             PeerMessage::BackupLog(LogMessage::Batches(_)) => Lane::Repair,
+            PeerMessage::FileCopy(FileMessage::Listing(_) | FileMessage::Piece { .. }) => Lane::Repair,
             _ => Lane::Control,
         }
     }

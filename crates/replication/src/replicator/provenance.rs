@@ -15,6 +15,13 @@ pub struct CheckpointProvenance {
     stored_lengths: Vec<(StreamId, u64)>,
 }
 
+impl CheckpointProvenance {
+    /// Extends it to the keys of the checkpoint of another replica, which has the provenance `other`.
+    pub fn cover_timestamps(&mut self, other: &CheckpointProvenance) {
+        self.max_timestamp = self.max_timestamp.max(other.max_timestamp);
+    }
+}
+
 impl Replicator {
     pub fn build_checkpoint_provenance(&self) -> CheckpointProvenance {
         CheckpointProvenance {

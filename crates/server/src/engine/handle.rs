@@ -142,6 +142,8 @@ pub(crate) struct EngineHandle {
     pub(super) commit_deadline: AtomicU64,
     /// Cancelled when the replica has handed over its streams.
     pub shutdown_ready: CancellationToken,
+    /// Cancelled when the replica has copied the files of a peer, which only a new process can load.
+    pub restart_due: CancellationToken,
     /// Receives the reason why the replica cannot continue.
     pub failure: SetOnce<StartError>,
 }
@@ -161,6 +163,7 @@ impl EngineHandle {
             triggers: RwLock::default(),
             commit_deadline: AtomicU64::new(0),
             shutdown_ready: CancellationToken::new(),
+            restart_due: CancellationToken::new(),
             failure: SetOnce::new(),
         }
     }

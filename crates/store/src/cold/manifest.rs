@@ -102,8 +102,12 @@ pub struct ColdManifest {
 }
 
 impl ColdManifest {
+    pub fn iter_file_ids(&self) -> impl Iterator<Item = ColdFileId> {
+        self.series.iter().flat_map(|(_, _, ids)| ids).copied()
+    }
+
     pub fn list_file_numbers(&self) -> Vec<u64> {
-        self.series.iter().flat_map(|(_, _, ids)| ids).map(|id| id.number).collect()
+        self.iter_file_ids().map(|id| id.number).collect()
     }
 }
 

@@ -180,6 +180,11 @@ impl Cluster {
         if self.get_process(node).replica.check_wire_version().is_err() {
             return self.stop_process(node, super::StopKind::Kill);
         }
+        if self.get_process(node).replica.is_restart_due() {
+            self.coverage.count_event("cold.file_copy");
+            self.stop_process(node, super::StopKind::Kill)?;
+            return self.start_process(node, 0);
+        }
         self.start_disk_work(node);
         for job in self.get_process(node).replica.take_cold_jobs() {
             self.get_process(node).cold_jobs.push(job);

@@ -16,6 +16,7 @@ mod deadlines;
 mod delta_snapshot_shards;
 mod dropping;
 mod fences;
+mod file_copies;
 mod final_changes;
 mod forwards;
 mod heavy_requests;
