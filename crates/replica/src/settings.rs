@@ -15,8 +15,8 @@ pub struct Settings {
     /// Unless it is set, idle data moves earlier.
     pub eviction_threshold_bytes: Option<u64>,
     /// With more bytes of cold files, a replica lets an empty one copy them, which is faster than a state delta but takes a
-    /// second start.
-    pub file_copy_threshold_bytes: u64,
+    /// second start. The default is 256 MiB.
+    pub file_copy_threshold_bytes: Option<u64>,
     /// A changed state is checkpointed after between one and two times this interval, which is longer by
     /// its own length for every 6 million keys in memory.
     pub checkpoint_interval_ms: u64,
@@ -80,7 +80,7 @@ impl Default for Settings {
         Settings {
             memory_limit_bytes: None,
             eviction_threshold_bytes: None,
-            file_copy_threshold_bytes: 256 << 20,
+            file_copy_threshold_bytes: None,
             checkpoint_interval_ms: 60_000,
             checkpoint_log_bytes: 256 << 20,
             log_segment_bytes: latchdb_disk::LogOptions::default().segment_bytes,

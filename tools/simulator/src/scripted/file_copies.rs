@@ -19,7 +19,7 @@ const RECEIVER: NodeIndex = 3;
 fn build_settings() -> Settings {
     let mut settings = Settings {
         eviction_threshold_bytes: Some(0),
-        file_copy_threshold_bytes: 0,
+        file_copy_threshold_bytes: Some(0),
         checkpoint_interval_ms: 500,
         ..build_delta_settings()
     };

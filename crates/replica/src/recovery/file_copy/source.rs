@@ -16,6 +16,8 @@ use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 const FILE_COPY_WIRE_VERSION: u16 = 8;
+/// A state delta of this size takes a few seconds.
+const DEFAULT_THRESHOLD_BYTES: u64 = 256 << 20;
 /// Further requests are dropped, and repeated by their senders. That bounds the pieces in memory to 64 MiB.
 const MAX_READ_COUNT: usize = 128;
 
@@ -51,7 +53,7 @@ fn read_listing(directory: Arc<DataDirectory>, wire_versions: WireVersions) -> i
 impl FileSource {
     pub fn new(directory: Arc<DataDirectory>, settings: &Settings) -> FileSource {
         FileSource {
-            threshold_bytes: settings.file_copy_threshold_bytes,
+            threshold_bytes: settings.file_copy_threshold_bytes.unwrap_or(DEFAULT_THRESHOLD_BYTES),
             memory_limit_bytes: settings.memory_limit_bytes.unwrap_or(u64::MAX),
             directory,
             jobs: Jobs::default(),
