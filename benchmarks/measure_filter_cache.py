@@ -21,12 +21,12 @@ SEASON_ROUND_COUNT = 810_000_000
 MEMORY_LIMIT_BYTES = 4 << 30
 RESULT_BYTES = 8
 PROBE_COUNT = 1500
-PROBE_NUMBERS = itertools.count()
+PROBE_NUMBERS = itertools.count(time.time_ns())
 
 
-def time_seals(writer_address: str, reader_address: str) -> dict[str, list[float]]:
+def time_seals(writer_address: str, reader_address: str, *keyspaces: str) -> dict[str, list[float]]:
     """Returns the median and the p99 of each keyspace, in milliseconds."""
-    latencies_ms: dict[str, list[float]] = {"empty": [], "history": []}
+    latencies_ms: dict[str, list[float]] = {keyspace: [] for keyspace in keyspaces}
     with (
         open_connection(writer_address) as writer,
         open_connection(reader_address) as reader,
@@ -63,7 +63,7 @@ def run_steps(cluster: Cluster, round_count: int) -> None:
     for _ in range(3):
         for replica in cluster.list_replicas():
             evict_page_cache(Path(replica["data_directory"]))
-        cluster.measure_step("seals", lambda: time_seals(addresses[0], addresses[-1]))
+        cluster.measure_step("seals", lambda: time_seals(addresses[0], addresses[-1], "empty", "history"))
     cluster.measure_step("digests", cluster.compare_digests)
 
 

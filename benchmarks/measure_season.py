@@ -8,6 +8,7 @@ cluster stays in --directory, so that a later call can continue with other steps
   prizes             brings nearly every tally of the benchmark to its cap, which takes six days of a season
   large_rounds       adds 1 GB of rounds of 2,300 random bytes, the size of 64 UUIDs
   peak               runs the scaled peak
+  seals              times new rounds in an empty keyspace, and in that of the matches: p50 and p99 in ms
   redelivery         sends day 1 again, and fails if that changes a digest
   digest             times a digest after a load
   restart, rebuild   kill a replica, and time its start with its files or without them
@@ -27,6 +28,7 @@ from pathlib import Path
 
 import season_matches
 from measure_cold_data import HISTORY_SCHEMA, Cluster, encode_command, fill_rounds, open_connection
+from measure_filter_cache import time_seals
 from pinned_cluster import DEFAULT_BINARY, assign_cores, run_command
 
 # The benchmark has the keys that are not the tallies of season_matches.py.
@@ -98,6 +100,10 @@ class Season:
 
     def run_peak(self) -> object:
         return self.run_load(PEAK_RATE // self.scale, self.arguments.peak_s)
+
+    def run_seals(self) -> object:
+        writer_address, _, reader_address = self.list_addresses()
+        return time_seals(writer_address, reader_address, "duels", "matches")
 
     def run_redelivery(self) -> object:
         self.cluster.compare_digests()
