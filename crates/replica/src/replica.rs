@@ -13,7 +13,7 @@ use latchdb_disk::FileSystem;
 use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
 use latchdb_state_transfer::DeltaExchange;
-use latchdb_store::{ColdJob, MemoryPressure, find_unknown_name_error};
+use latchdb_store::{ColdJob, MemoryPressure, Shard, find_unknown_name_error};
 use latchdb_stream::LogId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -269,6 +269,16 @@ impl Replica {
     /// Whether `seal_after` is yet to make this replica seal a full round.
     pub fn has_open_appeal_window(&self) -> bool {
         has_open_appeal_window(&self.state)
+    }
+
+    /// Returns the group index and the local sequence of each pending event in memory, for the active groups of `keyspace`.
+    pub fn list_pending_events(&self, keyspace: &str) -> Vec<(u32, u64)> {
+        let (store, schema) = (self.state.get_store(), self.get_schema());
+        let triggers =
+            schema.find_keyspace(keyspace.as_bytes()).into_iter().flat_map(|keyspace| schema.iter_triggers(keyspace));
+        let groups = triggers.flat_map(|trigger| schema.iter_groups(trigger)).filter(|group| group.is_active);
+        let list_events = |index| store.iter_pending_events(index, Shard::ALL, 0).map(move |event| (index, event.0));
+        groups.flat_map(|group| list_events(group.index)).collect()
     }
 
     /// Returns the number of race finishers that can get no claim, because their home region has no member.

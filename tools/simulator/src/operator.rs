@@ -72,14 +72,12 @@ impl Task {
         }
     }
 
+    fn is_source_retirement(&self) -> bool {
+        matches!(&self.request, AdminRequest::RetireKeyspace { keyspace, discard_events: false } if keyspace == ROUNDS_KEYSPACE.name)
+    }
+
     /// Returns what the history records of one attempt.
     fn list_events(&self, invoke_us: Micros, complete_us: Micros, outcome: Outcome) -> Vec<Event> {
-        if let Some(keyspace) = self.closed_keyspace {
-            let outcome =
-                if outcome == Outcome::Acknowledged { Outcome::Unknown("closes_at".to_owned()) } else { outcome };
-            let keyspace = keyspace.name.to_owned();
-            return vec![Event::KeyspaceSeal(KeyspaceSeal { keyspace, invoke_us, complete_us, outcome })];
-        }
         if let Some(keyspace) = self.closed_keyspace {
             let outcome =
                 if outcome == Outcome::Acknowledged { Outcome::Unknown("closes_at".to_owned()) } else { outcome };
@@ -144,10 +142,39 @@ impl Task {
     }
 }
 
+/// An unanswered request.
+struct Attempt {
+    task: Task,
+    invoke_us: Micros,
+    node: NodeIndex,
+    /// The result of `list_pending_events` when it was sent.
+    pending_events: Vec<(u32, u64)>,
+}
+
+/// Returns the pending events at `node`, if `task` retires the rounds without discarding their events.
+fn list_pending_events(cluster: &Cluster, node: NodeIndex, task: &Task) -> Vec<(u32, u64)> {
+    let replica = cluster.get_replica(node).filter(|_| task.is_source_retirement());
+    replica.map_or(Vec::new(), |replica| replica.list_pending_events(ROUNDS_KEYSPACE.name))
+}
+
+impl Attempt {
+    /// The retirement of a rule's source first seals it, and can fail afterwards. But it must not seal while an event is pending.
+    fn may_have_sealed_source(&self, cluster: &Cluster, reply: &Reply) -> bool {
+        self.task.is_source_retirement()
+            && match reply {
+                Reply::ConnectionRefused => false,
+                Reply::ConnectionLost | Reply::Response(_) => true,
+                Reply::Admin(_) => {
+                    let events = list_pending_events(cluster, self.node, &self.task);
+                    !events.iter().any(|event| self.pending_events.contains(event))
+                }
+            }
+    }
+}
+
 pub struct Operator {
     random: Random,
-    /// The unanswered tasks, each with the time at which it was sent.
-    attempts: BTreeMap<RequestId, (Task, Micros)>,
+    attempts: BTreeMap<RequestId, Attempt>,
     /// Whether failed requests are repeated.
     is_running: bool,
     /// The number of replicas that the operator has named.
@@ -306,8 +333,10 @@ impl Operator {
         let node = (self.random.choose_from(cluster.list_running_nodes().filter(is_in_region)))
             .or_else(|| self.random.choose_from(cluster.list_running_nodes()))
             .unwrap_or(0);
+        let pending_events = list_pending_events(cluster, node, &task);
         let id = cluster.submit_admin_request(node, task.request.clone());
-        self.attempts.insert(id, (Task { attempt_count: task.attempt_count + 1, ..task }, cluster.get_time()));
+        let task = Task { attempt_count: task.attempt_count + 1, ..task };
+        self.attempts.insert(id, Attempt { task, invoke_us: cluster.get_time(), node, pending_events });
     }
 
     pub fn handle_reply(
@@ -317,7 +346,9 @@ impl Operator {
         id: RequestId,
         reply: Reply,
     ) -> Result<(), Violation> {
-        let (task, invoke_us) = self.attempts.remove(&id).expect("the caller has checked `is_awaiting`");
+        let attempt = self.attempts.remove(&id).expect("the caller has checked `is_awaiting`");
+        let may_have_sealed_source = clients.options.has_rule && attempt.may_have_sealed_source(cluster, &reply);
+        let Attempt { task, invoke_us, .. } = attempt;
         // A machine that is lost right after another cannot prove that it has no last copy, so it must be given up.
         if let (AdminRequest::RemoveReplica { name }, Reply::Admin(Err(error))) = (&task.request, &reply)
             && error.message.contains("may have the last copy")
@@ -337,12 +368,8 @@ impl Operator {
             Some(ErrorCode::Unknown) => Outcome::Unknown("UNKNOWN".to_owned()),
             Some(code) => Outcome::Refused(code.as_str().to_owned()),
         };
-        // The retirement of a rule's source first seals it, and can fail afterwards.
-        if let AdminRequest::RetireKeyspace { keyspace, discard_events: false } = &task.request
-            && clients.options.has_rule
-            && keyspace == ROUNDS_KEYSPACE.name
-        {
-            let (keyspace, outcome) = (keyspace.clone(), Outcome::Unknown("retirement".to_owned()));
+        if may_have_sealed_source {
+            let (keyspace, outcome) = (ROUNDS_KEYSPACE.name.to_owned(), Outcome::Unknown("retirement".to_owned()));
             let seal = KeyspaceSeal { keyspace, invoke_us, complete_us: cluster.get_time(), outcome };
             clients.history.push(Event::KeyspaceSeal(seal));
         }
