@@ -8,11 +8,13 @@ use crate::keyspace::{Keyspace, Keyspaces};
 
 /// The share of the memory limit that ranked keys may take. It is below the threshold of eviction.
 pub const RANKED_MEMORY_PERCENT: u64 = 60;
+/// Ranked statistics stop here, so that they cannot make a replica refuse wins and results.
+const BULK_MEMORY_PERCENT: u64 = 54;
 
 pub const RANKED_MEMORY_FULL: CommandError = CommandError::new_overloaded(
     ReasonCode::MemoryLimit,
-    "key cannot be created: it is ranked or feeds a ranked keyspace, and those have 60% of memory_limit_bytes. Retire one, or \
-     raise the limit",
+    "key cannot be created: it is ranked or feeds a ranked keyspace, and those have their share of memory_limit_bytes. Retire \
+     one, or raise the limit",
 );
 
 impl Keyspace {
@@ -33,7 +35,7 @@ fn add_feeding_keyspaces(schema: &Schema, target_index: u32, indexes: &mut Vec<u
 }
 
 impl Store {
-    /// Call it regularly. Returns whether ranked keyspaces have `RANKED_MEMORY_PERCENT` of `limit_bytes`.
+    /// Call it regularly. Returns whether a ranked keyspace refuses new keys, because all have their share of `limit_bytes`.
     ///
     /// A rule's update belongs to an acknowledged result, so the source of the rule refuses new keys instead.
     pub fn limit_ranked_memory(&mut self, limit_bytes: u64) -> bool {
@@ -41,8 +43,12 @@ impl Store {
         let keyspaces = keyspaces.filter(|keyspace| !keyspace.is_retired());
         let ranked_bytes = keyspaces.clone().map(Keyspace::measure_ranked_bytes).sum::<usize>() as u64;
         let mut indexes = Vec::new();
-        if ranked_bytes > limit_bytes / 100 * RANKED_MEMORY_PERCENT {
-            keyspaces.for_each(|keyspace| add_feeding_keyspaces(&self.schema, keyspace.definition.index, &mut indexes));
+        for keyspace in keyspaces.filter(|_| ranked_bytes > limit_bytes / 100 * BULK_MEMORY_PERCENT) {
+            let index = keyspace.definition.index;
+            let is_bulk = !keyspace.is_urgent() && self.schema.iter_writing_triggers(index).next().is_none();
+            if is_bulk || ranked_bytes > limit_bytes / 100 * RANKED_MEMORY_PERCENT {
+                add_feeding_keyspaces(&self.schema, index, &mut indexes);
+            }
         }
         self.maintenance.full_keyspaces = indexes.into_iter().map(Keyspaces::convert_schema_index).collect();
         !self.maintenance.full_keyspaces.is_empty()
