@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
+use crate::client_threads::ClientThreads;
 use crate::gateway::Gateway;
 use crate::metrics::Listener;
 use crate::socket::{Stream, accept_client_tls, accept_connection};
@@ -38,6 +39,7 @@ pub(crate) async fn serve_clients<P: ClientProtocol>(
     listener: TcpListener,
     protocol: P,
     gateway: Arc<Gateway>,
+    threads: ClientThreads,
     max_connections: usize,
 ) {
     let protocol = Arc::new(protocol);
@@ -63,7 +65,8 @@ pub(crate) async fn serve_clients<P: ClientProtocol>(
         // It fails only if the connection is already reset, which the first read reports.
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT));
-        connections.spawn(async move {
+        let token = connections.token();
+        threads.spawn_connection(socket, move |socket| async move {
             let connection_count = &gateway.metrics.client_connections[P::LISTENER as usize];
             connection_count.inc();
             let tls = gateway.security.get_credentials().client_tls.clone();
@@ -72,6 +75,7 @@ pub(crate) async fn serve_clients<P: ClientProtocol>(
                 Err(error) => tracing::debug!(%address, %error, "client TLS handshake failed"),
             }
             connection_count.dec();
+            drop(token);
         });
     }
     drop(listener);
@@ -128,7 +132,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        tokio::spawn(serve_clients(listener, TimeoutReporter(sender), Arc::new(create_gateway()), 1));
+        let threads = ClientThreads::new(vec![tokio::runtime::Handle::current()]);
+        tokio::spawn(serve_clients(listener, TimeoutReporter(sender), Arc::new(create_gateway()), threads, 1));
         assert_eq!(receiver.recv().await, Some(Some(WRITE_TIMEOUT)));
     }
 }

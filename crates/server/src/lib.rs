@@ -5,6 +5,7 @@
 
 mod budget;
 mod client_listener;
+mod client_threads;
 mod cluster_files;
 mod config;
 mod engine;

@@ -9,9 +9,9 @@ pub(crate) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> 
     result.map(drop).map_err(ServerError::wrap_system("start a thread"))
 }
 
-/// Leaves one of the available cores to the engine. The count respects CPU affinity and cgroup quotas.
+/// Socket threads answer reads themselves, so each core can use one. The count respects CPU affinity and cgroup quotas.
 pub(crate) fn choose_network_thread_count() -> usize {
-    std::thread::available_parallelism().map_or(1, |core_count| (core_count.get() - 1).clamp(1, 4))
+    std::thread::available_parallelism().map_or(1, |core_count| core_count.get().min(4))
 }
 
 /// Gives the calling thread about a quarter of a contended core, so that a checkpoint ends even at saturation.
