@@ -32,6 +32,15 @@ Only the last pair was calm enough to show the p99. There, a prize follows the a
 
 With one region's share of the peak, 425,000 updates a second on two regions of three, all replicas used 4.36, 3.92 and 4.31 cores before, and 4.05, 4.47 and 4.03 after.
 
+Beside Valkey, with the data on a shared disk, three alternating runs of `compare_peers.py --rows prize` gave these p50 / p99:
+
+| | Prize | Acknowledgement |
+|---|---|---|
+| latchdb | 2.2 / 7.3; 2.4 / 6.2; 2.0 / 3.2 | 1.8 / 14.2; 2.0 / 7.3; 1.6 / 3.8 |
+| Valkey | 1.6 / 7.4; 1.9 / 6.8; 1.5 / 3.6 | 2.4 / 10.9; 2.9 / 12.4; 2.1 / 8.9 |
+
+The busy machine set the p99 of both. At the median, latchdb's prize follows its commit by 0.4 ms. Valkey's precedes its acknowledgement, since it shows an event before two disks have it. Only that would close the rest of the gap.
+
 ## Left
 
 The peak gains nothing: there, shorter waits need more frames. The batch interval also remains, since a batch is known to be deciding only after its commit.

@@ -16,3 +16,44 @@ It then passed the next frame on unapplied, that copy won, and all 39 other memb
 | A turn with 4 KiB of queued bulk sections has two parts. The first cuts the batch, answers woken queries, starts the remote write and sends frames. | Nothing of that needs the bulk sections. New queries mostly do, so they stay in the second part. |
 | A backlog catches up for at most 8 ms of real time, and not while urgent sections wait. | The limit was in bytes, at the fastest recent rate. |
 | A relay holds a frame for up to 20 ms instead of 10, and stops holding after eight late frames in a row instead of one. | The other relay's applied copy comes about 12 ms later, so a late relay now costs what a dead one does. |
+
+## Measurements
+
+**Syncs.** Regions of 13 and 3 on eight cores, with syncs of 2 to 10 ms and 30,000 updates a second, in three alternating runs. Such a load has few bulk sections, so this is mostly the gain of the relays' limits.
+
+| | Before | After |
+|---|---|---|
+| Syncs a second of a replica without a role | 66, 66, 56 | 19, 19, 19 |
+| Prize p50; p99, ms | 28, 28, 26; 52, 46, 47 | 25, 31, 24; 42, 54, 39 |
+
+**The two parts alone.** Two regions of three at 900,000 updates a second, in two alternating runs. The machine's other cores were overloaded, and **the runs resolve no gain.** The engines' CPU time was equal.
+
+| Prize p50 / p99, ms | Before | After |
+|---|---|---|
+| Steady | 15 / 34; 13 / 66 | 17 / 36; 12 / 27 |
+| One replica is paused for 43% of the time | 21 / 108; 13 / 88 | 16 / 101; 12 / 62 |
+
+**All changes on 70 machines,** at the peak. These are two single traces on different machines. The first also polled every status, and the second had [spanning members](spanning-packets.md), whose batches are left out. So the stages compare better than the totals.
+
+| Mean ms, typical / around the p99 | Before | After |
+|---|---|---|
+| The origin waits for the batch cut | 1.8 / 11.5 | 1.0 / 5.3 |
+| The relay holds the frame | 2.6 / 3.2 | 2.2 / 2.6 |
+| The reader's remote log | 1.3 / 1.4 | 0.2 / 0.1 |
+| The reader's apply queue and turn | 2.0 / 12.3 | 0.4 / 4.8 |
+| Total | 28 / 118 | 22 / 69 |
+| Syncs a second of the median remote log | 111 | 20 |
+
+## What failed
+
+At first, the first part also ran the replication timers. They took the queued sections for joined, so a replica that was catching up seemed current, and its peers then shed updates for it. A test of the simulator found that.
+
+## What stands in the way
+
+The typical prize is now twenty stages of about 1 ms, most of them the wake-up of a thread, and the hub's tick. The slowest are readers that lose half of their CPU time to their hosts, and origins on such hosts.
+
+| Not built | Estimated gain | Why |
+|---|---|---|
+| The mirror's log thread sends the reply itself. | 1 ms, and 4 at the p99; twice that for seals | It must also withhold every reply that follows a failed write, which is a safety rule. |
+| A relay passes on what it has synced, before it applies that. | 1 ms | The model rejects it while a checkpoint discards the file. |
+| A shorter tick at the hubs | 2 ms for twice the frames | Packets are already the largest cost outside the engine. |

@@ -37,6 +37,7 @@ On 200 machines, each replica still synced its remote file 136 to 300 times a se
 
 A relay now applies a frame before it passes it on, and the frame's frontier names just its own entries. Forwarders repeat that claim, and the other members write every 50 ms, or at once if an entry waits.
 After a timeout of 10 ms, a relay passes its frames on at once, until it has applied one in time again. A slow disk thus delays one frame, and then costs what it did before.
+Busy relays missed that timeout too often, so [both limits are now higher](early-outputs.md).
 
 `measure_large_region.py --replicas-per-region 13 --rate 40000`, in two alternating runs, together with [number blocks](number-blocks.md):
 

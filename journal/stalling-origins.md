@@ -13,12 +13,15 @@ The replica adds that average to the round trip in its status, which needs no ne
 
 | Question | Rule |
 |---|---|
-| Who steps down | An origin whose average exceeds 4 ms, and whose delay is over twice that of the median origin |
+| Who steps down | An origin whose average exceeds 4 ms, and whose delay is over twice the lower quartile of the other origins |
 | When | Only if its failure group has a steady learner, and no other origin has stepped down for 10 s |
-| Who succeeds | The first learner within 1.5 times the median. Any other may after 6 s, since statuses can be outdated. |
+| Who succeeds | The first learner within 1.5 times that quartile. Any other may after 6 s, since statuses can be outdated. |
 | When it returns | Only into a vacancy, like any learner |
 
 A region without learners keeps its roles.
+
+The rule first used the median, as do the measurements below. It then replaced nobody in a region in which most origins stalled. With the quartile, a simulated region replaces four stalling origins of six.
+Hubs, relays and forwarders still use the median, because the same rating makes a replica unroutable.
 
 ## Measurements
 
@@ -58,3 +61,13 @@ Leaving the other origins uncounted, and forwarding their sealable updates, look
 - A successor inherits the count, so each `Close` can move it to a stream on any machine.
 
 It therefore needs a model first.
+
+The [trace of 200 machines](full-size-fewer-bytes.md) shows what it would gain. A seal waits twice for the last origin of a region. The cells have the time from that region's first commit to its last, as p50 / p90 in ms, over 650 pairs of a seal and a region.
+
+| Origins that count | With the close timestamp | With the watermark |
+|---|---|---|
+| All twelve | 26 / 55 | 30 / 61 |
+| Every fourth | 12 / 24 | 13 / 30 |
+| The three that were the most prompt in the preceding 8 s | 8 / 24 | 9 / 29 |
+
+That is about 39 ms of a typical seal, of which the choice of machines gives only 8. It omits the hop that a forwarded result would add, and predates [the early outputs](early-outputs.md), which shorten the same waits.
