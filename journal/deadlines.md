@@ -64,3 +64,5 @@ that is a day ahead. Before the change, no keyspace sealed in that state. The go
 | `seal_after` | 0.49, 0.42 and 0.45 s | 0.49 s |
 
 All 332, 354 and 340 acknowledged wins counted. The last of them was sent 0.10 to 0.13 s after the deadline.
+
+With the marks, three runs gave 0.33 to 0.34 s for `closes_at`, and 0.42 to 0.60 s for `seal_after`.

@@ -76,3 +76,4 @@ The counts now have chunks of up to 1,024 distinct scores. A change is appended 
 
 The batched tree searched once instead of twice, but had to load its nodes where the store prefetches them, since the crate has no unsafe code. Two other patterns of loads were no reliable gain either.
 Deferring the upkeep saves nothing while the board has readers, and another thread would copy a leaf of 1 KB for each change.
+That was wrong: a thread that shares the index under a lock copies nothing, and [meets the target](deferred-indexes.md).

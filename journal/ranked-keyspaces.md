@@ -27,7 +27,7 @@ No win shares a cache line with an earlier one, so this is the worst case. The r
 The times of a page include a Python client. The top ten took 0.07 to 0.16 ms, and `ABOVE` 0.07 to 0.13 ms.
 
 **The saturated rate falls by 39 to 45%, against a target of 20%.** Alone, the segments take about 240 ns for a win, which is one removal and one insertion. The remaining 200 ns were not profiled.
-They include two more verified reads of the key, which the join could share. Merging on another thread is the next option.
+The [next design](deferred-indexes.md) moved the upkeep to another thread, and corrects this benchmark.
 
 What failed:
 
@@ -48,10 +48,13 @@ The trigger is then a threshold on the sealed keyspace, so feeds, cold keys, bac
 
 The decision can reach a replica before the last wins do, so the trigger also needs the local seal. It waits for every group to be active, because a group without backfill would take the events for old ones.
 
+`tools/models/src/rank_decision.rs` was written after this code, and found no fault in 960,000 states. Each of its six mutants has a violation. It omits restores and losses.
+
 A plain `RANK` needs `SHARD i`, since a rank within one shard looks like the real one. `ABOVE .. FINAL` exists because the live count is clamped, and does not show that a shard is final.
 
 ## Limits
 
-- A ranked keyspace takes about 100 bytes a key until it is retired.
+- A ranked keyspace takes about 100 bytes a key until it is retired. An index on disk is not built, so new keys are refused once ranked keys have 60% of the memory limit, which is below the threshold of eviction.
+  A rule's update belongs to an acknowledged result, and its origin cannot see the keys of another shard. So the source of the rule refuses new keys instead, also the results of known players.
 - A client can choose names with equal hashes. A page then sorts all of those that have one score.
 - A page is built in one turn of the engine, whatever its `COUNT`.

@@ -63,6 +63,8 @@ The simulator's `rules::moves` has a test for each, and the first two have a mut
 `benchmarks/measure_rules.py` sends 100,000 results a second for 15 s to three replicas of two cores each. In three runs, none was refused, and the totals were exact. A win was readable 2.8 to 4.2 ms after its
 result's seal at the median, and 12 to 17 ms at p99. Each engine thread used about 0.85 cores. The wins were final 0.7 to 0.8 s after the seal of the results.
 
+Three later runs on an idle machine had no refusal either. The win followed the seal by 7.3 to 7.8 ms at p99, and by at most 9 ms, and the wins were final after 0.44 to 0.55 s.
+
 200,000 a second saturate the engine. In one run of 10 s, none was refused either, but a seal took 1.3 s at p99, and its win another 216 ms.
 
 ## Costs
