@@ -2,7 +2,7 @@
 """Ages a running cluster by sending it the matches of some days of a season. The same arguments send the same matches again.
 
 A season has 9 million rounds a day, divided by --scale. Each is modelled by a round of one slot with a UUID name and a UUID
-result, whose event is acknowledged. So the keys, filters and indexes are to scale, and the files have 4% of the bytes. Each
+result, whose event is acknowledged. So the keys, filters and indexes are to scale, and the files have 6% of the bytes. Each
 round also adds its UUID to the uncapped tally of its winner, one of 10 million players divided by --scale.
 """
 

@@ -31,7 +31,10 @@ One build alternated between a threshold above that size and the default.
 | State delta | 8.5; 9.1; 7.3 | 20.7; 21.4; 18.1 |
 | Copy | 5.0; 4.9; 5.5 | 4.6; 4.2; 4.4 |
 
-The receiver's threads were not pinned until it was ready, so the delta used more than two cores. RESULTS
+The receiver's threads were not pinned until it was ready, so the delta used more than two cores. It is therefore faster here than the 64 MB/s of the earlier model.
+
+From the offer to the restart, nine copies took 2.1 to 4.7 s, which is 215 to 480 MB/s with the verification and the checkpoint. The spread was not traced. On a shared
+virtual disk, one copy of the [day-90 model](day-90.md) took 6.0 s for 1.87 GB, or **310 MB/s**. A source in a cgroup of 256 MiB peaked at 183 MiB.
 
 With a threshold of 0, 271 random schedules of the simulator made 35 copies, and none failed. They do not copy by default, because that would move the seeds of the mutations.
 
@@ -42,7 +45,7 @@ With a threshold of 0, 271 random schedules of the simulator made 35 copies, and
 
 ## What remains
 
-- **The replica serves only after the whole copy:** about 1.5 hours on day 90, if the rate holds. To serve earlier it would start from the checkpoint, with files whose missing
+- **The replica serves only after the whole copy:** about 2 hours on day 90, if that rate holds. To serve earlier it would start from the checkpoint, with files whose missing
   blocks a read fetches. The source would then have to pin them, and its loss would leave a serving replica with keys that it can never complete. That replica must also
   count in no majority and no audit, and supply no delta or backup. None of this has a model.
 - Only a member of the same region is a source, so the first replica of a new region still gets every record.
