@@ -10,3 +10,5 @@ On 200 machines, [answers were slow for 13 and 19 s after a cut](full-size-fewer
 Every replica applies every update, so 70 machines have the load for each machine of 200. They are the smallest cluster with learners and relays in five regions.
 
 The first trace left a third question: does a smaller window for repair within a region keep acknowledgements fast? One machine has no queue between its replicas, so a second cluster of 70 compares the windows.
+
+That cluster was overloaded even between the cuts, with a build without link-time optimization on older processors. A third one compares the fixes that followed from both traces.
