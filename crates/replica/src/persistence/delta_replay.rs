@@ -90,7 +90,7 @@ impl SavedDelta {
                     io::Error::other(format!("cannot read file {name:?}: start again once the disk works"))
                 })?;
             if (has_adopted_region || section != SnapshotSection::Counters)
-                && let Err(error) = state.load_chunk(&chunk, adopted)
+                && let Err(error) = state.load_chunk(&chunk, adopted, true)
             {
                 directory.remove_file(&name)?;
                 return Err(io::Error::other(format!("removed file {name:?} with a malformed chunk: {error}")));

@@ -117,7 +117,7 @@ impl Loader<'_> {
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let is_deterministic = file_system.is_deterministic();
-        let Some(mut reader) = CheckpointReader::open(file_system.clone())? else { return Ok(None) };
+        let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
         let (header, recent_batches, history, mut cold_manifest, provenance, deferred_increments) =
             CheckpointHeader::read(&mut reader, self.options.settings.wire_versions)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
@@ -133,16 +133,11 @@ impl Loader<'_> {
         })?;
         self.remove_other_cold_files(&cold_numbers)?;
         state.begin_install(&header.position);
-        if cold_numbers.is_empty() {
-            // A restored backup can exceed the memory limit.
-            let load_chunk = |chunk: &[u8]| state.load_chunk(chunk, RegionSet::ALL).map_err(build_mismatch_error);
-            reader.visit_chunks(is_deterministic, load_chunk)?;
-        } else {
-            // The checkpoint was in memory before, and none of its keys may be loaded before its marks are installed.
-            let mut worker_reader = if is_deterministic { None } else { CheckpointReader::open(file_system)? };
-            worker_reader.iter_mut().try_for_each(|reader| reader.read_chunk().map(drop))?;
-            state.load_chunks(reader, worker_reader)?;
-        }
+        reader.visit_chunks(is_deterministic, |chunk| {
+            // A restored backup can exceed the memory limit. A checkpoint with cold files was in memory before, and none
+            // of its keys may be loaded before its marks are installed.
+            state.load_chunk(chunk, RegionSet::ALL, cold_numbers.is_empty()).map_err(build_mismatch_error)
+        })?;
         state.finish_install(&header.position, RegionSet::ALL);
         state.load_recent_batches(&recent_batches);
         state.load_checkpoint_provenance(provenance);

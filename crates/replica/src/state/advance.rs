@@ -1,14 +1,12 @@
 //! Moves the stream table, the store and the catalog forward together.
 
 use latchdb_command::{Frontier, RegionId, RegionSet, Timestamp};
-use latchdb_disk::{CheckpointError, CheckpointReader};
 use latchdb_state_transfer::SnapshotPosition;
 use latchdb_store::{DecodeError, Epoch, ParallelInstall, ScanId, SnapshotSection, SnapshotShard};
 use latchdb_stream::StreamTable;
 
 use super::ReplicatedState;
 use crate::catalog::{CatalogChange, EncodedChange, select_new_changes};
-use crate::persistence::startup::build_mismatch_error;
 
 impl ReplicatedState {
     /// Starts the installation of the snapshot at `position`.
@@ -50,24 +48,16 @@ impl ReplicatedState {
         SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() }
     }
 
-    /// Installs a chunk of a checkpoint, a restored backup or a saved state delta at a start. It blocks until the store is
-    /// within its memory limit.
-    pub fn load_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
+    /// Installs a chunk of a checkpoint, a restored backup or a saved state delta at a start. If it `may_evict`, it blocks until
+    /// the store is within its memory limit.
+    pub fn load_chunk(&mut self, chunk: &[u8], adopted: RegionSet, may_evict: bool) -> Result<(), DecodeError> {
         assert!(self.is_installing || adopted.is_empty(), "counter columns were adopted before begin_install");
         self.read_merged_chunk(chunk)?;
         self.store.install_chunk(chunk, adopted)?;
-        self.finish_cold_work();
+        if may_evict {
+            self.finish_cold_work();
+        }
         Ok(())
-    }
-
-    /// See `Store::load_chunks`. It evicts nothing, and requires an empty state.
-    pub fn load_chunks(
-        &mut self,
-        reader: CheckpointReader,
-        worker_reader: Option<CheckpointReader>,
-    ) -> Result<(), CheckpointError> {
-        assert!(self.is_installing && self.merges.is_empty(), "load_chunks needs begin_install on an empty state");
-        self.store.load_chunks(reader, worker_reader, build_mismatch_error)
     }
 
     /// See `Store::install_in_parallel`.

@@ -7,7 +7,6 @@ mod install;
 pub(crate) mod key_move;
 pub(crate) mod key_samples;
 pub(crate) mod parallel_install;
-mod parallel_load;
 mod restore;
 pub(crate) mod scan;
 mod unruled_disputes;

@@ -10,7 +10,7 @@ use latchdb_command::RegionSet;
 use latchdb_lattice::LatticeType;
 
 use crate::codec::DecodeError;
-use crate::codec::chunk::{ChunkRecord, ChunkWriter, sample_records};
+use crate::codec::chunk::{ChunkWriter, sample_records};
 use crate::codec::name::NameDecoder;
 use crate::codec::packing::measure_packed_chunk;
 use crate::keyspace::{Access, CATALOG_INDEX, Keyspace, Layout, Observers, Target, prefetch_cells};
@@ -35,7 +35,7 @@ pub struct ParallelInstall<'a> {
 }
 
 /// A keyspace that the worker thread has taken out of the store, without its triggers.
-pub(super) struct DetachedKeyspace {
+struct DetachedKeyspace {
     keyspace: Keyspace,
     triggers: Vec<latchdb_schema::Trigger>,
     observers: Observers,
@@ -61,37 +61,23 @@ impl DetachedKeyspace {
         Some(())
     }
 
-    /// `records` belong to this keyspace, and have one stamp.
-    pub(super) fn install_records(
-        &mut self,
-        records: &[ChunkRecord<'_>],
-        names: &NameDecoder,
-        adopted: RegionSet,
-    ) -> Result<(), DecodeError> {
-        let mut targets = ArrayVec::<_, GROUP_LENGTH>::new();
-        let mut payloads = ArrayVec::<_, GROUP_LENGTH>::new();
-        for record in records {
-            let key = self.hasher.hash_name(names.get_name(record.name));
-            targets.push(Target { keyspace_index: self.keyspace.index, key, candidate: Candidate::NONE });
-            payloads.push(record.payload);
-        }
-        find_ordered_candidates(&mut targets, |_| &self.keyspace.table);
-        prefetch_cells(&targets, |_| &self.keyspace, |_| Access::Content);
-        let (current_epoch, stamp) = (self.observers.epoch, records.first().and_then(|record| record.stamp));
-        self.observers.epoch = stamp.map_or(current_epoch, |stamp| stamp.get().into());
-        let outcome = self.join_records(&targets, &payloads, adopted);
-        self.observers.epoch = current_epoch;
-        outcome.ok_or_else(|| reject_record(self.keyspace.get_table_id()))
-    }
-
     fn install_chunks(&mut self, chunks: &[&[u8]], adopted: RegionSet) -> Result<(), DecodeError> {
         let (mut names, mut other_records) = (Box::<NameDecoder>::default(), ChunkWriter::default());
-        let own_table = self.keyspace.get_table_id();
+        let (keyspace_index, own_table) = (self.keyspace.index, self.keyspace.get_table_id());
         for chunk in chunks {
             names.reset();
             let is_other_table = |table| table != own_table;
             visit_record_groups(chunk, &mut names, is_other_table, &mut other_records, |records, names| {
-                self.install_records(records, names, adopted)
+                let mut targets = ArrayVec::<_, GROUP_LENGTH>::new();
+                let mut payloads = ArrayVec::<_, GROUP_LENGTH>::new();
+                for record in records {
+                    let key = self.hasher.hash_name(names.get_name(record.name));
+                    targets.push(Target { keyspace_index, key, candidate: Candidate::NONE });
+                    payloads.push(record.payload);
+                }
+                find_ordered_candidates(&mut targets, |_| &self.keyspace.table);
+                prefetch_cells(&targets, |_| &self.keyspace, |_| Access::Content);
+                self.join_records(&targets, &payloads, adopted).ok_or_else(|| reject_record(own_table))
             })?;
         }
         self.other_records = other_records;
@@ -126,7 +112,7 @@ impl Store {
         record_count * (record_cost + if are_keys_new { 120 } else { 0 }) + byte_count * byte_cost
     }
 
-    pub(super) fn detach_keyspace(&mut self, keyspace_index: u32) -> DetachedKeyspace {
+    fn detach_keyspace(&mut self, keyspace_index: u32) -> DetachedKeyspace {
         assert!(self.can_install_in_parallel(keyspace_index), "keyspace {keyspace_index} has observers");
         let stored = &mut self.keyspaces[keyspace_index as usize];
         let mut keyspace = std::mem::replace(stored, Keyspace::new(keyspace_index, stored.definition.clone()));
@@ -150,7 +136,7 @@ impl Store {
     }
 
     /// Returns the records that the worker thread has set aside.
-    pub(super) fn attach_keyspace(&mut self, detached: DetachedKeyspace) -> ChunkWriter {
+    fn attach_keyspace(&mut self, detached: DetachedKeyspace) -> ChunkWriter {
         let keyspace = &mut self.keyspaces[detached.keyspace.index as usize];
         *keyspace = Keyspace { triggers: detached.triggers, ..detached.keyspace };
         keyspace.report_closed_keys(&mut self.observers);
