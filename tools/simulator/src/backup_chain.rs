@@ -7,11 +7,11 @@ use latchdb_replica::{BackupHeader, BackupLink, RequestId};
 use crate::backup::Backup;
 use crate::cluster::{Cluster, NodeIndex, Reply};
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::{Round, Scenario};
 use crate::time::{Micros, SECOND};
 use crate::workload::keyspaces::TALLY_MAP_KEYSPACES;
 
-/// The 10 million schedules from this seed on have a chain and maps of tallies. So do those after each further 100 million.
+/// The 10 million schedules from this seed on have a chain, maps of tallies and copies of files. So do those after each further 100 million.
 pub const FIRST_CHAIN_SEED: u64 = 40_000_000;
 
 pub fn add_backup_chain(mut scenario: Scenario, seed: u64) -> Scenario {
@@ -19,6 +19,13 @@ pub fn add_backup_chain(mut scenario: Scenario, seed: u64) -> Scenario {
     if scenario.has_backup_chain {
         scenario.keyspaces.extend(TALLY_MAP_KEYSPACES);
         scenario.genesis.schema.extend(TALLY_MAP_KEYSPACES.iter().map(|(keyspace, _)| keyspace.format_toml("")));
+        let settings = &mut scenario.settings;
+        settings.file_copy_threshold_bytes = Some(0);
+        // An empty replica then needs a state delta, and is offered the files of a peer.
+        if seed.is_multiple_of(2) && !scenario.rounds.iter().any(Round::is_timed) {
+            (settings.eviction_threshold_bytes, settings.checkpoint_interval_ms) = (Some(0), 300);
+            settings.replication.state_delta_threshold_bytes = Some(1 << 10);
+        }
     }
     scenario
 }
