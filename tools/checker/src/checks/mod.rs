@@ -139,7 +139,9 @@ impl<'a> Checker<'a> {
         let added_groups = AddedGroups::new(self.shared_records);
         self.feeds.check_old_events(&firings, &added_groups, &mut report);
         winners.check_positions(self.schema, self.shared_records, &mut report);
+        let possible_winners = winners.add_hidden_keys(self.schema, &firings, &added_groups, &self.retirements);
         firings.retain(|firing| added_groups.is_required(firing) && !winners.may_have_lost(self.schema, firing));
+        firings.retain(|firing| !possible_winners.may_have_lost(self.schema, firing));
         firings.iter().for_each(|firing| self.retirements.check_firing(firing, &mut report));
         firings.retain(|firing| !self.retirements.may_be_removed(firing));
         self.feeds.check_completeness(&firings, &mut report);

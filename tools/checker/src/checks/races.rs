@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 
+use super::backfill::AddedGroups;
 use super::feeds::Firing;
+use super::retirement::Retirements;
 use super::upper_bound::may_take_effect;
 use crate::claim::{Claim, KeyClaim};
 use crate::history::{Answer, Event, FeedEvent, Operation, Query, Request};
@@ -33,6 +35,28 @@ impl Winners {
                 self.add_key(trigger, claim.key);
             }
         }
+    }
+
+    /// Returns these keys and the finishers that may have won unseen: they preceded a group without backfill, and no other group
+    /// has to deliver them.
+    pub fn add_hidden_keys(
+        &self,
+        schema: &Schema,
+        firings: &[Firing],
+        groups: &AddedGroups,
+        drops: &Retirements,
+    ) -> Winners {
+        let finishers = firings.iter().filter(|firing| find_winner_count(schema, &firing.trigger).is_some());
+        let due_firings =
+            finishers.clone().filter(|firing| groups.is_required(firing) && !drops.may_be_removed(firing));
+        let due_keys = BTreeSet::from_iter(due_firings.map(|firing| (&firing.trigger, &firing.key)));
+        let mut winners = Winners(self.0.clone());
+        for firing in finishers.filter(|firing| !groups.is_required(firing)) {
+            if !due_keys.contains(&(&firing.trigger, &firing.key)) {
+                winners.add_key(&firing.trigger, &firing.key);
+            }
+        }
+        winners
     }
 
     pub fn merge(&mut self, other: Winners) {

@@ -1,5 +1,5 @@
 use latchdb_checker::Check;
-use latchdb_checker::history::{Answer, Event, FeedEvent, KeyspaceSeal, Operation, Outcome, Request};
+use latchdb_checker::history::{Answer, Event, FeedEvent, GroupAddition, KeyspaceSeal, Operation, Outcome, Request};
 
 use crate::builder::*;
 
@@ -110,4 +110,16 @@ fn rejects_race_with_ambiguous_excess_or_missing_winners() {
     for event in [("laps:a", 1), ("laps:b", 2), ("laps:c", 3)] {
         add_race_page(&first_page, &[event]).assert_violates(check);
     }
+}
+
+#[test]
+fn counts_a_finisher_that_no_group_receives_among_the_winners() {
+    let history = History::default().add_acknowledged("laps:old", build_tally("1"));
+    let (trigger, group, (_, invoke_us, complete_us)) = ("race".into(), "payer".into(), history.get_next_position());
+    let addition =
+        GroupAddition { trigger, group, has_backfill: false, invoke_us, complete_us, outcome: Outcome::Acknowledged };
+    let history = history.add_event(Event::GroupAddition(addition)).add_acknowledged("laps:a", build_tally("1"));
+    let history = history.add_acknowledged("laps:b", build_tally("1")).begin_final_reads();
+    add_race_page(&add_race_page(&history, &[("laps:a", 2)]), &[]).assert_passes(Check::FeedsAreComplete);
+    add_race_page(&history, &[]).assert_violates(Check::FeedsAreComplete);
 }
