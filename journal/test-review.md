@@ -183,3 +183,14 @@ Another tester (a model) made these, and the verdicts are model-labelled.
 | `mixed_finishers_leave_command_order` | Any order in a request that a library had retried, for whatever reason | The exemption also needs evidence of a pause: a closed stream, or a request of 1.5 s. The exempt finishers must keep the positions of their request. A pause of 0.45 s at one origin suffices for a retry that changes the ranks, so a bound on the time alone failed three runs of three with injected pauses. |
 | The simulator's seal after a retirement | A seal after every retirement of a rule's source | No seal if the request was never sent, or if one event was pending at its replica from the request to the reply. Without the product's check of the consumers' events, 2 of 42 schedules fail. Without that of the rule's own, none of 206 did, so only `retired_source_drops_undecided_results` covers it. |
 | `streams_are_replaced_within_10_s_after_a_split` | Its seed no longer reached the bug. | The seed was traced on release 0.5.0, and [the cause is fixed](bugs/slow_repairs_in_schedules.md#idle-snapshots-blocked-the-scans-of-later-deltas). `idle_snapshots_delay_no_later_state_delta` replaces it, and fails without the fix. |
+
+### Repairs of the tests of the memory limit
+
+A third tester (a model) made these, and the verdicts are model-labelled. Each new case held in at least eight runs.
+
+| Test | What it accepted | Now |
+|---|---|---|
+| `abandoned_group_exhausts_memory` | A drop that frees nothing, since a backlog moves to disk anyway | Far below the limit, only the drop can free 100,000 rounds. None may be cold before it, and all must be afterwards, with under half of the memory. It fell from 18 MB to 0.4 MB. |
+| `pending_events_at_memory_limit_drain` | `fd9cf991` made the refusal optional, so a run could miss the drain at the limit: weaker. `7825b324` bounds the memory of such a run, which is right but forces no refusal. | A second cluster cannot create cold files. It must refuse results, drain with nothing on disk, and accept results once it can evict. |
+| `urgent_keyspace_that_has_not_filled_the_memory_gets_a_bounded_reserve` | Up to 123%, because one allocation of a table was 12.5% of its limit | The limit is 32 MiB instead of 8, and the bound is 115% again. It keeps the later check of each accepted win. It moved to `memory_reserve.rs`. |
+| `ranked_keys_spare_other_keyspaces` | It demanded that a ranked statistic makes the replica refuse results. | That is now a fault. A sealable ranked keyspace causes the refusal instead, under a limit of 32 MiB. Nobody else has reviewed this. |
