@@ -33,8 +33,6 @@ const MAX_YIELDING_GROWTH: f64 = 0.15;
 const NARROW_QUEUE_FACTOR: f64 = 0.6;
 /// A path counts as narrow for this long after its window has opened. It may carry its frames only without their parity.
 const NARROW_DURATION: Duration = Duration::from_secs(60);
-/// Pacing limits live data. The bytes in flight may exceed the window by this factor, so that late acknowledgements stop nothing.
-const LIVE_WINDOW_FACTOR: f64 = 1.5;
 const DECREASE_FACTOR: f64 = 0.85;
 const RECOVERY_FACTOR: f64 = 0.95;
 /// The window grows linearly up to this multiple of its size at the last congestion, so that the next queue forms slowly.
@@ -70,7 +68,7 @@ impl Priority {
     fn get_policy(self) -> Policy {
         let (max_queue_ms, min_growth, min_window_bytes) = match self {
             Priority::Live => (30, 0.02, 32e3),
-            Priority::SecondCopy => (14, 0.04, 3e3),
+            Priority::SecondCopy => (14, 0.02, 3e3),
             Priority::Repair => (25, 0.2, INITIAL_REPAIR_WINDOW_BYTES),
             Priority::YieldingRepair => (10, 0.03, 3e3),
         };
@@ -245,6 +243,8 @@ impl CongestionControl {
             (Priority::Live, Some(_)) => decreased_bytes.max(window_bytes * DECREASE_FACTOR.powi(2)),
             (Priority::Repair, _) => decreased_bytes,
             _ if has_excess_loss || queue_delay > live_delay => decreased_bytes / 4.0,
+            // A link that two copies fill has no room for the bursts of the first.
+            (Priority::SecondCopy, _) if round_count == 0 => decreased_bytes / 2.0,
             _ => decreased_bytes,
         };
         // A second copy keeps growing in steps of its whole rate.
@@ -327,8 +327,11 @@ impl CongestionControl {
 
     /// Returns how many bytes may be in flight.
     pub fn get_window_bytes(&self) -> u64 {
-        let factor = if self.priority == Priority::Live { LIVE_WINDOW_FACTOR } else { 1.0 };
-        self.window_bytes.map_or_else(|| self.get_open_window_bytes(), |bytes| bytes * factor) as u64
+        let Some(bytes) = self.window_bytes else { return self.get_open_window_bytes() as u64 };
+        // Acknowledgements that are late for another reason than this direction's queue must not stop live data.
+        let extra_delay = self.path.estimate_cpu_delay() + self.path.get_return_delay();
+        let extra_seconds = if self.priority == Priority::Live { extra_delay.as_secs_f64() } else { 0.0 };
+        (bytes * (1.0 + extra_seconds / self.get_window_seconds())) as u64
     }
 
     pub fn get_statistics(&self) -> PathStatistics {

@@ -246,10 +246,13 @@ impl PathMonitor {
         self.samples.iter().map(|&(_, lowest)| lowest).min().unwrap_or_default()
     }
 
+    /// Returns the queue on the way back.
+    pub fn get_return_delay(&self) -> Duration {
+        self.samples.back().map_or(Duration::ZERO, |&(now, _)| self.return_delay.get_queue_delay(now))
+    }
+
     /// Returns the standing queue on the way to the receiver.
     pub fn get_queue_delay(&self) -> Duration {
-        let return_delay = self.samples.back().map(|&(now, _)| self.return_delay.get_queue_delay(now));
-        self.get_round_trip()
-            .saturating_sub(self.base_round_trip.unwrap_or_default() + return_delay.unwrap_or_default())
+        self.get_round_trip().saturating_sub(self.base_round_trip.unwrap_or_default() + self.get_return_delay())
     }
 }
