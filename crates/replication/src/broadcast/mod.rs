@@ -9,6 +9,7 @@
 
 pub(crate) mod applied_frontier;
 mod backpressure;
+mod column_frames;
 mod detour;
 mod frame_queue;
 pub(crate) mod grid;

@@ -12,6 +12,7 @@ use latchdb_stream::{Entry, Membership, StreamMap};
 
 use crate::broadcast::applied_frontier::{AppliedFrontier, list_last_positions};
 use crate::broadcast::backpressure::{LinkBacklog, UrgentBytesCounter};
+use crate::broadcast::column_frames::{ColumnFrame, ColumnFrames};
 use crate::broadcast::grid::HUB_COUNT;
 use crate::broadcast::held_frames::{HeldFrames, TreeFrame};
 use crate::broadcast::hub::HubQueues;
@@ -56,9 +57,7 @@ pub(crate) struct Router {
     hub: HubQueues,
     held: HeldFrames,
     pub wide_area: WideAreaLinks,
-    /// Entries that this replica has received as a forwarder since the last `take_due_frames`, by frame and source,
-    /// with `TreeFrame::is_applied`.
-    unforwarded: Vec<(RegionId, Vec<Entry>, bool)>,
+    unforwarded: ColumnFrames,
     /// What this replica's column has been sent, by any of its members.
     fanned_out: StreamMap<SequenceWindow>,
     outgoing: Vec<Multicast>,
@@ -91,7 +90,7 @@ impl Router {
             Hop::Forwarder(region) => {
                 let is_applied = self.membership.get_region(source) == self.membership.get_region(self.replica)
                     && applied.is_some_and(|applied| applied.dominates(&list_last_positions(entries)));
-                self.unforwarded.push((region, entries.to_vec(), is_applied));
+                self.queue_column_frame(ColumnFrame { source: region, entries: entries.to_vec(), is_applied });
             }
             Hop::Leaf => entries.iter().for_each(|entry| _ = self.mark_fanned_out(entry)),
             Hop::Direct => {}
@@ -118,7 +117,7 @@ impl Router {
 
     fn relay_frame(&mut self, TreeFrame { source, hub_index, entries, is_applied }: TreeFrame) {
         let Some(trees) = self.routes.forwarders.get(usize::from(source.0)) else {
-            return self.unforwarded.push((source, entries, is_applied));
+            return self.queue_column_frame(ColumnFrame { source, entries, is_applied });
         };
         // After a retransmission, a round trip's frames arrive at once, long after the other tree has delivered them.
         let is_overtaken = |entry: &Entry| {
@@ -129,9 +128,13 @@ impl Router {
         }
         let mut forwarders = trees[hub_index].clone();
         if forwarders.extract_if(.., |forwarder| *forwarder == self.replica).count() > 0 {
-            self.unforwarded.push((source, entries.clone(), is_applied));
+            self.queue_column_frame(ColumnFrame { source, entries: entries.clone(), is_applied });
         }
         self.multicast_frame(forwarders, self.applied.build_tree_frame(Hop::Forwarder(source), entries, is_applied));
+    }
+
+    fn queue_column_frame(&mut self, frame: ColumnFrame) {
+        self.unforwarded.push_frame(frame, !self.routes.forwarders.is_empty());
     }
 
     /// Returns whether `entry` is new to this replica's column.
@@ -153,15 +156,16 @@ impl Router {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        let is_idle = self.unforwarded.is_empty() && self.outgoing.is_empty();
-        let deadlines = [self.hub.get_deadline(self.routes.hub_tick), self.held.get_deadline(&self.applied)];
-        if is_idle { deadlines.into_iter().flatten().min() } else { Some(0) }
+        let column_deadline = self.unforwarded.get_deadline(|entry| is_fanned_out(&self.fanned_out, entry));
+        let deadlines =
+            [self.hub.get_deadline(self.routes.hub_tick), self.held.get_deadline(&self.applied), column_deadline];
+        if self.outgoing.is_empty() { deadlines.into_iter().flatten().min() } else { Some(0) }
     }
 
     pub fn take_due_frames(&mut self, now: Micros) -> Vec<Multicast> {
         self.flush_hub_frames(now);
         self.held.take_due_frames(now, &self.applied).into_iter().for_each(|frame| self.relay_frame(frame));
-        self.flush_column_frames();
+        self.flush_column_frames(now);
         std::mem::take(&mut self.outgoing)
     }
 
@@ -191,8 +195,9 @@ impl Router {
     ///
     /// The two hubs use different forwarders, and each is a leaf of the other. While both are prompt, each therefore sends
     /// half of the entries. When one is late or dead, the other sends all, without having to detect that.
-    fn flush_column_frames(&mut self) {
-        for (source, mut entries, is_applied) in std::mem::take(&mut self.unforwarded) {
+    fn flush_column_frames(&mut self, now: Micros) {
+        let frames = self.unforwarded.take_due_frames(now, |entry| is_fanned_out(&self.fanned_out, entry));
+        for ColumnFrame { source, mut entries, is_applied } in frames {
             entries.retain(|entry| self.mark_fanned_out(entry));
             if let Some(peers) = self
                 .routes
@@ -215,6 +220,10 @@ impl Router {
             self.outgoing.push((neighbors, frame));
         }
     }
+}
+
+fn is_fanned_out(fanned_out: &StreamMap<SequenceWindow>, entry: &Entry) -> bool {
+    fanned_out.get(&entry.get_stream()).is_some_and(|window| entry.get_sequence() <= window.get_highest())
 }
 
 /// The router of a `Replicator`, for the threads that receive its messages.
